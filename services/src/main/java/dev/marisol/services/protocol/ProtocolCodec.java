@@ -15,7 +15,10 @@ import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StoreMessage.Changes;
+import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
+import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
+import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
@@ -31,6 +34,7 @@ import java.util.function.Function;
 /** The wire format of this package's messages: a one-byte tag, then the record's components. */
 public final class ProtocolCodec implements MessageCodec {
   private static final Refusal[] REFUSALS = Refusal.values();
+  private static final MeasureReplica[] MEASUREMENTS = MeasureReplica.values();
   private static final BookingResult.Outcome[] OUTCOMES = BookingResult.Outcome.values();
 
   private record Format<T extends Message>(
@@ -111,6 +115,18 @@ public final class ProtocolCodec implements MessageCodec {
         LeaderStatus.class,
         (message, output) -> output.writeByte(message.leaderReplica()).writeInt(message.term()),
         input -> new LeaderStatus(input.readByte(), input.readInt())),
+    new Format<>(
+        LeaderComplaint.class,
+        (message, output) -> output.writeInt(message.term()),
+        input -> new LeaderComplaint(input.readInt())),
+    new Format<>(
+        MeasureReplica.class,
+        (message, output) -> output.writeByte(Arrays.binarySearch(MEASUREMENTS, message)),
+        input -> MEASUREMENTS[input.readByte()]),
+    new Format<>(
+        Measurement.class,
+        (message, output) -> output.writeLong(message.durationNanos()),
+        input -> new Measurement(input.readLong())),
     new Format<>(Ping.class, (message, output) -> {}, input -> new Ping()),
     new Format<>(ReadLoad.class, (message, output) -> {}, input -> new ReadLoad()),
     new Format<>(

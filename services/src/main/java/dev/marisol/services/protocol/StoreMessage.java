@@ -18,6 +18,26 @@ public sealed interface StoreMessage extends Message {
   record LeaderStatus(int leaderReplica, int term) implements StoreMessage {}
 
   /**
+   * A caller's report that a follower answers it while the leader of {@code term} is silent or much
+   * slower. The follower relays it to the leader. It needs no reply.
+   */
+  record LeaderComplaint(int term) implements StoreMessage {}
+
+  /**
+   * A leader's request that a follower measure itself once, answered by {@link Measurement} or
+   * {@link Refusal}. It reads and writes no key.
+   */
+  enum MeasureReplica implements StoreMessage {
+    READ_SERVICE_TIME,
+    BOOKING_SERVICE_TIME,
+    /** One sync plus one round trip to a majority. */
+    REPLICATION_LATENCY
+  }
+
+  /** The reply to {@link MeasureReplica}. */
+  record Measurement(long durationNanos) implements StoreMessage {}
+
+  /**
    * A linearizable poll of the change feed, answered by {@link Changes}, {@link NotLeader} or
    * {@link Refusal}. It is not a query.
    *

@@ -17,7 +17,10 @@ import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StoreMessage.Changes;
+import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
+import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
+import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
@@ -51,6 +54,9 @@ class ProtocolCodecTest {
           new NotLeader(StoreMessage.NO_LEADER),
           new ReadLeader(),
           new LeaderStatus(2, 10),
+          new LeaderComplaint(3),
+          MeasureReplica.REPLICATION_LATENCY,
+          new Measurement(12),
           new Ping(),
           new ReadLoad(),
           new LoadReport(1.5, 2.5),
