@@ -13,6 +13,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.marisol</groupId>
+      <artifactId>marisol-controls</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-buffer</artifactId>
     </dependency>

@@ -5,8 +5,11 @@ import java.util.concurrent.TimeUnit;
 
 /** When a request began and when its caller stops waiting. Immutable. */
 public final class Deadline {
-  /** Never expires. */
-  public static final Deadline NONE = new Deadline(() -> 0, 0, Long.MAX_VALUE);
+  /** The timeout and the expiry time of a deadline that never expires. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** Never expires, and has no start: its elapsed time is always 0. */
+  public static final Deadline NONE = new Deadline(() -> 0, 0, NEVER);
 
   private final NanoClock clock;
   private final long startNanos;
@@ -28,6 +31,27 @@ public final class Deadline {
    */
   public static Deadline of(NanoClock clock, long startNanos, long timeoutNanos) {
     return new Deadline(clock, startNanos, Math.max(0, timeoutNanos));
+  }
+
+  /** Returns a deadline that expires at {@code expiryNanos} on {@code clock}, or {@link #NEVER}. */
+  public static Deadline between(NanoClock clock, long startNanos, long expiryNanos) {
+    return of(clock, startNanos, expiryNanos == NEVER ? NEVER : expiryNanos - startNanos);
+  }
+
+  /** Returns when the request began, on this deadline's clock. */
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  /** Returns when the caller stops waiting, on this deadline's clock, or {@link #NEVER}. */
+  public long getExpiryNanos() {
+    long expiryNanos = startNanos + timeoutNanos;
+    return timeoutNanos == NEVER || expiryNanos < startNanos ? NEVER : expiryNanos;
+  }
+
+  /** Returns a deadline with the same clock and start that expires at {@code expiryNanos}. */
+  public Deadline withExpiry(long expiryNanos) {
+    return between(clock, startNanos, expiryNanos);
   }
 
   /** Returns the whole time that the caller allowed. */

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.ChainSettings;
@@ -28,7 +28,7 @@ class PeerPresetsTest {
   private static final Topology TOPOLOGY = new Topology(1, 2, 1, 1, 3);
   private static final Message READ = new RiderRequest.ReadAvailability(1);
   private static final Message BOOKING = new RiderRequest.BookSeat(1, "b", 1, 1);
-  private static final CallContext CONTEXT = CallContext.startingAt(0);
+  private static final RequestContext CONTEXT = RequestContext.DEFAULT;
 
   private final SimulatedWorld world = new SimulatedWorld(1, TOPOLOGY.countNodes());
 

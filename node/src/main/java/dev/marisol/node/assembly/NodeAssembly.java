@@ -16,8 +16,8 @@ import dev.marisol.services.booking.FallbackCache;
 import dev.marisol.services.booking.LookupSharing;
 import dev.marisol.services.booking.RefillPacing;
 import dev.marisol.services.cache.CacheService;
+import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.FailoverPolicy;
-import dev.marisol.services.call.Peer;
 import dev.marisol.services.call.RetryPolicy;
 import dev.marisol.services.call.RetryingCaller;
 import dev.marisol.services.call.ShardClient;
@@ -123,7 +123,7 @@ public final class NodeAssembly {
     boolean hasAdmission = controls.has(Control.ADMISSION);
     WorkerClock clock = new WorkerClock(loop);
     MeasuredAdmission measured =
-        new MeasuredAdmission(loop, clock, limit, hasAdmission ? Mode.ENFORCE : Mode.OFF);
+        new MeasuredAdmission(clock, limit, hasAdmission ? Mode.ENFORCE : Mode.OFF);
     metrics.bind(Metric.BACKLOG_NANOS, measured::getQueueDelayNanos);
     AdmissionPolicy admission =
         peer == null ? measured : new ChainedAdmission(peer.createStagePolicy(), measured);
@@ -162,7 +162,7 @@ public final class NodeAssembly {
         pool);
   }
 
-  private SendWindow createSendWindow(Peer bookingNode) {
+  private SendWindow createSendWindow(Endpoint bookingNode) {
     return controls.has(Control.ADMISSION) && !hasWorkers(Tier.BOOKING)
         ? new SendWindow.Measured(loop, bookingNode::getBacklogNanos)
         : SendWindow.UNLIMITED;

@@ -1,7 +1,7 @@
 package dev.marisol.node.assembly;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.cache.CacheService;
@@ -27,7 +27,7 @@ public final class RunningNode implements RequestHandler {
   }
 
   @Override
-  public void handle(Message request, CallContext context, Responder responder) {
+  public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof Ping) {
       responder.reply(request);
     } else if (request instanceof ReadLoad) {

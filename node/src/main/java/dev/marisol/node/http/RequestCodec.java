@@ -5,9 +5,12 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -89,8 +92,8 @@ final class RequestCodec {
     return new ReadBooking(key, bookingId);
   }
 
-  static CallContext decodeContext(Request request, long startNanos) throws ProblemException {
-    long deadlineNanos = CallContext.NO_DEADLINE;
+  static RequestContext decodeContext(Request request, long startNanos) throws ProblemException {
+    long deadlineNanos = Deadline.NEVER;
     if (request.timeoutMillis() != null) {
       long timeoutMillis = parseNumber("Request-Timeout-Ms", request.timeoutMillis());
       deadlineNanos =
@@ -98,7 +101,8 @@ final class RequestCodec {
     }
     boolean retry =
         request.retryAttempt() != null && parseNumber("Retry-Attempt", request.retryAttempt()) > 0;
-    return new CallContext(startNanos, deadlineNanos, 0, retry);
+    return new RequestContext(
+        Deadline.between(NanoClock.SYSTEM, startNanos, deadlineNanos), Priority.NORMAL, retry);
   }
 
   static void requireRead(Request request, String allowedMethods) throws ProblemException {

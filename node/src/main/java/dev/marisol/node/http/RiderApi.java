@@ -1,7 +1,7 @@
 package dev.marisol.node.http;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.Inventory;
@@ -54,7 +54,8 @@ public final class RiderApi implements HttpHandler {
     }
   }
 
-  private void forwardRequest(Message request, CallContext context, Consumer<Response> responder) {
+  private void forwardRequest(
+      Message request, RequestContext context, Consumer<Response> responder) {
     if (unansweredCount == MAX_UNANSWERED_REQUESTS) {
       responder.accept(responseCodec.encode(request, Refusal.SHED));
       return;

@@ -1,10 +1,10 @@
 package dev.marisol.node.http;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.netty.ConnectionLifecycle;
 import dev.marisol.runtime.netty.NettyEventLoop;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
@@ -39,7 +39,8 @@ public final class RiderHttpClient implements Caller {
   }
 
   @Override
-  public void call(Message request, CallContext context, long timeoutNanos, ReplyHandler handler) {
+  public void call(
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     client.call(request, context, timeoutNanos, handler);
   }
 

@@ -2,9 +2,9 @@ package dev.marisol.node.process;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -53,7 +53,7 @@ final class SyntheticPeer implements RequestHandler {
   }
 
   @Override
-  public void handle(Message request, CallContext context, Responder responder) {
+  public void handle(Message request, RequestContext context, Responder responder) {
     boolean isRareCase = ++receivedCount % RARE_CASE_PERIOD == 0;
     if (request instanceof Get && isRareCase) {
       responder.reply(new Miss(new FillToken(0, loop.nanoTime()), null, true));
@@ -91,7 +91,7 @@ final class SyntheticPeer implements RequestHandler {
     int key = sentCount % keyCount;
     caller.call(
         createRequest(tier, key),
-        CallContext.startingAt(loop.nanoTime()),
+        RequestContext.DEFAULT,
         TIMEOUT_NANOS,
         new ReplyHandler() {
           @Override

@@ -51,8 +51,8 @@ class HttpServerTest {
     String format = READ.strip() + "\r\nRequest-Sent-Ms: %s\r\n\r\n";
     String input = format.formatted(90_000) + format.formatted(30_000) + format.formatted("-1");
     try (Socket socket = send(gateway.address, input + LAST_REQUEST)) {
-      long firstStartNanos = gateway.answerCall(Refusal.SHED).context().startNanos();
-      long secondStartNanos = gateway.answerCall(Refusal.SHED).context().startNanos();
+      long firstStartNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
+      long secondStartNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
       assertThat(firstStartNanos - secondStartNanos).isEqualTo(MILLISECONDS.toNanos(60_000));
       assertThat(readUntilClosed(socket)).containsSubsequence("400 Bad Request", "Request-Sent-Ms");
     }
@@ -64,8 +64,8 @@ class HttpServerTest {
     String format = READ.strip() + "\r\nRequest-Sent-Ms: %d\r\n\r\n";
     String input = format.formatted(originMillis + 60_000) + format.formatted(originMillis);
     try (Socket socket = send(gateway.address, input + LAST_REQUEST)) {
-      long firstStartNanos = gateway.answerCall(Refusal.SHED).context().startNanos();
-      long secondStartNanos = gateway.answerCall(Refusal.SHED).context().startNanos();
+      long firstStartNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
+      long secondStartNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
       assertThat(firstStartNanos - secondStartNanos).isEqualTo(MILLISECONDS.toNanos(60_000));
       assertThat(readUntilClosed(socket)).contains("\"ok\"");
     }

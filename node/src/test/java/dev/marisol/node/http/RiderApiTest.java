@@ -79,8 +79,9 @@ class RiderApiTest {
     var call = gateway.answerCall(new BookingResult(BookingResult.Outcome.CREATED, 7, 42));
     assertThat(call.request())
         .isEqualTo(new BookSeat(INVENTORY.getKey(17, 3), "a-B_1", 42, BookSeat.ANY_SEAT));
-    assertThat(call.context().retry()).isTrue();
-    assertThat(call.context().deadlineNanos() - call.context().startNanos())
+    assertThat(call.context().isRetry()).isTrue();
+    assertThat(
+            call.context().deadline().getExpiryNanos() - call.context().deadline().getStartNanos())
         .isEqualTo(MILLISECONDS.toNanos(250));
     assertThat(response.join().statusCode()).isEqualTo(201);
     assertThat(response.join().body())

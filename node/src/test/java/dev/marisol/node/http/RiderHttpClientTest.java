@@ -7,8 +7,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Availability;
@@ -69,7 +69,7 @@ class RiderHttpClientTest implements ReplyHandler {
     sendCalls(request, 1, TIMEOUT_NANOS);
     TestGateway.Call call = gateway.answerCall(reply);
     assertThat(call.request()).isEqualTo(request);
-    assertThat(call.context().retry()).isTrue();
+    assertThat(call.context().isRetry()).isTrue();
     assertThat(outcomes.take()).isEqualTo(reply);
   }
 
@@ -134,7 +134,7 @@ class RiderHttpClientTest implements ReplyHandler {
   }
 
   private void sendCalls(Message request, int callCount, long timeoutNanos) {
-    CallContext context = CallContext.startingAt(System.nanoTime()).asRetry();
+    RequestContext context = RequestContext.DEFAULT.asRetry();
     gateway.loop.runAndWait(
         () -> {
           for (int index = 0; index < callCount; index++) {

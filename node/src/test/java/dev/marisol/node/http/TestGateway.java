@@ -1,10 +1,10 @@
 package dev.marisol.node.http;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.NetworkFaults;
 import dev.marisol.runtime.netty.PollSchedule;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.settings.Inventory;
 import java.net.InetAddress;
@@ -25,7 +25,7 @@ final class TestGateway implements AutoCloseable {
           (request, context, responder) -> calls.add(new Call(request, context, responder)));
   final InetSocketAddress address = listen(api, HttpLimits.REQUEST_TIMEOUT_NANOS);
 
-  record Call(Message request, CallContext context, Responder responder) {}
+  record Call(Message request, RequestContext context, Responder responder) {}
 
   InetSocketAddress listen(HttpHandler handler, long requestTimeoutNanos) {
     HttpServer server = new HttpServer(loop, new NetworkFaults(loop), handler, requestTimeoutNanos);

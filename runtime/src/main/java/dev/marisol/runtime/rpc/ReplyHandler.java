@@ -9,5 +9,5 @@ public interface ReplyHandler {
   void onFailure(CallFailure failure);
 
   /** Warns that the peer has gone silent. The call stays pending, and may yet be answered. */
-  default void onPeerSilent() {}
+  default void onEndpointSilent() {}
 }

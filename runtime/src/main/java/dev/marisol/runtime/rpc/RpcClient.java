@@ -2,6 +2,8 @@ package dev.marisol.runtime.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Connector;
@@ -85,7 +87,8 @@ public final class RpcClient implements Caller {
   }
 
   @Override
-  public void call(Message request, CallContext context, long timeoutNanos, ReplyHandler handler) {
+  public void call(
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     if (state == State.DOWN) {
       loop.execute(() -> handler.onFailure(CallFailure.NOT_SENT));
       return;
@@ -97,10 +100,12 @@ public final class RpcClient implements Caller {
         new Frame.Request(
             lastCallId,
             nowNanos,
-            nowNanos - context.startNanos(),
-            Math.min(context.deadlineNanos(), expiryNanos) - nowNanos,
-            context.priority(),
-            context.retry(),
+            context.deadline().equals(Deadline.NONE)
+                ? 0
+                : nowNanos - context.deadline().getStartNanos(),
+            Math.min(context.deadline().getExpiryNanos(), expiryNanos) - nowNanos,
+            context.priority().level(),
+            context.isRetry(),
             request);
     if (connection != null) {
       connection.send(frame);

@@ -1,5 +1,9 @@
 package dev.marisol.runtime.rpc;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.EventLoop;
@@ -10,13 +14,13 @@ import java.util.function.LongSupplier;
 
 /** Passes the requests of accepted connections to a {@link RequestHandler}. */
 public final class RpcServer {
-  private final EventLoop loop;
+  private final NanoClock clock;
   private final RequestHandler handler;
   private final LongSupplier backlogNanos;
 
   /** Creates a server whose replies each carry the current value of {@code backlogNanos}. */
   public RpcServer(EventLoop loop, RequestHandler handler, LongSupplier backlogNanos) {
-    this.loop = loop;
+    this.clock = loop::nanoTime;
     this.handler = handler;
     this.backlogNanos = backlogNanos;
   }
@@ -39,15 +43,17 @@ public final class RpcServer {
         connection.close();
         return;
       }
-      long nowNanos = loop.nanoTime();
+      long nowNanos = clock.nanoTime();
       long sentAtNanos = nowNanos - transit.estimateDelayNanos(request.sentAtNanos(), nowNanos);
       long deadlineNanos =
           request.timeoutNanos() == Frame.NO_TIMEOUT
-              ? CallContext.NO_DEADLINE
+              ? Deadline.NEVER
               : sentAtNanos + request.timeoutNanos();
-      CallContext context =
-          new CallContext(
-              sentAtNanos - request.ageNanos(), deadlineNanos, request.priority(), request.retry());
+      RequestContext context =
+          new RequestContext(
+              Deadline.between(clock, sentAtNanos - request.ageNanos(), deadlineNanos),
+              new Priority(request.priority()),
+              request.retry());
       long callId = request.callId();
       handler.handle(request.message(), context, reply -> sendReply(callId, reply));
     }

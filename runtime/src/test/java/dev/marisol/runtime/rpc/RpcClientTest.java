@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.simulated.SimulatedWorld;
@@ -73,7 +74,7 @@ class RpcClientTest {
     Environment server = world.getNode(1).start();
     RequestHandler handler =
         (request, context, responder) -> {
-          remainingNanos.add(context.deadlineNanos() - server.loop().nanoTime());
+          remainingNanos.add(context.deadline().getExpiryNanos() - server.loop().nanoTime());
           responder.reply(request);
         };
     new RpcServer(server.loop(), handler, () -> 0).listen(server.transport());
@@ -82,7 +83,7 @@ class RpcClientTest {
   private void sendCall(int value, long timeoutNanos) {
     client.call(
         new Echo(value),
-        CallContext.startingAt(environment.loop().nanoTime()),
+        RequestContext.DEFAULT,
         timeoutNanos,
         new ReplyHandler() {
           @Override

@@ -2,10 +2,10 @@ package dev.marisol.services.availability;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.Timer;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.call.ShardClient;
@@ -84,7 +84,7 @@ public final class FeedPoller {
     long sentNanos = loop.nanoTime();
     client.call(
         new PollChanges(cache.getFeedVersion(shard)),
-        CallContext.startingAt(sentNanos),
+        RequestContext.DEFAULT,
         timeoutNanos,
         new ReplyHandler() {
           @Override

@@ -3,13 +3,13 @@ package dev.marisol.services.booking;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.availability.AvailabilityCache;
-import dev.marisol.services.call.Peer;
+import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
@@ -40,7 +40,7 @@ final class AvailabilityLookup {
   private final Resources resources;
   private final int key;
   private final int readCount;
-  private final CallContext context;
+  private final RequestContext context;
   private final Consumer<LookupResult> onResult;
   private final CacheClient cache;
   private boolean wasCacheSilent;
@@ -52,7 +52,7 @@ final class AvailabilityLookup {
       Resources resources,
       int key,
       int readCount,
-      CallContext context,
+      RequestContext context,
       Consumer<LookupResult> onResult) {
     this.resources = resources;
     this.key = key;
@@ -63,11 +63,11 @@ final class AvailabilityLookup {
   }
 
   void start() {
-    if (cache.getPeer().getHealth() == Peer.Health.HEALTHY
-        && cache.getPeer().hasHeadroom(context)) {
+    if (cache.getEndpoint().getHealth() == Endpoint.Health.HEALTHY
+        && cache.getEndpoint().hasHeadroom(context)) {
       readCache();
     } else {
-      wasCacheSilent = cache.getPeer().getHealth() == Peer.Health.SUSPECT;
+      wasCacheSilent = cache.getEndpoint().getHealth() == Endpoint.Health.SUSPECT;
       readFallback(null);
     }
   }
@@ -96,7 +96,7 @@ final class AvailabilityLookup {
           }
 
           @Override
-          public void onPeerSilent() {
+          public void onEndpointSilent() {
             wasCacheSilent = true;
             continueLookup(null);
           }
@@ -125,7 +125,7 @@ final class AvailabilityLookup {
             new FillToken(
                 miss.token().incarnation(), miss.token().issuedAtNanos() - hit.ageNanos());
         cache
-            .getPeer()
+            .getEndpoint()
             .send(
                 new Fill(
                     key,
@@ -143,7 +143,7 @@ final class AvailabilityLookup {
           long ttlNanos = resources.controls().fillTtlNanos().getAsLong();
           if (miss != null) {
             cache
-                .getPeer()
+                .getEndpoint()
                 .send(new Fill(key, miss.token(), value.sold(), value.version(), ttlNanos));
           }
           if (fallback != null && localMiss != null && !isCacheUsable) {
@@ -170,7 +170,7 @@ final class AvailabilityLookup {
 
   private void readStore(Consumer<Availability> fillCaches) {
     countRead(false);
-    CallContext fillContext = context.withPriority(classifyFill().level());
+    RequestContext fillContext = context.withPriority(classifyFill());
     resources
         .controls()
         .caller()
@@ -197,7 +197,7 @@ final class AvailabilityLookup {
 
   /** A key that a briefly silent cache node probably holds must not displace true misses. */
   private Priority classifyFill() {
-    return canWaitForCache() && cache.getPeer().getSilenceNanos() < BRIEF_SILENCE_NANOS
+    return canWaitForCache() && cache.getEndpoint().getSilenceNanos() < BRIEF_SILENCE_NANOS
         ? Priority.BACKGROUND
         : resources.controls().priorities().classifyFill(readCount);
   }
@@ -205,7 +205,7 @@ final class AvailabilityLookup {
   /** Makes one background attempt, and serves {@code substitute} unless the store answers. */
   private void refreshEntry(Availability substitute, Consumer<Availability> fillCaches) {
     long heldSinceNanos = resources.loop().nanoTime();
-    CallContext refreshContext = context.withPriority(Priority.BACKGROUND.level());
+    RequestContext refreshContext = context.withPriority(Priority.BACKGROUND);
     // A refresh that is slow for any reason must end while the substitute can still be served.
     long timeoutNanos =
         Math.min(
@@ -225,17 +225,17 @@ final class AvailabilityLookup {
                   fillCaches.accept(value);
                   finishLookup(value, false);
                 } else {
-                  onPeerSilent();
+                  onEndpointSilent();
                 }
               }
 
               @Override
               public void onFailure(CallFailure failure) {
-                onPeerSilent();
+                onEndpointSilent();
               }
 
               @Override
-              public void onPeerSilent() {
+              public void onEndpointSilent() {
                 deferExpiry(substitute.plusAge(resources.loop().nanoTime() - heldSinceNanos));
               }
             });
@@ -250,7 +250,7 @@ final class AvailabilityLookup {
 
   /** The rider will add its round trip, and the way back may take as long as the way here. */
   private boolean isFreshEnough(Availability value) {
-    long elapsedNanos = resources.loop().nanoTime() - context.startNanos();
+    long elapsedNanos = resources.loop().nanoTime() - context.deadline().getStartNanos();
     long returnNanos = Math.min(elapsedNanos, resources.maxStalenessNanos() / 8);
     // The cap keeps a long queue from turning every hit into a store query that cannot do better.
     long marginNanos = Math.min(elapsedNanos + 2 * returnNanos, resources.maxStalenessNanos() / 2);

@@ -1,8 +1,8 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Availability;
@@ -44,7 +44,7 @@ public final class BookingService implements Service {
   }
 
   @Override
-  public void handle(Message request, CallContext context, Responder responder) {
+  public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof RiderRequest) {
       controls.caller().retries().recordRequest(context);
       riderHandler.handle(request, context, responder);
@@ -53,7 +53,7 @@ public final class BookingService implements Service {
     }
   }
 
-  private void executeRequest(Message request, CallContext context, Responder responder) {
+  private void executeRequest(Message request, RequestContext context, Responder responder) {
     int key = ((RiderRequest) request).key();
     if (!(request instanceof ReadAvailability)) {
       controls.caller().call(downstream.getShard(key), request, context, responder);

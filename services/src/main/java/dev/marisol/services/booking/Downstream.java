@@ -2,9 +2,9 @@ package dev.marisol.services.booking;
 
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.call.Destination;
+import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.FailoverPolicy;
 import dev.marisol.services.call.GuardedDestination;
-import dev.marisol.services.call.Peer;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
@@ -47,7 +47,7 @@ final class Downstream {
 
   /** Returns whether the shard of {@code key} has a healthy leader with no backlog. */
   boolean isShardUnloaded(int key) {
-    Peer leader = shards.get(Placement.getShard(key, topology)).findLeader();
+    Endpoint leader = shards.get(Placement.getShard(key, topology)).findLeader();
     return leader != null && !leader.hasBacklog();
   }
 
@@ -58,10 +58,11 @@ final class Downstream {
       cache =
           new CacheClient(
               loop,
-              failover.createPeer(topology.getFirstIndex(Tier.CACHE) + index, /* hopCount= */ 1));
+              failover.createEndpoint(
+                  topology.getFirstIndex(Tier.CACHE) + index, /* hopCount= */ 1));
       caches[index] = cache;
       // An idle connection must not count as healthy throughout a partition.
-      cache.getPeer().keepAlive();
+      cache.getEndpoint().keepAlive();
     }
     return cache;
   }

@@ -1,8 +1,8 @@
 package dev.marisol.services.booking;
 
 import dev.marisol.controls.RequestCoalescer;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
@@ -20,8 +20,8 @@ public interface LookupSharing {
   /** Passes to {@code onResult} the result of {@code lookup}, or of one already in progress. */
   void share(
       int key,
-      CallContext context,
-      BiConsumer<CallContext, Consumer<LookupResult>> lookup,
+      RequestContext context,
+      BiConsumer<RequestContext, Consumer<LookupResult>> lookup,
       Consumer<LookupResult> onResult);
 
   /**
@@ -48,23 +48,26 @@ public interface LookupSharing {
     @SuppressWarnings("FutureReturnValueIgnored") // deliver() rethrows failures on the event loop.
     public void share(
         int key,
-        CallContext context,
-        BiConsumer<CallContext, Consumer<LookupResult>> lookup,
+        RequestContext context,
+        BiConsumer<RequestContext, Consumer<LookupResult>> lookup,
         Consumer<LookupResult> onResult) {
       CompletableFuture<LookupResult> ownResult = new CompletableFuture<>();
       coalescer
           .load(
               key,
               () -> {
-                lookup.accept(context.withDeadline(getDeadlineNanos(context)), ownResult::complete);
+                lookup.accept(
+                    context.withDeadline(context.deadline().withExpiry(getDeadlineNanos(context))),
+                    ownResult::complete);
                 return ownResult;
               })
           .whenComplete(
               (result, failure) -> deliver(result, failure, !ownResult.isDone(), onResult));
     }
 
-    private long getDeadlineNanos(CallContext context) {
-      return Math.max(context.startNanos() + timeoutNanos, loop.nanoTime() + timeoutNanos / 2);
+    private long getDeadlineNanos(RequestContext context) {
+      return Math.max(
+          context.deadline().getStartNanos() + timeoutNanos, loop.nanoTime() + timeoutNanos / 2);
     }
 
     /** A future would swallow an exception, which must end the process as it does elsewhere. */

@@ -1,8 +1,8 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
-import dev.marisol.services.call.Peer;
+import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.tier.AdmissionPolicy;
@@ -25,8 +25,8 @@ public record RefillPacing(ShardClient shard, Metrics metrics) implements Admiss
   }
 
   @Override
-  public @Nullable Ticket tryAdmit(Message request, CallContext context) {
-    Peer leader = shard.findLeader();
+  public @Nullable Ticket tryAdmit(Message request, RequestContext context) {
+    Endpoint leader = shard.findLeader();
     if (request instanceof ReadAvailability && leader != null && !leader.hasHeadroom(context)) {
       metrics.increment(Metric.FILLS_PACED);
       return null;

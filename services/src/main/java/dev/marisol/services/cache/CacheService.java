@@ -1,9 +1,9 @@
 package dev.marisol.services.cache;
 
 import dev.marisol.controls.QueueDelayLimit;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.AvailabilityCache;
@@ -51,7 +51,7 @@ public final class CacheService implements Service {
   }
 
   @Override
-  public void handle(Message request, CallContext context, Responder responder) {
+  public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof Get) {
       lookupHandler.handle(request, context, responder);
     } else if (request instanceof Fill fill) {

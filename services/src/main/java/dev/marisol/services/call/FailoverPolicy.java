@@ -12,7 +12,7 @@ public interface FailoverPolicy {
   long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(280);
 
   /** Creates the client of a node whose latency counts {@code hopCount} times in one request. */
-  Peer createPeer(int nodeIndex, int hopCount);
+  Endpoint createEndpoint(int nodeIndex, int hopCount);
 
   /**
    * Returns how long calls wait for a silent peer or a new leader before they are refused at once.
@@ -25,8 +25,8 @@ public interface FailoverPolicy {
    */
   record ConnectionOnly(Environment environment, QueueDelayLimit limit) implements FailoverPolicy {
     @Override
-    public Peer createPeer(int nodeIndex, int hopCount) {
-      return new Peer(environment, nodeIndex, limit);
+    public Endpoint createEndpoint(int nodeIndex, int hopCount) {
+      return new Endpoint(environment, nodeIndex, limit);
     }
 
     @Override
@@ -41,8 +41,8 @@ public interface FailoverPolicy {
     private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(650);
 
     @Override
-    public Peer createPeer(int nodeIndex, int hopCount) {
-      return new MonitoredPeer(
+    public Endpoint createEndpoint(int nodeIndex, int hopCount) {
+      return new MonitoredEndpoint(
           environment,
           nodeIndex,
           limit,

@@ -23,7 +23,7 @@ public class ForwardingHandler implements ReplyHandler {
   }
 
   @Override
-  public void onPeerSilent() {
-    delegate.onPeerSilent();
+  public void onEndpointSilent() {
+    delegate.onEndpointSilent();
   }
 }

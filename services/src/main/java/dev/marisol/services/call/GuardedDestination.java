@@ -1,8 +1,8 @@
 package dev.marisol.services.call;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
@@ -18,7 +18,8 @@ public record GuardedDestination(Destination destination, AdmissionPolicy policy
   }
 
   @Override
-  public void call(Message request, CallContext context, long timeoutNanos, ReplyHandler handler) {
+  public void call(
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     AdmissionPolicy.Ticket ticket = policy.tryAdmit(request, context);
     if (ticket == null) {
       loop.execute(() -> handler.onReply(Refusal.SHED));

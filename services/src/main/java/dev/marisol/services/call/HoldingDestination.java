@@ -2,9 +2,9 @@ package dev.marisol.services.call;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import java.util.ArrayDeque;
@@ -17,7 +17,7 @@ public abstract class HoldingDestination implements Destination {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(2);
 
   private record HeldCall(
-      Message request, CallContext context, long expiryNanos, ReplyHandler handler) {}
+      Message request, RequestContext context, long expiryNanos, ReplyHandler handler) {}
 
   protected final EventLoop loop;
   private final ArrayDeque<HeldCall> heldCalls = new ArrayDeque<>();
@@ -29,11 +29,11 @@ public abstract class HoldingDestination implements Destination {
 
   /** Sends the call if a node is healthy, and returns whether it did. */
   protected abstract boolean trySend(
-      Message request, CallContext context, long timeoutNanos, ReplyHandler handler);
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler);
 
   @Override
   public final void call(
-      Message request, CallContext context, long timeoutNanos, ReplyHandler handler) {
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     if (trySend(request, context, timeoutNanos, handler)) {
       return;
     }

@@ -1,7 +1,7 @@
 package dev.marisol.services.call;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RetryBudget;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
@@ -12,7 +12,7 @@ public interface RetryPolicy {
   RetryPolicy ALWAYS =
       new RetryPolicy() {
         @Override
-        public void recordRequest(CallContext context) {}
+        public void recordRequest(RequestContext context) {}
 
         @Override
         public boolean tryRetry(Refusal cause) {
@@ -21,7 +21,7 @@ public interface RetryPolicy {
       };
 
   /** Notes a request that has arrived at this node. */
-  void recordRequest(CallContext context);
+  void recordRequest(RequestContext context);
 
   boolean tryRetry(Refusal cause);
 
@@ -31,8 +31,8 @@ public interface RetryPolicy {
    */
   record Budgeted(RetryBudget budget, Metrics metrics) implements RetryPolicy {
     @Override
-    public void recordRequest(CallContext context) {
-      if (!context.retry()) {
+    public void recordRequest(RequestContext context) {
+      if (!context.isRetry()) {
         budget.recordRequest();
       }
     }

@@ -1,9 +1,9 @@
 package dev.marisol.services.call;
 
 import dev.marisol.controls.QueueDelayLimit;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.Responder;
@@ -33,12 +33,12 @@ public record RetryingCaller(
       QueueDelayLimit.DEFAULT.promptShedTime().toNanos();
 
   public void call(
-      Destination destination, Message request, CallContext context, Responder responder) {
+      Destination destination, Message request, RequestContext context, Responder responder) {
     new Attempts(this, destination, request, context, responder).sendAttempt();
   }
 
   /** Returns the timeout of an attempt sent now. */
-  public long getTimeoutNanos(CallContext context) {
+  public long getTimeoutNanos(RequestContext context) {
     return deadlines.getTimeoutNanos(context, loop.nanoTime(), settings.timeoutNanos());
   }
 
@@ -47,7 +47,7 @@ public record RetryingCaller(
     private final Destination destination;
     private final Message request;
     private final Responder responder;
-    private CallContext context;
+    private RequestContext context;
     private int retryCount;
     private int openCount = 1;
     private boolean mayHaveExecuted;
@@ -57,7 +57,7 @@ public record RetryingCaller(
         RetryingCaller caller,
         Destination destination,
         Message request,
-        CallContext context,
+        RequestContext context,
         Responder responder) {
       this.caller = caller;
       this.destination = destination;
@@ -90,7 +90,7 @@ public record RetryingCaller(
     }
 
     @Override
-    public void onPeerSilent() {
+    public void onEndpointSilent() {
       if (tryRetry(Refusal.UNAVAILABLE, 0)) {
         sendAttempt();
       }

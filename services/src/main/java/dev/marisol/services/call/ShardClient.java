@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
@@ -37,7 +37,7 @@ public final class ShardClient extends HoldingDestination {
   private static final int HOP_COUNT = 2;
 
   private final int shard;
-  private final Peer[] replicas;
+  private final Endpoint[] replicas;
   private final long holdNanos;
   private final long searchNanos;
   private int leaderReplica = StoreMessage.NO_LEADER;
@@ -49,10 +49,10 @@ public final class ShardClient extends HoldingDestination {
       int shard, Topology topology, Tier clientTier, EventLoop loop, FailoverPolicy failover) {
     super(loop);
     this.shard = shard;
-    this.replicas = new Peer[topology.replicas()];
+    this.replicas = new Endpoint[topology.replicas()];
     Arrays.setAll(
         replicas,
-        replica -> failover.createPeer(topology.getStoreIndex(shard, replica), HOP_COUNT));
+        replica -> failover.createEndpoint(topology.getStoreIndex(shard, replica), HOP_COUNT));
     this.holdNanos = failover.getHoldNanos();
     this.searchNanos =
         Math.max(MIN_SEARCH_NANOS, SEARCH_NANOS_PER_CLIENT * topology.countNodes(clientTier));
@@ -72,9 +72,9 @@ public final class ShardClient extends HoldingDestination {
   }
 
   /** Returns the leader if it is known and healthy. */
-  public @Nullable Peer findLeader() {
+  public @Nullable Endpoint findLeader() {
     return leaderReplica != StoreMessage.NO_LEADER
-            && replicas[leaderReplica].getHealth() == Peer.Health.HEALTHY
+            && replicas[leaderReplica].getHealth() == Endpoint.Health.HEALTHY
         ? replicas[leaderReplica]
         : null;
   }
@@ -106,7 +106,7 @@ public final class ShardClient extends HoldingDestination {
     }
     isSearching = true;
     for (int replica = 0; replica < replicas.length; replica++) {
-      if (replicas[replica].getHealth() == Peer.Health.HEALTHY) {
+      if (replicas[replica].getHealth() == Endpoint.Health.HEALTHY) {
         probeReplica(replica);
       }
     }
@@ -122,8 +122,8 @@ public final class ShardClient extends HoldingDestination {
 
   @Override
   protected boolean trySend(
-      Message request, CallContext context, long timeoutNanos, ReplyHandler handler) {
-    Peer leader = findLeader();
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
+    Endpoint leader = findLeader();
     if (leader == null) {
       searchLeader();
       return false;
@@ -165,7 +165,7 @@ public final class ShardClient extends HoldingDestination {
   private void probeReplica(int replica) {
     replicas[replica].call(
         new ReadLeader(),
-        CallContext.startingAt(loop.nanoTime()),
+        RequestContext.DEFAULT,
         PROBE_TIMEOUT_NANOS,
         new ReplyHandler() {
           @Override

@@ -1,17 +1,16 @@
 package dev.marisol.services.gateway;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.HoldingDestination;
-import dev.marisol.services.call.Peer;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
-import dev.marisol.services.tier.CallContexts;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.util.Arrays;
@@ -26,18 +25,17 @@ final class BookingTierClient extends HoldingDestination {
   /** A booking node sends a lookup, a query and a reply. */
   private static final int HOP_COUNT = 3;
 
-  private record BookingNode(Peer peer, SendWindow window) {
+  private record BookingNode(Endpoint peer, SendWindow window) {
     boolean isHealthy() {
-      return peer.getHealth() == Peer.Health.HEALTHY;
+      return peer.getHealth() == Endpoint.Health.HEALTHY;
     }
 
     boolean isUnloaded() {
       return isHealthy() && !peer.hasBacklog() && !window.isFull();
     }
 
-    boolean hasHeadroom(CallContext context) {
-      return peer.hasHeadroom(context)
-          && (!window.isFull() || CallContexts.toPriority(context).isCritical());
+    boolean hasHeadroom(RequestContext context) {
+      return peer.hasHeadroom(context) && (!window.isFull() || context.priority().isCritical());
     }
   }
 
@@ -59,10 +57,10 @@ final class BookingTierClient extends HoldingDestination {
     Arrays.setAll(
         nodes,
         index -> {
-          Peer peer =
+          Endpoint peer =
               controls
                   .failover()
-                  .createPeer(topology.getFirstIndex(Tier.BOOKING) + index, HOP_COUNT);
+                  .createEndpoint(topology.getFirstIndex(Tier.BOOKING) + index, HOP_COUNT);
           return new BookingNode(peer, controls.sendWindow().apply(peer));
         });
   }
@@ -76,7 +74,7 @@ final class BookingTierClient extends HoldingDestination {
   @Override
   public boolean isReachable() {
     for (BookingNode node : nodes) {
-      if (node.peer().getHealth() != Peer.Health.DOWN) {
+      if (node.peer().getHealth() != Endpoint.Health.DOWN) {
         return true;
       }
     }
@@ -85,8 +83,8 @@ final class BookingTierClient extends HoldingDestination {
 
   @Override
   protected boolean trySend(
-      Message request, CallContext context, long timeoutNanos, ReplyHandler handler) {
-    BookingNode node = chooseNode(((RiderRequest) request).key(), context.retry());
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
+    BookingNode node = chooseNode(((RiderRequest) request).key(), context.isRetry());
     if (node == null) {
       return false;
     }

@@ -2,10 +2,10 @@ package dev.marisol.services.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.Responder;
@@ -75,7 +75,7 @@ final class CapacityAdvertiser {
         String group = tier == Tier.STORE ? topology.getNodeName(nodeIndex) : tier.getName();
         clients[nodeIndex].call(
             new ReadLoad(),
-            CallContext.startingAt(loop.nanoTime()),
+            RequestContext.DEFAULT,
             TIMEOUT_NANOS,
             new ReplyHandler() {
               @Override

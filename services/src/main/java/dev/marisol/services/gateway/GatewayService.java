@@ -1,13 +1,13 @@
 package dev.marisol.services.gateway;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.FailoverPolicy;
-import dev.marisol.services.call.Peer;
 import dev.marisol.services.call.RetryPolicy;
 import dev.marisol.services.call.RetryingCaller;
 import dev.marisol.services.protocol.Availability;
@@ -31,7 +31,7 @@ public final class GatewayService implements Service {
       Balancer balancer,
       FailoverPolicy failover,
       PriorityPolicy priorities,
-      Function<Peer, SendWindow> sendWindow,
+      Function<Endpoint, SendWindow> sendWindow,
       ConcurrencyPool pool) {}
 
   private final ChainSettings settings;
@@ -68,7 +68,7 @@ public final class GatewayService implements Service {
   }
 
   @Override
-  public void handle(Message request, CallContext context, Responder responder) {
+  public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof RiderRequest riderRequest) {
       handleRiderRequest(riderRequest, context, responder);
     } else if (request instanceof ReadCapacity) {
@@ -78,22 +78,22 @@ public final class GatewayService implements Service {
     }
   }
 
-  private void handleRiderRequest(RiderRequest request, CallContext received, Responder responder) {
+  private void handleRiderRequest(
+      RiderRequest request, RequestContext received, Responder responder) {
     RetryPolicy retries = controls.caller().retries();
     retries.recordRequest(received);
-    if (received.retry() && !retries.tryRetry(Refusal.UNAVAILABLE)) {
+    if (received.isRetry() && !retries.tryRetry(Refusal.UNAVAILABLE)) {
       responder.reply(Refusal.SHED);
       return;
     }
-    long startNanos = received.startNanos();
+    long startNanos = received.deadline().getStartNanos();
     long deadlineNanos =
-        Math.min(received.deadlineNanos(), startNanos + settings.riderTimeoutNanos());
-    CallContext context =
-        new CallContext(
-            startNanos,
-            deadlineNanos,
-            controls.priorities().classifyRequest(request).level(),
-            received.retry());
+        Math.min(received.deadline().getExpiryNanos(), startNanos + settings.riderTimeoutNanos());
+    RequestContext context =
+        new RequestContext(
+            received.deadline().withExpiry(deadlineNanos),
+            controls.priorities().classifyRequest(request),
+            received.isRetry());
     riderHandler.handle(
         request,
         context,

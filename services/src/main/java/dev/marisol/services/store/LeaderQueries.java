@@ -1,8 +1,8 @@
 package dev.marisol.services.store;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
@@ -42,7 +42,7 @@ final class LeaderQueries {
                     () -> leader.confirmLeadership(() -> queryLoop.execute(onConfirmed))));
   }
 
-  void submitQuery(RiderRequest request, CallContext context, Responder responder) {
+  void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
 
     stage.submit(request, context, new Query(request, responder));
   }

@@ -2,10 +2,10 @@ package dev.marisol.services.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
@@ -108,7 +108,7 @@ public final class StoreService implements Service {
   }
 
   @Override
-  public void handle(Message request, CallContext context, Responder responder) {
+  public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof RiderRequest query) {
       handleQuery(query, context, responder);
     } else if (request instanceof ReadLeader) {
@@ -122,9 +122,9 @@ public final class StoreService implements Service {
     }
   }
 
-  private void handleQuery(RiderRequest query, CallContext context, Responder responder) {
+  private void handleQuery(RiderRequest query, RequestContext context, Responder responder) {
     metrics.increment(Metric.STORE_ARRIVALS);
-    if (!context.retry()) {
+    if (!context.isRetry()) {
       metrics.increment(Metric.STORE_FIRST_ARRIVALS);
     }
     if (!isValid(query)) {

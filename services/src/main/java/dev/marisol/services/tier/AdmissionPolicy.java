@@ -1,7 +1,7 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,7 @@ public interface AdmissionPolicy {
   AdmissionPolicy UNLIMITED = (request, context) -> Ticket.UNTRACKED;
 
   /** Returns null to shed {@code request}. */
-  @Nullable Ticket tryAdmit(Message request, CallContext context);
+  @Nullable Ticket tryAdmit(Message request, RequestContext context);
 
   /**
    * Admitted work. Exactly one of {@code onSuccess}, {@code onDrop} and {@code onIgnore} ends it.

@@ -1,14 +1,14 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import org.jspecify.annotations.Nullable;
 
 /** Admits what two policies both admit, and reports the outcome to both. */
 public record ChainedAdmission(AdmissionPolicy first, AdmissionPolicy second)
     implements AdmissionPolicy {
   @Override
-  public @Nullable Ticket tryAdmit(Message request, CallContext context) {
+  public @Nullable Ticket tryAdmit(Message request, RequestContext context) {
     Ticket firstTicket = first.tryAdmit(request, context);
     if (firstTicket == null) {
       return null;

@@ -1,6 +1,7 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.runtime.rpc.CallContext;
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
 
 /** How a tier treats the deadline that travels with a request. */
 public interface DeadlinePolicy {
@@ -8,12 +9,13 @@ public interface DeadlinePolicy {
   DeadlinePolicy PER_ATTEMPT =
       new DeadlinePolicy() {
         @Override
-        public boolean isExpired(CallContext context, long nowNanos) {
+        public boolean isExpired(RequestContext context, long nowNanos) {
           return false;
         }
 
         @Override
-        public long getTimeoutNanos(CallContext context, long nowNanos, long attemptTimeoutNanos) {
+        public long getTimeoutNanos(
+            RequestContext context, long nowNanos, long attemptTimeoutNanos) {
           return attemptTimeoutNanos;
         }
       };
@@ -22,21 +24,22 @@ public interface DeadlinePolicy {
   DeadlinePolicy END_TO_END =
       new DeadlinePolicy() {
         @Override
-        public boolean isExpired(CallContext context, long nowNanos) {
-          return nowNanos >= context.deadlineNanos();
+        public boolean isExpired(RequestContext context, long nowNanos) {
+          return nowNanos >= context.deadline().getExpiryNanos();
         }
 
         @Override
-        public long getTimeoutNanos(CallContext context, long nowNanos, long attemptTimeoutNanos) {
-          return context.deadlineNanos() == CallContext.NO_DEADLINE
+        public long getTimeoutNanos(
+            RequestContext context, long nowNanos, long attemptTimeoutNanos) {
+          return context.deadline().getExpiryNanos() == Deadline.NEVER
               ? attemptTimeoutNanos
-              : Math.max(0, context.deadlineNanos() - nowNanos);
+              : Math.max(0, context.deadline().getExpiryNanos() - nowNanos);
         }
       };
 
   /** Returns whether the request is to be dropped. */
-  boolean isExpired(CallContext context, long nowNanos);
+  boolean isExpired(RequestContext context, long nowNanos);
 
   /** Returns the timeout of an attempt sent now, given the tier's {@code attemptTimeoutNanos}. */
-  long getTimeoutNanos(CallContext context, long nowNanos, long attemptTimeoutNanos);
+  long getTimeoutNanos(RequestContext context, long nowNanos, long attemptTimeoutNanos);
 }

@@ -1,8 +1,8 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.services.protocol.Refusal;
 
 /** The stage of a tier that only its CPU limits: admitted work is served at once. */
@@ -26,7 +26,7 @@ public final class DirectStage implements NodeStage {
   public void setSlowdown(double factor) {}
 
   @Override
-  public void submit(Message request, CallContext context, Work work) {
+  public void submit(Message request, RequestContext context, Work work) {
     metrics.increment(Metric.REQUESTS);
     boolean isExpired = deadlines.isExpired(context, loop.nanoTime());
     AdmissionPolicy.Ticket ticket = isExpired ? null : admission.tryAdmit(request, context);

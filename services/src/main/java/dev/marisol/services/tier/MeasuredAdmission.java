@@ -2,22 +2,19 @@ package dev.marisol.services.tier;
 
 import dev.marisol.controls.AdmissionController;
 import dev.marisol.controls.Mode;
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Permit;
 import dev.marisol.controls.QueueDelayLimit;
-import dev.marisol.runtime.EventLoop;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code admission} control for a stage with workers: an {@link AdmissionController}. */
 public final class MeasuredAdmission implements AdmissionPolicy {
-  private final NanoClock loopClock;
+
   private final AdmissionController controller;
 
-  public MeasuredAdmission(
-      EventLoop loop, WorkerClock workerClock, QueueDelayLimit limit, Mode mode) {
-    this.loopClock = loop::nanoTime;
+  public MeasuredAdmission(WorkerClock workerClock, QueueDelayLimit limit, Mode mode) {
+
     this.controller = new AdmissionController(limit, workerClock);
     controller.setMode(mode);
   }
@@ -31,10 +28,8 @@ public final class MeasuredAdmission implements AdmissionPolicy {
   }
 
   @Override
-  public @Nullable Ticket tryAdmit(Message request, CallContext context) {
-    Permit permit =
-        controller.acquire(
-            CallContexts.toPriority(context), CallContexts.toDeadline(context, loopClock));
+  public @Nullable Ticket tryAdmit(Message request, RequestContext context) {
+    Permit permit = controller.acquire(context.priority(), context.deadline());
     return permit.isGranted() ? new PermitTicket(permit) : null;
   }
 

@@ -2,9 +2,9 @@ package dev.marisol.services.tier;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,23 +50,23 @@ public final class SaturationAdmission implements AdmissionPolicy {
   }
 
   @Override
-  public @Nullable Ticket tryAdmit(Message request, CallContext context) {
+  public @Nullable Ticket tryAdmit(Message request, RequestContext context) {
     long nowNanos = loop.nanoTime();
     if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
       long gapNanos = nowNanos - sampleStartNanos;
-      if (Math.min(gapNanos, nowNanos - context.startNanos()) > MIN_PAUSE_NANOS) {
+      if (Math.min(gapNanos, nowNanos - context.deadline().getStartNanos()) > MIN_PAUSE_NANOS) {
         caughtUpNanos = nowNanos + gapNanos;
       }
       takeSample(nowNanos);
     }
-    backlogNanos = Math.min(saturatedNanos, nowNanos - context.startNanos());
+    backlogNanos = Math.min(saturatedNanos, nowNanos - context.deadline().getStartNanos());
     boolean isOverloaded =
         saturatedNanos > MIN_SATURATION_NANOS || nowNanos - overloadedUntilNanos < 0;
     if (!isEntryTier
         || !isOverloaded
         || backlogNanos <= MAX_AGE_NANOS
         || nowNanos - caughtUpNanos < 0
-        || CallContexts.toPriority(context).isCritical()) {
+        || context.priority().isCritical()) {
       return Ticket.UNTRACKED;
     }
     overloadedUntilNanos = nowNanos + OVERLOAD_LIFETIME_NANOS;

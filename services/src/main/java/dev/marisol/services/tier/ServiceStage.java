@@ -1,7 +1,7 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.services.protocol.Refusal;
 
 /** A node's admission, FIFO queue and service-time workers. Confined to its event loop. */
@@ -15,7 +15,7 @@ public interface ServiceStage {
     void onRefused(Refusal refusal);
   }
 
-  void submit(Message request, CallContext context, Work work);
+  void submit(Message request, RequestContext context, Work work);
 
   /** Refuses all queued work with {@link Refusal#UNAVAILABLE}. Work in service still completes. */
   void evictQueuedWork();

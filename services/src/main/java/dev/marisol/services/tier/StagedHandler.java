@@ -1,7 +1,7 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
@@ -17,7 +17,7 @@ public final class StagedHandler implements RequestHandler {
   }
 
   @Override
-  public void handle(Message request, CallContext context, Responder responder) {
+  public void handle(Message request, RequestContext context, Responder responder) {
     stage.submit(
         request,
         context,

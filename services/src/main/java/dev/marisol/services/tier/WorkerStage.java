@@ -1,8 +1,8 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.ChainSettings;
 import java.util.ArrayDeque;
@@ -30,7 +30,7 @@ public final class WorkerStage implements NodeStage {
       };
 
   private record Job(
-      Work work, CallContext context, AdmissionPolicy.Ticket ticket, long arrivalNanos) {}
+      Work work, RequestContext context, AdmissionPolicy.Ticket ticket, long arrivalNanos) {}
 
   private record RunningJob(Job job, long startNanos, long endNanos) {}
 
@@ -76,7 +76,7 @@ public final class WorkerStage implements NodeStage {
   }
 
   @Override
-  public void submit(Message request, CallContext context, Work work) {
+  public void submit(Message request, RequestContext context, Work work) {
     metrics.increment(Metric.REQUESTS);
     finishDueJobs();
     if (deadlines.isExpired(context, loop.nanoTime())) {
@@ -165,7 +165,7 @@ public final class WorkerStage implements NodeStage {
     metrics.increment(Metric.SERVED);
     metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount);
     metrics.add(Metric.QUEUE_DELAY_NANOS, running.startNanos() - job.arrivalNanos());
-    if (nowNanos > job.context().deadlineNanos() || job.work() == PROBE) {
+    if (nowNanos > job.context().deadline().getExpiryNanos() || job.work() == PROBE) {
       metrics.increment(Metric.WASTED);
     }
     job.ticket().onSuccess();

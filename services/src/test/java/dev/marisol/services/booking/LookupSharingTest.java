@@ -4,8 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.tier.Metrics;
@@ -20,7 +21,7 @@ class LookupSharingTest {
   private final EventLoop loop = new SimulatedWorld(1, 1).getLoop();
   private final LookupSharing sharing =
       new LookupSharing.Coalescing(loop, TIMEOUT_NANOS, new Metrics());
-  private final List<CallContext> contexts = new ArrayList<>();
+  private final List<RequestContext> contexts = new ArrayList<>();
   private final List<Consumer<LookupResult>> lookups = new ArrayList<>();
   private final List<LookupResult> results = new ArrayList<>();
 
@@ -39,14 +40,15 @@ class LookupSharingTest {
   void outlivesFirstReadThatIsAboutToExpire() {
     startRead(TIMEOUT_NANOS - MILLISECONDS.toNanos(1));
 
-    assertThat(contexts.get(0).deadlineNanos() - loop.nanoTime()).isEqualTo(TIMEOUT_NANOS / 2);
+    assertThat(contexts.get(0).deadline().getExpiryNanos() - loop.nanoTime())
+        .isEqualTo(TIMEOUT_NANOS / 2);
   }
 
   private void startRead(long ageNanos) {
     long startNanos = loop.nanoTime() - ageNanos;
     sharing.share(
         7,
-        CallContext.startingAt(startNanos).withDeadline(startNanos + TIMEOUT_NANOS),
+        RequestContext.DEFAULT.withDeadline(Deadline.of(loop::nanoTime, startNanos, TIMEOUT_NANOS)),
         (context, onResult) -> {
           contexts.add(context);
           lookups.add(onResult);

@@ -3,9 +3,9 @@ package dev.marisol.services.call;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RetryBudget;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.BookingResult;
@@ -55,7 +55,7 @@ class RetryingCallerTest {
   @Test
   void waitsForSilentAttemptAfterItsHedgeIsShed() {
     startCall(BOOKING, RetryPolicy.ALWAYS);
-    attempts.element().onPeerSilent();
+    attempts.element().onEndpointSilent();
     attempts.removeLast().onReply(Refusal.SHED);
     assertThat(replies).isEmpty();
     attempts.remove().onReply(CREATED);
@@ -86,7 +86,7 @@ class RetryingCallerTest {
 
   @Test
   void earnsNoCreditFromUpstreamRetries() {
-    budgeted.recordRequest(CallContext.startingAt(0).asRetry());
+    budgeted.recordRequest(RequestContext.DEFAULT.asRetry());
     startCall(new ReadAvailability(0), budgeted);
     attempts.remove().onFailure(CallFailure.TIMEOUT);
 
@@ -103,7 +103,7 @@ class RetryingCallerTest {
 
           @Override
           public void call(
-              Message sent, CallContext context, long timeoutNanos, ReplyHandler handler) {
+              Message sent, RequestContext context, long timeoutNanos, ReplyHandler handler) {
             attempts.add(handler);
           }
         };
@@ -114,6 +114,6 @@ class RetryingCallerTest {
             retries,
             ConcurrencyPool.UNBOUNDED,
             new Metrics())
-        .call(destination, request, CallContext.startingAt(loop.nanoTime()), replies::add);
+        .call(destination, request, RequestContext.DEFAULT, replies::add);
   }
 }

@@ -1,9 +1,9 @@
 package dev.marisol.services.store;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.Timer;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.tier.ServiceStage;
 import java.util.LinkedHashMap;
@@ -22,7 +22,7 @@ final class DelayStage implements ServiceStage {
   }
 
   @Override
-  public void submit(Message request, CallContext context, Work work) {
+  public void submit(Message request, RequestContext context, Work work) {
     Runnable serve =
         () -> {
           queuedWork.remove(work);

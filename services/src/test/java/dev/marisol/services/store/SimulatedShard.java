@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
@@ -49,7 +49,6 @@ final class SimulatedShard {
   private final Metrics[] metrics;
   private final List<RpcClient> clients = new ArrayList<>();
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
-  private final EventLoop clientLoop;
   private long serviceTimeNanos = MILLISECONDS.toNanos(1);
 
   SimulatedShard(long seed, int replicaCount) {
@@ -64,7 +63,6 @@ final class SimulatedShard {
     this.snapshotInterval = snapshotInterval;
     this.metrics = new Metrics[replicaCount];
     Environment clientEnvironment = world.getNode(0).start();
-    this.clientLoop = clientEnvironment.loop();
     for (int replica = 0; replica < replicaCount; replica++) {
       clients.add(new RpcClient(clientEnvironment, getNodeIndex(replica)));
       blockedNodes.add(new HashSet<>());
@@ -199,7 +197,7 @@ final class SimulatedShard {
             onOutcome.accept(failure);
           }
         };
-    CallContext context = CallContext.startingAt(clientLoop.nanoTime());
+    RequestContext context = RequestContext.DEFAULT;
     clients.get(replica).call(request, context, timeoutNanos, handler);
   }
 

@@ -4,8 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
-import dev.marisol.runtime.rpc.CallContext;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import org.junit.jupiter.api.Test;
 
@@ -59,9 +60,14 @@ class SaturationAdmissionTest {
     int shedCount = 0;
     for (int index = 0; index < requestCount; index++) {
       loop.advanceClock(MILLISECONDS.toNanos(1), busyShare);
-      CallContext context =
-          CallContext.startingAt(loop.nanoTime() - MILLISECONDS.toNanos(ageMillis))
-              .withPriority(priority.level());
+      RequestContext context =
+          RequestContext.DEFAULT
+              .withDeadline(
+                  Deadline.of(
+                      loop::nanoTime,
+                      loop.nanoTime() - MILLISECONDS.toNanos(ageMillis),
+                      Deadline.NEVER))
+              .withPriority(priority);
       if (admission.tryAdmit(new ReadAvailability(0), context) == null) {
         shedCount++;
       }

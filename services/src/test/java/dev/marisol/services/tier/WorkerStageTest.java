@@ -5,13 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.QueueDelayLimit;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -144,7 +145,7 @@ class WorkerStageTest {
   }
 
   private AdmissionPolicy createAdmission() {
-    return new MeasuredAdmission(loop, clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE);
+    return new MeasuredAdmission(clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE);
   }
 
   private WorkerStage createStage(double capacity, int serviceMillis, AdmissionPolicy admission) {
@@ -175,7 +176,7 @@ class WorkerStageTest {
     long startNanos = loop.nanoTime();
     stage.submit(
         READ,
-        new CallContext(startNanos, startNanos + SECOND, priority.level(), false),
+        new RequestContext(Deadline.of(loop::nanoTime, startNanos, SECOND), priority, false),
         new ServiceStage.Work() {
           @Override
           public void onServed() {

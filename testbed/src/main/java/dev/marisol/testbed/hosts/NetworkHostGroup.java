@@ -1,10 +1,10 @@
 package dev.marisol.testbed.hosts;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.NettyTransport;
 import dev.marisol.runtime.netty.NetworkFaults;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.Responder;
@@ -119,7 +119,7 @@ public final class NetworkHostGroup implements HostGroup {
     return agreement.result;
   }
 
-  private void receiveAnnouncement(Message message, CallContext context, Responder responder) {
+  private void receiveAnnouncement(Message message, RequestContext context, Responder responder) {
     Announcement announcement = (Announcement) message;
     responder.reply(announcement);
     getAgreement(announcement.key()).addValue(announcement);
@@ -196,7 +196,7 @@ public final class NetworkHostGroup implements HostGroup {
 
       long remainingNanos = lastReplyNanos + timeoutNanos - nowNanos;
       if (remainingNanos > 0) {
-        peer.client.call(announcement, CallContext.startingAt(nowNanos), remainingNanos, this);
+        peer.client.call(announcement, RequestContext.DEFAULT, remainingNanos, this);
       } else {
         peer.markLost();
       }

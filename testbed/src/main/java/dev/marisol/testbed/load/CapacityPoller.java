@@ -3,9 +3,9 @@ package dev.marisol.testbed.load;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.checker.history.RiderHistoryWriter;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -45,7 +45,7 @@ final class CapacityPoller implements ReplyHandler {
 
   private void pollGateway(long intervalNanos) {
     if (!stopped) {
-      CallContext context = CallContext.startingAt(loop.nanoTime());
+      RequestContext context = RequestContext.DEFAULT;
       gateways.get(gateway).call(new StatusMessage.ReadCapacity(), context, TIMEOUT_NANOS, this);
       loop.schedule(intervalNanos, () -> pollGateway(intervalNanos));
     }

@@ -3,9 +3,9 @@ package dev.marisol.testbed.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -70,11 +70,7 @@ final class PacedReader {
       Read read = unsentReads.remove();
       gateways
           .get(gateway)
-          .call(
-              read.createRequest(),
-              CallContext.startingAt(nowNanos),
-              TIMEOUT_NANOS,
-              new OpenRead(read));
+          .call(read.createRequest(), RequestContext.DEFAULT, TIMEOUT_NANOS, new OpenRead(read));
     }
   }
 

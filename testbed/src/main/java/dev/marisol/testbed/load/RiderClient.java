@@ -2,9 +2,9 @@ package dev.marisol.testbed.load;
 
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -77,7 +77,7 @@ final class RiderClient {
 
     void sendAttempt() {
       sendNanos = loop.nanoTime();
-      CallContext context = CallContext.startingAt(sendNanos);
+      RequestContext context = RequestContext.DEFAULT;
       // If no attempt has left this process, the chain sees an original request.
       boolean marked = policy.cooperative() && sentBefore;
       gateways

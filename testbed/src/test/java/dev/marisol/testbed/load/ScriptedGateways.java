@@ -37,7 +37,7 @@ final class ScriptedGateways {
   private Caller createCaller(EventLoop loop, int gateway) {
     return (message, context, timeoutNanos, handler) -> {
       if (message instanceof RiderRequest request) {
-        Call call = new Call(loop.nanoTime(), gateway, request, context.retry());
+        Call call = new Call(loop.nanoTime(), gateway, request, context.isRetry());
         calls.add(call);
         maxOpenCount = Math.max(maxOpenCount, ++openCount);
         loop.schedule(

@@ -3,10 +3,9 @@ package dev.marisol.services.store.replication;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
-import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
@@ -26,7 +25,6 @@ import java.util.random.RandomGenerator;
 final class Peers {
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  private final EventLoop loop;
   private final Map<Member, RpcClient> clients = new LinkedHashMap<>();
   private final List<Member> members;
 
@@ -37,7 +35,6 @@ final class Peers {
       Environment.Replication environment,
       RandomGenerator random,
       Consumer<Member> onDisconnected) {
-    loop = environment.loop();
     for (int replica = 0; replica < identity.replicaCount(); replica++) {
       if (replica != identity.replica()) {
         Member peer = new Member(replica);
@@ -68,7 +65,7 @@ final class Peers {
 
   /** Probes every peer once. A reply is matched to its call, so it cannot predate this one. */
   void probeAll(int minTerm, BiConsumer<Member, ProbeReply> onReply) {
-    CallContext context = CallContext.startingAt(loop.nanoTime());
+    RequestContext context = RequestContext.DEFAULT;
     clients.forEach(
         (peer, client) ->
             client.call(

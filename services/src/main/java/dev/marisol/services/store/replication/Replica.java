@@ -2,9 +2,9 @@ package dev.marisol.services.store.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.services.settings.Topology;
@@ -94,7 +94,7 @@ public final class Replica {
     }
   }
 
-  private void handleMessage(Message message, CallContext callContext, Responder responder) {
+  private void handleMessage(Message message, RequestContext callContext, Responder responder) {
     if (message instanceof Probe probe) {
       if (session != null) {
         session.answerProbe(probe, responder);

@@ -3,10 +3,10 @@ package dev.marisol.services.call;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.QueueDelayLimit;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.Timer;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.StatusMessage.Ping;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * interval without any it is pinged; an unanswered ping makes it suspect, and staying suspect for
  * the hold time makes it down. Only a ping answered within the maximum round trip restores it.
  */
-final class MonitoredPeer extends Peer {
+final class MonitoredEndpoint extends Endpoint {
   private static final long CHECK_NANOS = MILLISECONDS.toNanos(10);
   private static final long DOWN_CHECK_NANOS = MILLISECONDS.toNanos(50);
   private static final long PING_GRACE_NANOS = MILLISECONDS.toNanos(18);
@@ -38,7 +38,7 @@ final class MonitoredPeer extends Peer {
   private boolean isIdle = true;
   private @Nullable Timer idleTimer;
 
-  MonitoredPeer(
+  MonitoredEndpoint(
       Environment environment,
       int nodeIndex,
       QueueDelayLimit limit,
@@ -69,7 +69,8 @@ final class MonitoredPeer extends Peer {
   }
 
   @Override
-  public void call(Message request, CallContext context, long timeoutNanos, ReplyHandler handler) {
+  public void call(
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     super.call(request, context, timeoutNanos, handler);
     startChecking();
   }
@@ -126,7 +127,7 @@ final class MonitoredPeer extends Peer {
       sendPing();
     } else if (nowNanos - silentSinceNanos > PING_GRACE_NANOS + 2 * roundTripNanos) {
       setUnhealthy(Health.SUSPECT);
-      client.getPendingCalls().listHandlers().forEach(ReplyHandler::onPeerSilent);
+      client.getPendingCalls().listHandlers().forEach(ReplyHandler::onEndpointSilent);
     }
     hasReplied = false;
     if (health != Health.HEALTHY || isPinging || client.getPendingCalls().size() > 0) {
@@ -149,7 +150,7 @@ final class MonitoredPeer extends Peer {
     long sentNanos = loop.nanoTime();
     client.call(
         new Ping(),
-        CallContext.startingAt(sentNanos),
+        RequestContext.DEFAULT,
         maxRoundTripNanos,
         new ReplyHandler() {
           @Override

@@ -1,26 +1,24 @@
 package dev.marisol.services.call;
 
 import dev.marisol.controls.Deadline;
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.QueueDelayLimit;
 import dev.marisol.controls.RefillLimiter;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallContext;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.CacheMessage.Miss;
-import dev.marisol.services.tier.CallContexts;
 
 /**
  * A connection to another node, with what is known of its health and backlog. This base class knows
  * only whether the connection is open. It adds each call's round trip to the age of its reply.
  */
-public class Peer implements Caller, RpcClient.Listener {
+public class Endpoint implements Caller, RpcClient.Listener {
   /** {@code SUSPECT} is silence that may yet turn out to be a brief pause. */
   public enum Health {
     HEALTHY,
@@ -30,13 +28,13 @@ public class Peer implements Caller, RpcClient.Listener {
 
   protected final EventLoop loop;
   protected final RpcClient client;
-  private final NanoClock clock;
+
   private final RefillLimiter limiter;
 
-  public Peer(Environment environment, int nodeIndex, QueueDelayLimit limit) {
+  public Endpoint(Environment environment, int nodeIndex, QueueDelayLimit limit) {
     this.loop = environment.loop();
-    this.clock = loop::nanoTime;
-    this.limiter = new RefillLimiter(limit, clock);
+
+    this.limiter = new RefillLimiter(limit, loop::nanoTime);
     this.client =
         new RpcClient(loop, environment.transport(), environment.random(), nodeIndex, this);
   }
@@ -56,10 +54,9 @@ public class Peer implements Caller, RpcClient.Listener {
   }
 
   /** Returns whether the peer may have room for a request with {@code context}. */
-  public final boolean hasHeadroom(CallContext context) {
+  public final boolean hasHeadroom(RequestContext context) {
     return limiter.getBacklogNanos() == 0
-        || limiter.hasHeadroom(
-            CallContexts.toPriority(context), CallContexts.toDeadline(context, clock));
+        || limiter.hasHeadroom(context.priority(), context.deadline());
   }
 
   /** Returns a lower bound on the backlog that the peer last reported. */
@@ -73,7 +70,8 @@ public class Peer implements Caller, RpcClient.Listener {
   }
 
   @Override
-  public void call(Message request, CallContext context, long timeoutNanos, ReplyHandler handler) {
+  public void call(
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     long sentNanos = loop.nanoTime();
     client.call(
         request,
