@@ -26,7 +26,6 @@
     <module>node</module>
     <module>checker</module>
     <module>testbed</module>
-    <module>benchmarks</module>
     <module>examples/jetty-postgres</module>
     <module>examples/snippets</module>
   </modules>

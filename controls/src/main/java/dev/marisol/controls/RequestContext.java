@@ -1,5 +1,6 @@
 package dev.marisol.controls;
 
+import dev.marisol.controls.retry.RetryBudget;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 

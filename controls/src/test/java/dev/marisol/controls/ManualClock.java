@@ -1,26 +1,53 @@
 package dev.marisol.controls;
 
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A clock that moves only when told to. Its origin is negative, as that of nanoTime may be. */
-final class ManualClock implements NanoClock {
+/**
+ * A clock that moves only when told to, and then runs the tasks that are due. Its origin is
+ * negative, as that of nanoTime may be.
+ */
+public final class ManualClock implements Scheduler {
+  private record Task(long dueNanos, long sequence, Runnable action) {}
+
   private final AtomicLong nowNanos = new AtomicLong(-Duration.ofSeconds(3).toNanos());
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
+  private long nextSequence;
 
   @Override
   public long nanoTime() {
     return nowNanos.get();
   }
 
-  void advance(Duration duration) {
-    nowNanos.addAndGet(duration.toNanos());
+  public synchronized void advance(Duration duration) {
+    advanceTo(nanoTime() + duration.toNanos());
   }
 
-  void advanceTo(long nanos) {
+  public synchronized void advanceTo(long nanos) {
+    while (!tasks.isEmpty() && tasks.element().dueNanos() <= nanos) {
+      Task task = tasks.remove();
+      nowNanos.set(task.dueNanos());
+      task.action().run();
+    }
     nowNanos.set(nanos);
   }
 
-  Deadline createDeadline(Duration timeout) {
+  @Override
+  public synchronized Timer schedule(long delayNanos, Runnable action) {
+    Task task = new Task(nanoTime() + Math.max(0, delayNanos), nextSequence++, action);
+    tasks.add(task);
+    return () -> cancelTask(task);
+  }
+
+  private synchronized void cancelTask(Task task) {
+    tasks.remove(task);
+  }
+
+  public Deadline createDeadline(Duration timeout) {
     return Deadline.of(this, nanoTime(), timeout.toNanos());
   }
 }

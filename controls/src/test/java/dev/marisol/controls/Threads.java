@@ -11,17 +11,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Thread helpers for the concurrency tests. */
-final class Threads {
+public final class Threads {
   private static final long TIMEOUT_SECONDS = 60;
 
-  interface SeededTask {
+  public interface SeededTask {
     void run(Random random) throws Exception;
   }
 
   private Threads() {}
 
   /** Runs {@code task} on {@code threadCount} threads at once, and rethrows any failure. */
-  static void runConcurrently(int threadCount, SeededTask task) throws Exception {
+  public static void runConcurrently(int threadCount, SeededTask task) throws Exception {
     CyclicBarrier barrier = new CyclicBarrier(threadCount);
     List<FutureTask<Void>> futures = new ArrayList<>();
     for (int index = 0; index < threadCount; index++) {
@@ -41,7 +41,7 @@ final class Threads {
     }
   }
 
-  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+  public static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - startNanos)

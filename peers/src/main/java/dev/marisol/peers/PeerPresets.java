@@ -2,6 +2,8 @@ package dev.marisol.peers;
 
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Control;
+import dev.marisol.services.settings.ControlSet;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +38,7 @@ public final class PeerPresets {
   public static PeerPreset create(
       String name, ChainSettings settings, int nodeIndex, EventLoop loop) {
     double queueMillis =
-        settings.controls().equals(name) ? ALONE_QUEUE_MILLIS : COMBINED_QUEUE_MILLIS;
+        settings.controls().has(Control.COALESCING) ? COMBINED_QUEUE_MILLIS : ALONE_QUEUE_MILLIS;
     return new PlacedPreset(
         configureLibrary(name, settings.controlParameters(), queueMillis),
         settings,
@@ -54,14 +56,15 @@ public final class PeerPresets {
   }
 
   /**
-   * Checks that {@code controls} can run on a virtual clock. A name that is not a preset passes.
+   * Checks that {@code controls} can run on a virtual clock.
    *
    * @throws IllegalArgumentException naming a parameter that makes the library read the system
    *     clock
    */
-  public static void validateSimulation(String controls, Map<String, String> parameters) {
-    if (LIBRARIES.containsKey(controls)) {
-      configureLibrary(controls, parameters, ALONE_QUEUE_MILLIS).validateSimulation();
+  public static void validateSimulation(ControlSet controls, Map<String, String> parameters) {
+    if (controls.peer() != null) {
+      configureLibrary(controls.peer().getName(), parameters, ALONE_QUEUE_MILLIS)
+          .validateSimulation();
     }
   }
 

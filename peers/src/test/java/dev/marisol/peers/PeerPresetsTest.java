@@ -9,10 +9,11 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
-import dev.marisol.services.tier.AdmissionPolicy;
 import dev.marisol.services.tier.AdmissionPolicy.Ticket;
+import dev.marisol.services.tier.AdmissionPolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -136,11 +137,13 @@ class PeerPresetsTest {
         Map.of("sentinel.breaker", "true", "resilience4j.breaker", "true");
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> PeerPresets.validateSimulation("sentinel", parameters))
+        .isThrownBy(() -> PeerPresets.validateSimulation(ControlSet.parse("sentinel"), parameters))
         .withMessageContaining("sentinel.breaker");
     assertThatNoException()
-        .isThrownBy(() -> PeerPresets.validateSimulation("resilience4j", parameters));
-    assertThatNoException().isThrownBy(() -> PeerPresets.validateSimulation("on", parameters));
+        .isThrownBy(
+            () -> PeerPresets.validateSimulation(ControlSet.parse("resilience4j"), parameters));
+    assertThatNoException()
+        .isThrownBy(() -> PeerPresets.validateSimulation(ControlSet.parse("on"), parameters));
   }
 
   @ParameterizedTest
@@ -199,7 +202,7 @@ class PeerPresetsTest {
             stage,
             stage,
             new ChainSettings.Cache(SECOND, SECOND, true, 10),
-            name,
+            ControlSet.parse(name),
             parameters);
     return PeerPresets.create(name, settings, TOPOLOGY.getStoreIndex(0, 0), world.getLoop());
   }

@@ -1,12 +1,12 @@
 package dev.marisol.runtime;
 
-/** A thread of control with a monotonic clock. Only {@link #execute} is thread-safe. */
-public interface EventLoop {
-  /** Returns monotonic nanoseconds. The origin differs between processes. */
-  long nanoTime();
+import dev.marisol.controls.Scheduler;
 
-  /** Runs {@code task} on this loop, no sooner than {@code delayNanos} from now. */
-  Timer schedule(long delayNanos, Runnable task);
+/**
+ * A thread of control with a monotonic clock, whose origin differs between processes. Only {@link
+ * #execute} is thread-safe.
+ */
+public interface EventLoop extends Scheduler {
 
   /** Runs {@code task} on this loop after the current task, in submission order. */
   void execute(Runnable task);

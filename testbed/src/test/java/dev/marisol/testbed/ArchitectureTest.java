@@ -26,7 +26,7 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @CsvSource({
-    "runtime, runtime",
+    "runtime, controls runtime",
     "services, controls runtime services",
     "peers, controls runtime services peers",
     "node, controls runtime services peers node",

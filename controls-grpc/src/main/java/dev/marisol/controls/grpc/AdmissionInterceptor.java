@@ -4,7 +4,7 @@ import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.WorkerGate;
+import dev.marisol.controls.admission.WorkerGate;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;

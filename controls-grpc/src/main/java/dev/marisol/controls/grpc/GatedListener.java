@@ -1,9 +1,9 @@
 package dev.marisol.controls.grpc;
 
-import dev.marisol.controls.Permit;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.ShedReason;
-import dev.marisol.controls.WorkerGate;
+import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.WorkerGate;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;

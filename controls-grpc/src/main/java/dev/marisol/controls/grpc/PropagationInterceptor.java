@@ -3,7 +3,7 @@ package dev.marisol.controls.grpc;
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.RetryBudget;
+import dev.marisol.controls.retry.RetryBudget;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;

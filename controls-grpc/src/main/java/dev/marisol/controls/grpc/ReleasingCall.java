@@ -1,6 +1,6 @@
 package dev.marisol.controls.grpc;
 
-import dev.marisol.controls.Permit;
+import dev.marisol.controls.admission.Permit;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;

@@ -1,8 +1,8 @@
 package dev.marisol.controls.micrometer;
 
-import dev.marisol.controls.AdmissionController;
 import dev.marisol.controls.Mode;
-import dev.marisol.controls.ShedReason;
+import dev.marisol.controls.admission.AdmissionController;
+import dev.marisol.controls.admission.ShedReason;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

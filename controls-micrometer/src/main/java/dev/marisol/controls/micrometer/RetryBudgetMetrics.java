@@ -1,6 +1,6 @@
 package dev.marisol.controls.micrometer;
 
-import dev.marisol.controls.RetryBudget;
+import dev.marisol.controls.retry.RetryBudget;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

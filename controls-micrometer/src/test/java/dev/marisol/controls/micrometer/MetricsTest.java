@@ -2,12 +2,12 @@ package dev.marisol.controls.micrometer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.marisol.controls.AdmissionController;
 import dev.marisol.controls.Deadline;
-import dev.marisol.controls.Permit;
 import dev.marisol.controls.Priority;
-import dev.marisol.controls.QueueDelayLimit;
-import dev.marisol.controls.RetryBudget;
+import dev.marisol.controls.admission.AdmissionController;
+import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.retry.RetryBudget;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package dev.marisol.controls.servlet;
 
 import dev.marisol.controls.ContextHeaders;
-import dev.marisol.controls.Permit;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.ShedReason;
-import dev.marisol.controls.WorkerGate;
+import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.WorkerGate;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpFilter;

@@ -1,6 +1,6 @@
 package dev.marisol.controls.servlet;
 
-import dev.marisol.controls.Permit;
+import dev.marisol.controls.admission.Permit;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 

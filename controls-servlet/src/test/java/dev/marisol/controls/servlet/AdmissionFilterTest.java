@@ -3,10 +3,10 @@ package dev.marisol.controls.servlet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.ContextHeaders;
-import dev.marisol.controls.Permit;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.WorkerGate;
+import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.WorkerGate;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.http.HttpServlet;

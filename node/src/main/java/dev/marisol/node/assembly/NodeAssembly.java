@@ -1,9 +1,9 @@
 package dev.marisol.node.assembly;
 
 import dev.marisol.controls.Mode;
-import dev.marisol.controls.PopularityEstimator;
-import dev.marisol.controls.QueueDelayLimit;
-import dev.marisol.controls.RetryBudget;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.cache.PopularityEstimator;
+import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.peers.PeerPreset;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.runtime.Environment;
@@ -25,6 +25,8 @@ import dev.marisol.services.gateway.Balancer;
 import dev.marisol.services.gateway.GatewayService;
 import dev.marisol.services.gateway.SendWindow;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Control;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.store.StoreService;
 import dev.marisol.services.tier.AdmissionPolicy;
@@ -75,15 +77,15 @@ public final class NodeAssembly {
     this.tier = settings.topology().getTier(nodeIndex);
     this.environment = environment;
     this.loop = environment.loop();
-    this.controls = ControlSet.parse(settings.controls());
+    this.controls = settings.controls();
     this.peer =
         controls.peer() == null
             ? null
-            : PeerPresets.create(controls.peer(), settings, nodeIndex, loop);
+            : PeerPresets.create(controls.peer().getName(), settings, nodeIndex, loop);
     this.limit =
         new QueueDelayLimit(
             Duration.ofNanos(settings.riderTimeoutNanos()),
-            ControlSet.getSlowdownTolerance(settings.controlParameters()),
+            ControlParameters.getSlowdownTolerance(settings.controlParameters()),
             QueueDelayLimit.DEFAULT.promptShedTime());
     this.deadlines =
         controls.has(Control.DEADLINES) ? DeadlinePolicy.END_TO_END : DeadlinePolicy.PER_ATTEMPT;
@@ -208,7 +210,7 @@ public final class NodeAssembly {
     RetryPolicy retries =
         controls.has(Control.RETRY_BUDGET)
             ? new RetryPolicy.Budgeted(
-                new RetryBudget(retryRatio, RETRY_CREDIT_LIFETIME, loop::nanoTime), metrics)
+                new RetryBudget(retryRatio, RETRY_CREDIT_LIFETIME, loop), metrics)
             : RetryPolicy.ALWAYS;
     // A shared lookup must not wait for a slot, since the reads that wait for it hold the slots.
     ConcurrencyPool retryPool = controls.has(Control.COALESCING) ? ConcurrencyPool.UNBOUNDED : pool;

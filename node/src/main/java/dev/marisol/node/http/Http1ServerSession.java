@@ -3,7 +3,7 @@ package dev.marisol.node.http;
 import static dev.marisol.node.http.HttpLimits.MAX_REQUEST_BODY_BYTES;
 import static dev.marisol.node.http.HttpLimits.MAX_REQUEST_LINE_BYTES;
 
-import dev.marisol.runtime.Timer;
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.Sockets;
 import io.netty.buffer.Unpooled;

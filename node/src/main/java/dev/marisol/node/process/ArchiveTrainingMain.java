@@ -1,6 +1,7 @@
 package dev.marisol.node.process;
 
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -14,7 +15,7 @@ final class ArchiveTrainingMain {
   /** The store replica writes to the working directory. */
   public static void main(String[] arguments) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::haltOnFailure);
-    ChainSettings settings = SmallChain.createSettings("on");
+    ChainSettings settings = SmallChain.createSettings(ControlSet.ON);
     int nodeCount = settings.topology().countNodes();
     NodeCommand command = new NodeCommand.SetConditions(1, 0, Set.of(), 0);
     for (int nodeIndex = nodeCount - 1; nodeIndex >= 0; nodeIndex--) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.Map;
 final class SmallChain {
   private SmallChain() {}
 
-  static ChainSettings createSettings(String controls) {
+  static ChainSettings createSettings(ControlSet controls) {
     var calls = new ChainSettings.Calls(MILLISECONDS.toNanos(500), 3, 0);
     var stage = new ChainSettings.Stage(0, MILLISECONDS.toNanos(1), 512, SECONDS.toNanos(10));
     return new ChainSettings(

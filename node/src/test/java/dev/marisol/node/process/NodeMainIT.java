@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Node processes, driven only through their pipes and ports. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeMainIT {
-  private static final ChainSettings SETTINGS = SmallChain.createSettings("on");
+  private static final ChainSettings SETTINGS = SmallChain.createSettings(ControlSet.ON);
   private static final int GATEWAY = 0;
   private static final int STORE = 3;
   private static final String BOOKING_PATH = "/v1/trains/1/days/2/bookings/first";

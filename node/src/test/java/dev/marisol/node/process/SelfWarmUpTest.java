@@ -3,6 +3,7 @@ package dev.marisol.node.process;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -11,7 +12,7 @@ class SelfWarmUpTest {
   @ParameterizedTest
   @EnumSource(names = {"GATEWAY", "BOOKING", "CACHE"})
   void exercisesTheSuccessPath(Tier tier) {
-    assertThat(SelfWarmUp.run(SmallChain.createSettings("off"), tier, MINUTES.toNanos(1)))
+    assertThat(SelfWarmUp.run(SmallChain.createSettings(ControlSet.OFF), tier, MINUTES.toNanos(1)))
         .isGreaterThan(1000);
   }
 }

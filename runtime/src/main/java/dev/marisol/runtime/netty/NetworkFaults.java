@@ -1,7 +1,7 @@
 package dev.marisol.runtime.netty;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;

@@ -1,6 +1,6 @@
 package dev.marisol.runtime.netty;
 
-import dev.marisol.runtime.Timer;
+import dev.marisol.controls.Timer;
 import java.util.TreeSet;
 
 /** Scheduled tasks, ordered by deadline and then by submission. Confined to one thread. */

@@ -1,7 +1,7 @@
 package dev.marisol.runtime.rpc;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

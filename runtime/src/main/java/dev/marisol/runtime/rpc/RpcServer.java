@@ -20,7 +20,7 @@ public final class RpcServer {
 
   /** Creates a server whose replies each carry the current value of {@code backlogNanos}. */
   public RpcServer(EventLoop loop, RequestHandler handler, LongSupplier backlogNanos) {
-    this.clock = loop::nanoTime;
+    this.clock = loop;
     this.handler = handler;
     this.backlogNanos = backlogNanos;
   }

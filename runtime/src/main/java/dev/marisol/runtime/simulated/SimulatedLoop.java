@@ -1,7 +1,7 @@
 package dev.marisol.runtime.simulated;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -3,9 +3,9 @@ package dev.marisol.services.availability;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.Timer;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.call.ShardClient;

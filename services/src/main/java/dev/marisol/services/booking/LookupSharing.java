@@ -1,7 +1,7 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.controls.RequestCoalescer;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.cache.RequestCoalescer;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.tier.Metric;

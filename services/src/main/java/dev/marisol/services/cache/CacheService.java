@@ -1,7 +1,7 @@
 package dev.marisol.services.cache;
 
-import dev.marisol.controls.QueueDelayLimit;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;

@@ -2,9 +2,9 @@ package dev.marisol.services.call;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
-import dev.marisol.controls.QueueDelayLimit;
-import dev.marisol.controls.RefillLimiter;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.cache.RefillLimiter;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -34,7 +34,7 @@ public class Endpoint implements Caller, RpcClient.Listener {
   public Endpoint(Environment environment, int nodeIndex, QueueDelayLimit limit) {
     this.loop = environment.loop();
 
-    this.limiter = new RefillLimiter(limit, loop::nanoTime);
+    this.limiter = new RefillLimiter(limit, loop);
     this.client =
         new RpcClient(loop, environment.transport(), environment.random(), nodeIndex, this);
   }

@@ -2,7 +2,7 @@ package dev.marisol.services.call;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.controls.QueueDelayLimit;
+import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.services.tier.Metrics;
 

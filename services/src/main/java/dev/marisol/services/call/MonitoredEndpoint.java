@@ -2,11 +2,11 @@ package dev.marisol.services.call;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.controls.QueueDelayLimit;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Timer;
+import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.Timer;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.StatusMessage.Ping;

@@ -1,7 +1,7 @@
 package dev.marisol.services.call;
 
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.RetryBudget;
+import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;

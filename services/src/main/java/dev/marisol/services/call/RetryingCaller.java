@@ -1,7 +1,7 @@
 package dev.marisol.services.call;
 
-import dev.marisol.controls.QueueDelayLimit;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;

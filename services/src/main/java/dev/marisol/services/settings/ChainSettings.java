@@ -5,7 +5,6 @@ import java.util.Map;
 /**
  * The settings that every node of a run shares, after scaling.
  *
- * @param controls a name that {@code ControlSet.parse} accepts
  * @param controlParameters options of controls and peer presets, by name
  */
 public record ChainSettings(
@@ -20,7 +19,7 @@ public record ChainSettings(
     Stage cacheStage,
     Stage storeStage,
     Cache cache,
-    String controls,
+    ControlSet controls,
     Map<String, String> controlParameters) {
 
   /** The calls that a tier makes to the next one. {@code timeoutNanos} is per attempt. */

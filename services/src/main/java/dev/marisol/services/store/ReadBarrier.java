@@ -2,8 +2,8 @@ package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.Timer;
 import dev.marisol.services.protocol.Refusal;
 import java.util.ArrayDeque;
 import java.util.Queue;

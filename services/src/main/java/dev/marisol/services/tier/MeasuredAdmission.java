@@ -1,10 +1,11 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.AdmissionController;
 import dev.marisol.controls.Mode;
-import dev.marisol.controls.Permit;
-import dev.marisol.controls.QueueDelayLimit;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.AdmissionController;
+import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.PopularityEstimator;
 import dev.marisol.controls.Priority;
+import dev.marisol.controls.cache.PopularityEstimator;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import java.util.random.RandomGenerator;

@@ -13,6 +13,7 @@ import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metrics;
@@ -142,7 +143,7 @@ class AvailabilityCacheTest {
             stage,
             stage,
             new ChainSettings.Cache(TTL_NANOS, 2 * SECOND, true, 2),
-            "on",
+            ControlSet.ON,
             Map.of());
     return new AvailabilityCache(settings, environment, new Metrics(), 2);
   }

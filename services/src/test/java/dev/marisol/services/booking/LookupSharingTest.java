@@ -48,7 +48,7 @@ class LookupSharingTest {
     long startNanos = loop.nanoTime() - ageNanos;
     sharing.share(
         7,
-        RequestContext.DEFAULT.withDeadline(Deadline.of(loop::nanoTime, startNanos, TIMEOUT_NANOS)),
+        RequestContext.DEFAULT.withDeadline(Deadline.of(loop, startNanos, TIMEOUT_NANOS)),
         (context, onResult) -> {
           contexts.add(context);
           lookups.add(onResult);

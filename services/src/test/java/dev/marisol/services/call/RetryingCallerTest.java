@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.RetryBudget;
+import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -31,7 +31,7 @@ class RetryingCallerTest {
   private final ManualLoop loop = new ManualLoop();
   private final ArrayDeque<ReplyHandler> attempts = new ArrayDeque<>();
   private final List<Message> replies = new ArrayList<>();
-  private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), loop::nanoTime);
+  private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), loop);
   private final RetryPolicy budgeted = new RetryPolicy.Budgeted(budget, new Metrics());
 
   @Test

@@ -1,9 +1,9 @@
 package dev.marisol.services.store;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.Timer;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.tier.ServiceStage;
 import java.util.LinkedHashMap;

@@ -14,10 +14,11 @@ import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
-import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.replication.ReplicationCodec;
@@ -91,7 +92,19 @@ final class SimulatedShard {
                 replication.storage()));
     ChainSettings settings =
         new ChainSettings(
-            0, topology, INVENTORY, 0, null, null, null, null, null, null, null, "off", Map.of());
+            0,
+            topology,
+            INVENTORY,
+            0,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            ControlSet.OFF,
+            Map.of());
     metrics[replica] = new Metrics();
     StoreService service =
         new StoreService(

@@ -1,7 +1,7 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.Timer;
 
 /** An event loop whose clock, lag and busy time the test sets. It runs no tasks. */
 public final class ManualLoop implements EventLoop {

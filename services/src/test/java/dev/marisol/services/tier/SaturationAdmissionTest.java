@@ -64,7 +64,7 @@ class SaturationAdmissionTest {
           RequestContext.DEFAULT
               .withDeadline(
                   Deadline.of(
-                      loop::nanoTime,
+                      loop,
                       loop.nanoTime() - MILLISECONDS.toNanos(ageMillis),
                       Deadline.NEVER))
               .withPriority(priority);

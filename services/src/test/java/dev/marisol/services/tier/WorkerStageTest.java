@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
-import dev.marisol.controls.QueueDelayLimit;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -176,7 +176,7 @@ class WorkerStageTest {
     long startNanos = loop.nanoTime();
     stage.submit(
         READ,
-        new RequestContext(Deadline.of(loop::nanoTime, startNanos, SECOND), priority, false),
+        new RequestContext(Deadline.of(loop, startNanos, SECOND), priority, false),
         new ServiceStage.Work() {
           @Override
           public void onServed() {

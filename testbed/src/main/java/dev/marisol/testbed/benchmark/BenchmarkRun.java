@@ -1,5 +1,6 @@
 package dev.marisol.testbed.benchmark;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.OutputDirectory;
@@ -14,7 +15,7 @@ import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 
 /** One scenario, with its seed, under one control set. */
-public record BenchmarkRun(Scenario scenario, String controls) {
+public record BenchmarkRun(Scenario scenario, ControlSet controls) {
   /** The output directory of a finished run, and the exit status that it would have on its own. */
   public record Outcome(Path directory, int exitStatus) {}
 
@@ -29,7 +30,7 @@ public record BenchmarkRun(Scenario scenario, String controls) {
         OutputDirectory.createUnique(
             parent, scenario.name() + "_" + controls + "_" + scenario.seed());
     OutputDirectory.writeScenario(directory, scenario);
-    Path runDirectory = Files.createDirectory(directory.resolve(controls));
+    Path runDirectory = Files.createDirectory(directory.resolve(controls.name()));
     runner.run(scenario, controls, runDirectory, ProgressListener.SILENT);
     int exitStatus;
     try (PrintWriter summary =

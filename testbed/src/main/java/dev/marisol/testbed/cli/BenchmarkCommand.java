@@ -1,6 +1,6 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.peers.PeerPresets;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.benchmark.BenchmarkRun;
 import dev.marisol.testbed.benchmark.BenchmarkTable;
 import dev.marisol.testbed.benchmark.ResultReader;
@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -54,10 +53,7 @@ final class BenchmarkCommand implements Callable<Integer> {
       hideParamSyntax = true,
       description =
           ControlLists.SYNTAX + " Default: off, on, on-without-deferred-expiry and every peer.")
-  private List<String> controlNames =
-      Stream.concat(
-              Stream.of("off", "on", "on-without-deferred-expiry"), PeerPresets.getNames().stream())
-          .toList();
+  private List<ControlSet> controlSets = ControlSet.parseAll("off", "industry", "on");
 
   @Option(names = "--simulate", description = "Runs on a virtual clock, several at a time.")
   private boolean simulated;
@@ -119,8 +115,8 @@ final class BenchmarkCommand implements Callable<Integer> {
             simulated
                 ? seeded.resolve()
                 : overrides.resolveForMachine(seeded, spec.commandLine().getOut());
-        ControlLists.validateNames(spec.commandLine(), controlNames, scenario, simulated);
-        controlNames.forEach(controls -> runs.add(new BenchmarkRun(scenario, controls)));
+        ControlLists.validateSets(spec.commandLine(), controlSets, scenario, simulated);
+        controlSets.forEach(controls -> runs.add(new BenchmarkRun(scenario, controls)));
       }
     }
     return runs;

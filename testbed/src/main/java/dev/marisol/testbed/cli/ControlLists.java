@@ -1,7 +1,7 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.node.assembly.ControlSet;
 import dev.marisol.peers.PeerPresets;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.List;
 import picocli.CommandLine;
@@ -10,22 +10,30 @@ import picocli.CommandLine.ParameterException;
 /** Checks the value of {@code --controls} before anything starts. */
 final class ControlLists {
   static final String SYNTAX =
-      "Comma-separated: off, on, on-without-CONTROL, off-with-CONTROL, a peer (netflix,"
-          + " resilience4j, sentinel) or on-with-PEER.";
+      "Comma-separated: off, on, industry or a peer (netflix, resilience4j, sentinel), each"
+          + " optionally followed by -with-A+B or -without-A+B.";
 
   private ControlLists() {}
 
-  static void validateNames(
-      CommandLine command, List<String> names, Scenario scenario, boolean simulated) {
-    if (names.isEmpty() || names.stream().distinct().count() < names.size()) {
+  static ControlSet parseEntry(String name) {
+    try {
+      return ControlSet.parse(name);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
+  }
+
+  static void validateSets(
+      CommandLine command, List<ControlSet> sets, Scenario scenario, boolean simulated) {
+    if (sets.isEmpty() || sets.stream().distinct().count() < sets.size()) {
       throw new ParameterException(
-          command, "--controls must list one or more distinct entries, got " + names);
+          command, "--controls must list one or more distinct entries, got " + sets);
     }
     try {
-      for (String name : names) {
-        String peer = ControlSet.parse(name).peer();
-        if (simulated && peer != null) {
-          PeerPresets.validateSimulation(peer, scenario.controlParameters());
+      for (ControlSet set : sets) {
+
+        if (simulated) {
+          PeerPresets.validateSimulation(set, scenario.controlParameters());
         }
       }
     } catch (IllegalArgumentException e) {

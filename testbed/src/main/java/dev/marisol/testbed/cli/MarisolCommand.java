@@ -1,6 +1,7 @@
 package dev.marisol.testbed.cli;
 
 import dev.marisol.checker.history.HistoryFormatException;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.ScenarioException;
 import dev.marisol.testbed.up.BadRequestException;
 import java.io.IOException;
@@ -72,6 +73,7 @@ public final class MarisolCommand {
     try {
       return commandLine
           .setExpandAtFiles(false)
+          .registerConverter(ControlSet.class, ControlLists::parseEntry)
           .setParameterExceptionHandler(MarisolCommand::reportUsageError)
           .setExecutionExceptionHandler(MarisolCommand::reportFailure)
           .execute(arguments);

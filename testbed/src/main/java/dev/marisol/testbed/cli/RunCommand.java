@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
@@ -44,7 +45,7 @@ final class RunCommand implements Callable<Integer> {
       split = ",",
       hideParamSyntax = true,
       description = ControlLists.SYNTAX + " Default: off,on.")
-  private List<String> controlNames = List.of("off", "on");
+  private List<ControlSet> controlSets = ControlSet.parseAll("off", "on");
 
   @Option(names = "--simulate", description = "Runs in one process on a virtual clock.")
   private boolean simulated;
@@ -61,10 +62,10 @@ final class RunCommand implements Callable<Integer> {
         simulated || hostOptions != null
             ? scenarioOptions.loadDocument().resolve()
             : scenarioOptions.resolveForMachine(out);
-    ControlLists.validateNames(spec.commandLine(), controlNames, scenario, simulated);
+    ControlLists.validateSets(spec.commandLine(), controlSets, scenario, simulated);
     ChainRunner runner = createRunner(scenario);
     Path directory = output.createDirectory(scenario.name());
-    OutputDirectory.archiveRuns(directory, controlNames);
+    OutputDirectory.archiveRuns(directory, controlSets.stream().map(ControlSet::name).toList());
     OutputDirectory.writeScenario(directory, scenario);
     out.printf(
         "%s: %,.0f requests/s on %d %s, scale %s, seed %d. Output: %s%n",
@@ -79,9 +80,9 @@ final class RunCommand implements Callable<Integer> {
       MachineSizing.describeShortage(scenario, Machine.detectLocal()).ifPresent(out::println);
     }
     List<Path> runDirectories = new ArrayList<>();
-    for (String controls : controlNames) {
+    for (ControlSet controls : controlSets) {
       out.printf("%nControls %s%n", controls);
-      Path runDirectory = Files.createDirectory(directory.resolve(controls));
+      Path runDirectory = Files.createDirectory(directory.resolve(controls.name()));
       runner.run(scenario, controls, runDirectory, new ProgressPrinter(out));
       runDirectories.add(runDirectory);
     }

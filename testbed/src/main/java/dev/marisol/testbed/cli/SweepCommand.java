@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.OutputDirectory;
@@ -71,7 +72,7 @@ final class SweepCommand implements Callable<Integer> {
       split = ",",
       hideParamSyntax = true,
       description = ControlLists.SYNTAX + " Default: off,on.")
-  private List<String> controlNames = List.of("off", "on");
+  private List<ControlSet> controlSets = ControlSet.parseAll("off", "on");
 
   @Option(
       names = "--no-early-stop",
@@ -129,14 +130,14 @@ final class SweepCommand implements Callable<Integer> {
   private SweepPlan createPlan() {
     ScenarioDocument document = scenarioOptions.loadDocument();
     Scenario scenario = document.resolve();
-    ControlLists.validateNames(spec.commandLine(), controlNames, scenario, true);
+    ControlLists.validateSets(spec.commandLine(), controlSets, scenario, true);
     batch.requireInRange("--confirm-random", randomPointCount, 0);
     return new SweepPlan(
         document,
         xAxis == null ? SweepPlan.createDefaultX(document) : Axis.parse(xAxis),
         yAxis == null ? SweepPlan.createDefaultY(document) : Axis.parse(yAxis),
         batch.requireInRange("--rows", rowCount, 0),
-        controlNames,
+        controlSets,
         batch.listSeeds(scenario.seed()));
   }
 

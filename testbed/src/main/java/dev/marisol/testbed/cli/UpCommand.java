@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.up.InteractiveCluster;
@@ -32,7 +33,7 @@ final class UpCommand implements Callable<Integer> {
       names = "--controls",
       paramLabel = "NAME",
       description = "off, on, or another entry that run accepts. Default: on.")
-  private String controls = "on";
+  private ControlSet controls = ControlSet.ON;
 
   @Mixin private OutputOption output = new OutputOption();
 
@@ -42,7 +43,7 @@ final class UpCommand implements Callable<Integer> {
     // The scenario's faults are not applied, so they may name nodes that this topology lacks.
     ScenarioDocument document = scenarioOptions.loadDocument().withoutFaults();
     Scenario scenario = scenarioOptions.getOverrides().resolveForMachine(document, out);
-    ControlLists.validateNames(spec.commandLine(), List.of(controls), scenario, false);
+    ControlLists.validateSets(spec.commandLine(), List.of(controls), scenario, false);
     new InteractiveCluster(scenario, controls, output.createDirectory("up"), out).serve();
     return ExitStatus.EXPECTED;
   }

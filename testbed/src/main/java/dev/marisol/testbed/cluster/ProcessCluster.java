@@ -6,6 +6,7 @@ import dev.marisol.node.process.NodeEvent;
 import dev.marisol.node.process.NodeLaunch;
 import dev.marisol.node.process.NodeProtocol;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.fault.ClusterControl;
@@ -46,7 +47,7 @@ public final class ProcessCluster implements ClusterControl {
   public ProcessCluster(
       ProcessGroup group,
       Scenario scenario,
-      String controls,
+      ControlSet controls,
       ClusterLayout layout,
       Path directory) {
     this.group = group;

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.cluster;
 
 import dev.marisol.node.process.JvmCommand;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.load.GeneratorCommand;
 import dev.marisol.testbed.load.GeneratorEvent;
@@ -36,11 +37,11 @@ final class ProcessLoad implements LoadControl {
   /**
    * Returns the number of generators on all hosts together; each generator host has one or more.
    */
-  static int countGenerators(Scenario scenario, String controls, ClusterLayout layout) {
+  static int countGenerators(Scenario scenario, ControlSet controls, ClusterLayout layout) {
     return Math.max(layout.generatorHostCount(), KeyPartition.countGenerators(scenario, controls));
   }
 
-  CompletableFuture<Void> startGenerators(String controls, Path runDirectory) {
+  CompletableFuture<Void> startGenerators(ControlSet controls, Path runDirectory) {
     int generatorCount = countGenerators(scenario, controls, layout);
     return Futures.runAll(
         layout.listLocalGenerators(generatorCount),

@@ -2,6 +2,7 @@ package dev.marisol.testbed.cluster;
 
 import dev.marisol.checker.events.EventLogWriter;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.hosts.HostList;
@@ -35,7 +36,8 @@ public final class ProcessRunner implements ChainRunner {
   }
 
   @Override
-  public void run(Scenario scenario, String controls, Path runDirectory, ProgressListener listener)
+  public void run(
+      Scenario scenario, ControlSet controls, Path runDirectory, ProgressListener listener)
       throws IOException, InterruptedException {
     try (PortLease ports = new PortLease()) {
       ClusterLayout layout =
@@ -66,7 +68,7 @@ public final class ProcessRunner implements ChainRunner {
 
   private record Run(
       Scenario scenario,
-      String controls,
+      ControlSet controls,
       Path directory,
       ProgressListener listener,
       ClusterLayout layout,

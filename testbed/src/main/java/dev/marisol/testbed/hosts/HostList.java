@@ -2,6 +2,7 @@ package dev.marisol.testbed.hosts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Topology;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -75,9 +76,9 @@ public record HostList(
    * Returns the token of one run. Hosts that differ in their secret, host list, controls or
    * scenario get different tokens, and so never connect to each other.
    */
-  public String deriveRunToken(String controls, String scenarioYaml) {
+  public String deriveRunToken(ControlSet controls, String scenarioYaml) {
     String input =
-        String.join("\0", token, names + "/" + generatorHostCount, controls, scenarioYaml);
+        String.join("\0", token, names + "/" + generatorHostCount, controls.name(), scenarioYaml);
     try {
       return HexFormat.of()
           .formatHex(MessageDigest.getInstance("SHA-256").digest(input.getBytes(UTF_8)));

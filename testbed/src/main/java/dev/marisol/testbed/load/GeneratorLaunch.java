@@ -1,6 +1,7 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.node.process.NodeAddress;
+import dev.marisol.services.settings.ControlSet;
 import java.util.List;
 
 /**
@@ -13,7 +14,7 @@ import java.util.List;
  */
 public record GeneratorLaunch(
     String scenarioYaml,
-    String controls,
+    ControlSet controls,
     KeyPartition partition,
     List<NodeAddress> gateways,
     String runDirectory) {

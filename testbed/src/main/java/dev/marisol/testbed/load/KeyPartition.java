@@ -1,5 +1,6 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.HashCommon;
 
@@ -30,10 +31,10 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   }
 
   /** Returns how many generator processes a run with the control set {@code controls} needs. */
-  public static int countGenerators(Scenario scenario, String controls) {
+  public static int countGenerators(Scenario scenario, ControlSet controls) {
     double peakRate = OfferedLoad.fromScenario(scenario).getPeakRate();
     int count = Math.max(1, (int) Math.ceil(peakRate / RATE_PER_GENERATOR));
-    if (!controls.equals("on") || !scenario.rider().cooperative()) {
+    if (!controls.equals(ControlSet.ON) || !scenario.rider().cooperative()) {
       return count;
     }
     int denseCount = (int) Math.ceil(peakRate / DENSE_RATE_PER_GENERATOR);

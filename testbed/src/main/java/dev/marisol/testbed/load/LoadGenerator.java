@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -44,7 +45,7 @@ public final class LoadGenerator {
       EventLoop loop,
       List<? extends Caller> gateways,
       Scenario scenario,
-      String controls,
+      ControlSet controls,
       KeyPartition partition,
       RiderHistoryWriter history) {
     this.loop = loop;

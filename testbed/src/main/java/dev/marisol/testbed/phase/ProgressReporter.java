@@ -3,6 +3,7 @@ package dev.marisol.testbed.phase;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.samples.ClusterSamples;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.run.ProgressListener;
@@ -30,7 +31,8 @@ final class ProgressReporter {
     this.context = context;
     this.injector = injector;
     this.listener = listener;
-    samples = new ClusterSamples(RunDescriptions.describeRun(scenario, "", false, 1, 1));
+    samples =
+        new ClusterSamples(RunDescriptions.describeRun(scenario, ControlSet.OFF, false, 1, 1));
   }
 
   /** Must precede the start of the recording, whose first samples are the baseline. */

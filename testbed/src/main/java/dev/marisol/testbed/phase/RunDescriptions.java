@@ -3,6 +3,7 @@ package dev.marisol.testbed.phase;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
@@ -15,15 +16,19 @@ import java.util.stream.IntStream;
 public final class RunDescriptions {
   private RunDescriptions() {}
 
-  /** Describes a run with the control set named {@code controls}; counts are over all hosts. */
+  /** Describes a run with {@code controls}; counts are over all hosts. */
   public static RunDescription describeRun(
-      Scenario scenario, String controls, boolean simulated, int hostCount, int generatorCount) {
-    String expectedVerdict = scenario.expectedVerdicts().get(controls);
+      Scenario scenario,
+      ControlSet controls,
+      boolean simulated,
+      int hostCount,
+      int generatorCount) {
+    String expectedVerdict = scenario.expectedVerdicts().get(controls.name());
     Topology topology = scenario.topology();
     ChainSettings settings = scenario.toChainSettings(controls);
     return new RunDescription(
         scenario.name(),
-        controls,
+        controls.name(),
         scenario.seed(),
         scenario.scale(),
         simulated,

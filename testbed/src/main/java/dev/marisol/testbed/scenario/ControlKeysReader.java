@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario;
 
-import dev.marisol.node.assembly.ControlSet;
+import dev.marisol.node.assembly.ControlParameters;
+import dev.marisol.services.settings.ControlSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ final class ControlKeysReader {
     Map<String, String> parameters = new TreeMap<>();
     collectParameters(section, "", parameters);
     try {
-      ControlSet.validateParameters(parameters);
+      ControlParameters.validateParameters(parameters);
     } catch (IllegalArgumentException e) {
       throw new ScenarioException(
           section.value().origin() + ": " + section.path() + ": " + e.getMessage(), e);

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario;
 
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -115,7 +116,7 @@ public record Scenario(
   }
 
   /** Returns the settings of every node for a run with the control set named {@code controls}. */
-  public ChainSettings toChainSettings(String controls) {
+  public ChainSettings toChainSettings(ControlSet controls) {
     return new ChainSettings(
         seed,
         topology,

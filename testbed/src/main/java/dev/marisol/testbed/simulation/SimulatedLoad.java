@@ -5,6 +5,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.load.KeyPartition;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.load.LoadGenerator;
@@ -24,7 +25,7 @@ final class SimulatedLoad implements LoadControl {
   SimulatedLoad(
       SimulatedWorld world,
       Scenario scenario,
-      String controls,
+      ControlSet controls,
       RiderHistoryWriter history,
       SimulationHooks hooks) {
     this.world = world;

@@ -5,6 +5,7 @@ import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.load.CachePreload;
 import dev.marisol.testbed.phase.RunContext;
@@ -44,7 +45,8 @@ public final class SimulatedRunner implements ChainRunner {
   }
 
   @Override
-  public void run(Scenario scenario, String controls, Path runDirectory, ProgressListener listener)
+  public void run(
+      Scenario scenario, ControlSet controls, Path runDirectory, ProgressListener listener)
       throws IOException, InterruptedException {
     PeerPresets.validateSimulation(controls, scenario.controlParameters());
     RunDescription description = RunDescriptions.describeRun(scenario, controls, true, 1, 1);

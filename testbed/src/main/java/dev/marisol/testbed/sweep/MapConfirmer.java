@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Confirmation;
@@ -79,7 +80,8 @@ public record MapConfirmer(
       }
     }
     Scenario real = machineSizing.apply(realPlan.createPoint(point.x(), point.y(), worstSeed));
-    PointClassifier.Outcome realOutcome = processes.classifyPoint(real, point.controls());
+    PointClassifier.Outcome realOutcome =
+        processes.classifyPoint(real, ControlSet.parse(point.controls()));
     return new Confirmation(
         point.controls(),
         point.x(),
@@ -93,7 +95,8 @@ public record MapConfirmer(
   private PointClassifier.Outcome simulatePoint(Point point, long seed)
       throws IOException, InterruptedException {
     return simulation.classifyPoint(
-        simulatedPlan.createPoint(point.x(), point.y(), seed).resolve(), point.controls());
+        simulatedPlan.createPoint(point.x(), point.y(), seed).resolve(),
+        ControlSet.parse(point.controls()));
   }
 
   private static double clampValue(Axis axis, double value) {

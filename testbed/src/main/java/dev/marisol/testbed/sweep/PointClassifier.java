@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 
@@ -14,6 +15,6 @@ public interface PointClassifier {
    */
   record Outcome(Region region, boolean stoppedEarly, boolean violatedSafety) {}
 
-  Outcome classifyPoint(Scenario scenario, String controls)
+  Outcome classifyPoint(Scenario scenario, ControlSet controls)
       throws IOException, InterruptedException;
 }

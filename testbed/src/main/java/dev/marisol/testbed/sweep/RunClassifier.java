@@ -4,6 +4,7 @@ import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.OutputDirectory;
 import dev.marisol.testbed.run.ProgressListener;
@@ -25,10 +26,10 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
     implements PointClassifier {
 
   @Override
-  public Outcome classifyPoint(Scenario scenario, String controls)
+  public Outcome classifyPoint(Scenario scenario, ControlSet controls)
       throws IOException, InterruptedException {
     Path directory = OutputDirectory.createUnique(outputDirectory, "point");
-    Path runDirectory = Files.createDirectory(directory.resolve(controls));
+    Path runDirectory = Files.createDirectory(directory.resolve(controls.name()));
     OutputDirectory.writeScenario(directory, scenario);
     EarlyStop earlyStop = new EarlyStop(scenario);
     runner.run(scenario, controls, runDirectory, stopsEarly ? earlyStop : ProgressListener.SILENT);

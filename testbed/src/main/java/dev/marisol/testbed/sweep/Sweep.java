@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -53,7 +54,7 @@ public final class Sweep {
         List.of());
   }
 
-  private CompletableFuture<Panel> computePanel(String controls) {
+  private CompletableFuture<Panel> computePanel(ControlSet controls) {
     // The longest chain of dependent runs is queued first.
     CompletableFuture<Optional<Boundary>> hiddenCapacity = findHiddenCapacity(controls);
     double ownX = plan.getOwnValue(plan.x());
@@ -70,21 +71,21 @@ public final class Sweep {
         .thenApply(
             done ->
                 new Panel(
-                    controls,
+                    controls.name(),
                     Boundary.findIn(rows.join().get(ownRowIndex).samples()),
                     smallestTrigger.join(),
                     hiddenCapacity.join().orElse(null),
                     rows.join()));
   }
 
-  private CompletableFuture<Row> computeRow(String controls, double y) {
+  private CompletableFuture<Row> computeRow(ControlSet controls, double y) {
     return new BoundarySearch(
             plan.x(), x -> samplePoint(controls, x, seed -> plan.createPoint(x, y, seed)))
         .searchAxis()
         .thenApply(samples -> new Row(y, samples));
   }
 
-  private CompletableFuture<Optional<Boundary>> findHiddenCapacity(String controls) {
+  private CompletableFuture<Optional<Boundary>> findHiddenCapacity(ControlSet controls) {
     CompletableFuture<Optional<Boundary>> notApplicable =
         CompletableFuture.completedFuture(Optional.empty());
     if (!SweepPlan.isLoadKey(plan.x().key())) {
@@ -105,7 +106,7 @@ public final class Sweep {
   }
 
   private CompletableFuture<Sample> samplePoint(
-      String controls, double value, LongFunction<ScenarioDocument> documentOfSeed) {
+      ControlSet controls, double value, LongFunction<ScenarioDocument> documentOfSeed) {
     List<CompletableFuture<Region>> regions =
         plan.seeds().stream()
             .map(seed -> jobs.submitJob(() -> classifyRun(documentOfSeed.apply(seed), controls)))
@@ -113,7 +114,7 @@ public final class Sweep {
     return JobPool.collectAll(regions).thenApply(regionsBySeed -> new Sample(value, regionsBySeed));
   }
 
-  private Region classifyRun(ScenarioDocument document, String controls)
+  private Region classifyRun(ScenarioDocument document, ControlSet controls)
       throws IOException, InterruptedException {
     PointClassifier.Outcome outcome = classifier.classifyPoint(document.resolve(), controls);
     countRun(outcome);

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Durations;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -20,7 +21,7 @@ public record SweepPlan(
     Axis x,
     Axis y,
     int rowCount,
-    List<String> controls,
+    List<ControlSet> controls,
     List<Long> seeds) {
 
   static final String RATE_KEY = "workload.rate";

@@ -4,6 +4,7 @@ import dev.marisol.checker.events.Event;
 import dev.marisol.node.http.HttpServer;
 import dev.marisol.node.process.ClassArchive;
 import dev.marisol.runtime.netty.NetworkFaults;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.cluster.ClusterLayout;
@@ -29,13 +30,13 @@ public final class InteractiveCluster {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
 
   private final Scenario scenario;
-  private final String controls;
+  private final ControlSet controls;
   private final Path path;
   private final PrintWriter out;
   private final LivePage page;
 
-  /** Creates a cluster with the control set named {@code controls} and its data in {@code path}. */
-  public InteractiveCluster(Scenario scenario, String controls, Path path, PrintWriter out) {
+  /** Creates a cluster with {@code controls} and its data in {@code path}. */
+  public InteractiveCluster(Scenario scenario, ControlSet controls, Path path, PrintWriter out) {
     this.scenario = scenario;
     this.controls = controls;
     this.path = path;

@@ -2,6 +2,7 @@ package dev.marisol.testbed.chain;
 
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -23,7 +24,8 @@ final class CheckedSimulation {
       throws IOException, InterruptedException {
     Scenario scenario = ScenarioDocument.parse(scenarioYaml, "chain-test").resolve();
     Path runDirectory = Files.createTempDirectory(parentDirectory, "run");
-    new SimulatedRunner(hooks).run(scenario, controls, runDirectory, ProgressListener.SILENT);
+    new SimulatedRunner(hooks)
+        .run(scenario, ControlSet.parse(controls), runDirectory, ProgressListener.SILENT);
     RunResult result = RunChecker.checkRun(List.of(runDirectory));
     try (Stream<Path> files = Files.list(runDirectory)) {
       for (Path file : files.toList()) {

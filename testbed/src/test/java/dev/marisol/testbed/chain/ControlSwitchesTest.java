@@ -3,7 +3,7 @@ package dev.marisol.testbed.chain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Figure;
-import dev.marisol.node.assembly.Control;
+import dev.marisol.services.settings.Control;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.io.IOException;
 import java.nio.file.Path;

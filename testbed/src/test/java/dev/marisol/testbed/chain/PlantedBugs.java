@@ -2,10 +2,10 @@ package dev.marisol.testbed.chain;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.Storage;
-import dev.marisol.runtime.Timer;
 import dev.marisol.runtime.Transport;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;

@@ -8,6 +8,7 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
@@ -54,7 +55,7 @@ class ProcessRunnerIT {
 
   @Test
   void staysCollapsedWithControlsOff() throws Exception {
-    new ProcessRunner().run(SCENARIO, "off", directory, ProgressListener.SILENT);
+    new ProcessRunner().run(SCENARIO, ControlSet.OFF, directory, ProgressListener.SILENT);
 
     RunResult result = RunChecker.checkRun(List.of(directory));
     assertOutcome(result, Verdict.COLLAPSED);
@@ -74,7 +75,7 @@ class ProcessRunnerIT {
         Path share = Files.createDirectory(directory.resolve("host-" + index));
         hosts.add(
             () -> {
-              new ProcessRunner(list).run(SCENARIO, "on", share, ProgressListener.SILENT);
+              new ProcessRunner(list).run(SCENARIO, ControlSet.ON, share, ProgressListener.SILENT);
               return share;
             });
       }

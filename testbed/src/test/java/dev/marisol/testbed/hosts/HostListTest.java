@@ -3,6 +3,7 @@ package dev.marisol.testbed.hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterLayout;
 import java.util.List;
@@ -53,9 +54,9 @@ class HostListTest {
 
     assertThat(
             List.of(
-                list.deriveRunToken("off", "seed: 1"),
-                list.deriveRunToken("on", "seed: 1"),
-                list.deriveRunToken("on", "seed: 2")))
+                list.deriveRunToken(ControlSet.OFF, "seed: 1"),
+                list.deriveRunToken(ControlSet.ON, "seed: 1"),
+                list.deriveRunToken(ControlSet.ON, "seed: 2")))
         .doesNotHaveDuplicates();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.node.process.JvmCommand;
 import dev.marisol.node.process.NodeAddress;
+import dev.marisol.services.settings.ControlSet;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -76,7 +77,7 @@ class GeneratorMainIT {
           GeneratorProtocol.LAUNCH.encode(
               new GeneratorLaunch(
                   SCENARIO,
-                  "off",
+                  ControlSet.OFF,
                   KeyPartition.ALL_KEYS,
                   List.of(gateway),
                   runDirectory.toString())));

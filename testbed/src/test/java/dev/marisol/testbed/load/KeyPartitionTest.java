@@ -2,6 +2,7 @@ package dev.marisol.testbed.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ class KeyPartitionTest {
       int rate, String controls, boolean cooperative, int expectedCount) {
     String yaml = "{workload: {rate: %s}, rider: {cooperative: %s}}".formatted(rate, cooperative);
     Scenario scenario = ScenarioDocument.parse(yaml, "test").resolve();
-    assertThat(KeyPartition.countGenerators(scenario, controls)).isEqualTo(expectedCount);
+    assertThat(KeyPartition.countGenerators(scenario, ControlSet.parse(controls)))
+        .isEqualTo(expectedCount);
   }
 }

@@ -13,6 +13,7 @@ import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.testbed.load.ScriptedGateways.Call;
 import dev.marisol.testbed.scenario.Scenario;
@@ -52,7 +53,7 @@ class LoadGeneratorTest {
               world.getLoop(),
               gateways.createCallers(world.getLoop(), scenario.topology().gateways()),
               scenario,
-              controls,
+              ControlSet.parse(controls),
               partition,
               new RiderHistoryWriter(OutputStream.nullOutputStream()));
     }

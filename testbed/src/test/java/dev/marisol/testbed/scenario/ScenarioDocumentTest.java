@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import java.io.IOException;
@@ -49,7 +50,7 @@ class ScenarioDocumentTest {
   @Test
   void scaleMultipliesOnlyTheDocumentedKeys() {
     Scenario scenario = parseScenario("{scale: 0.2, cache: {capacity: 80000}}");
-    ChainSettings settings = scenario.toChainSettings("off");
+    ChainSettings settings = scenario.toChainSettings(ControlSet.OFF);
 
     assertThat(scenario.workload().rateProfile().getMaxRate()).isEqualTo(9_000);
     assertThat(scenario.workload().riders()).isEqualTo(400_000);

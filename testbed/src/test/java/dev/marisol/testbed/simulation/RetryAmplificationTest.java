@@ -9,6 +9,7 @@ import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.Transport;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -62,7 +63,8 @@ class RetryAmplificationTest {
           }
         };
     Scenario scenario = SmallScenarios.shrink(ScenarioDocument.parse(STALLED_STORE, "test"));
-    new SimulatedRunner(hooks).run(scenario, controls, runDirectory, ProgressListener.SILENT);
+    new SimulatedRunner(hooks)
+        .run(scenario, ControlSet.parse(controls), runDirectory, ProgressListener.SILENT);
     return counts;
   }
 

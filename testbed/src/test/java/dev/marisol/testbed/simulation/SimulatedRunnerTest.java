@@ -7,6 +7,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
 import dev.marisol.testbed.scenario.Scenario;
@@ -50,7 +51,8 @@ class SimulatedRunnerTest {
         new FutureTask<>(
             () -> {
               Path runDirectory = Files.createTempDirectory(directory, controls);
-              new SimulatedRunner().run(scenario, controls, runDirectory, ProgressListener.SILENT);
+              new SimulatedRunner()
+                  .run(scenario, ControlSet.parse(controls), runDirectory, ProgressListener.SILENT);
               return runDirectory;
             });
     new Thread(run).start();
@@ -84,7 +86,7 @@ class SimulatedRunnerTest {
             return reportTimes.size() == 2;
           }
         };
-    new SimulatedRunner().run(parseScenario("{}"), "on", directory, listener);
+    new SimulatedRunner().run(parseScenario("{}"), ControlSet.ON, directory, listener);
     assertThat(reportTimes).containsExactly(Duration.ofSeconds(1), Duration.ofSeconds(2));
   }
 
@@ -99,7 +101,7 @@ class SimulatedRunnerTest {
           }
         };
     assertThatExceptionOfType(InterruptedException.class)
-        .isThrownBy(() -> new SimulatedRunner().run(scenario, "on", directory, listener));
+        .isThrownBy(() -> new SimulatedRunner().run(scenario, ControlSet.ON, directory, listener));
   }
 
   @Test

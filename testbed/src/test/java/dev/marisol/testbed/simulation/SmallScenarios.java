@@ -2,6 +2,7 @@ package dev.marisol.testbed.simulation;
 
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -37,7 +38,8 @@ final class SmallScenarios {
   static RunResult simulateAndCheck(
       Scenario scenario, String controls, Path runDirectory, SimulationHooks hooks)
       throws IOException, InterruptedException {
-    new SimulatedRunner(hooks).run(scenario, controls, runDirectory, ProgressListener.SILENT);
+    new SimulatedRunner(hooks)
+        .run(scenario, ControlSet.parse(controls), runDirectory, ProgressListener.SILENT);
     return RunChecker.checkRun(List.of(runDirectory));
   }
 }

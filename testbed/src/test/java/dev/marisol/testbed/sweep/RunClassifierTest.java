@@ -2,6 +2,7 @@ package dev.marisol.testbed.sweep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulatedRunner;
@@ -30,7 +31,7 @@ class RunClassifierTest {
     for (boolean stopsEarly : new boolean[] {false, true}) {
       assertThat(
               new RunClassifier(new SimulatedRunner(), directory, stopsEarly)
-                  .classifyPoint(scenario, controls))
+                  .classifyPoint(scenario, ControlSet.parse(controls)))
           .isEqualTo(new PointClassifier.Outcome(expected, stopsEarly, false));
     }
     assertThat(directory).isEmptyDirectory();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
@@ -29,12 +30,12 @@ class SweepTest {
    * Overloaded above 11 times the store's capacity. With controls off, vulnerable if rate times
    * trigger seconds exceeds 100,000 (80,000 for seed 2) and the final rate is above 3,000.
    */
-  private static PointClassifier.Outcome classifyByFormula(Scenario scenario, String controls) {
+  private static PointClassifier.Outcome classifyByFormula(Scenario scenario, ControlSet controls) {
     RateProfile profile = scenario.workload().rateProfile();
     double rate = profile.getRate(0);
     double backlog = rate * (double) scenario.faults().get(0).duration().toMillis() / 1000;
     boolean collapses =
-        controls.equals("off")
+        controls.equals(ControlSet.OFF)
             && backlog > (scenario.seed() == 2 ? 80_000 : 100_000)
             && profile.getRate(Long.MAX_VALUE) > 3_000;
     Region region =
@@ -46,7 +47,12 @@ class SweepTest {
 
   private static SweepPlan createPlan(Axis x) {
     return new SweepPlan(
-        DOCUMENT, x, SweepPlan.createDefaultY(DOCUMENT), 2, List.of("off", "on"), List.of(1L, 2L));
+        DOCUMENT,
+        x,
+        SweepPlan.createDefaultY(DOCUMENT),
+        2,
+        ControlSet.parseAll("off", "on"),
+        List.of(1L, 2L));
   }
 
   private static VulnerabilityMap computeMap(

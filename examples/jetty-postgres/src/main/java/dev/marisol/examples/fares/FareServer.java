@@ -2,7 +2,7 @@ package dev.marisol.examples.fares;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.marisol.controls.ContextHeaders;
-import dev.marisol.controls.WorkerGate;
+import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.servlet.AdmissionFilter;
 import jakarta.servlet.DispatcherType;
 import java.net.InetAddress;

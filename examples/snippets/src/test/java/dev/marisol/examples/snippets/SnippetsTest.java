@@ -2,21 +2,21 @@ package dev.marisol.examples.snippets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.marisol.controls.AdmissionController;
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
-import dev.marisol.controls.Permit;
 import dev.marisol.controls.Priority;
-import dev.marisol.controls.RefillLimiter;
-import dev.marisol.controls.RequestCoalescer;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.RetryBudget;
-import dev.marisol.controls.WorkerGate;
+import dev.marisol.controls.admission.AdmissionController;
+import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.WorkerGate;
+import dev.marisol.controls.cache.RefillLimiter;
+import dev.marisol.controls.cache.RequestCoalescer;
 import dev.marisol.controls.grpc.AdmissionInterceptor;
 import dev.marisol.controls.grpc.PropagationInterceptor;
 import dev.marisol.controls.micrometer.AdmissionMetrics;
 import dev.marisol.controls.micrometer.RetryBudgetMetrics;
+import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.servlet.AdmissionFilter;
 import io.grpc.ManagedChannel;
 import io.grpc.health.v1.HealthCheckRequest;

@@ -1,0 +1,7 @@
+package dev.marisol.controls;
+
+/** A clock that can run a task later. An event loop or a simulation supplies its own. */
+public interface Scheduler extends NanoClock {
+  /** Runs {@code task} no sooner than {@code delayNanos} from now, and never within this call. */
+  Timer schedule(long delayNanos, Runnable task);
+}

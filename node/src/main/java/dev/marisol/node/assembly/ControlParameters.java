@@ -1,0 +1,48 @@
+package dev.marisol.node.assembly;
+
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.peers.PeerPresets;
+import java.util.Map;
+
+/** Reads a scenario's {@code control_parameters}. */
+public final class ControlParameters {
+  /**
+   * Multiplies the service time that an admitted request can survive; see {@link QueueDelayLimit}.
+   */
+  static final String SLOWDOWN_TOLERANCE = "admission.slowdown_tolerance";
+
+  private ControlParameters() {}
+
+  /**
+   * Checks a scenario's {@code control_parameters}.
+   *
+   * @throws IllegalArgumentException naming the key and value
+   */
+  public static void validateParameters(Map<String, String> parameters) {
+    PeerPresets.validateParameters(parameters);
+    getSlowdownTolerance(parameters);
+    for (String key : parameters.keySet()) {
+      if (!key.equals(SLOWDOWN_TOLERANCE)
+          && PeerPresets.getNames().stream().noneMatch(peer -> key.startsWith(peer + "."))) {
+        throw new IllegalArgumentException(
+            "unknown parameter '"
+                + key
+                + "'; expected "
+                + SLOWDOWN_TOLERANCE
+                + " or a parameter of a peer preset");
+      }
+    }
+  }
+
+  static double getSlowdownTolerance(Map<String, String> parameters) {
+    String value = parameters.get(SLOWDOWN_TOLERANCE);
+    if (value == null) {
+      return QueueDelayLimit.DEFAULT.slowdownTolerance();
+    }
+    if (!value.matches("[1-9][0-9]{0,2}(\\.[0-9]+)?")) {
+      throw new IllegalArgumentException(
+          SLOWDOWN_TOLERANCE + " must be a number in [1, 1000), got '" + value + "'");
+    }
+    return Double.parseDouble(value);
+  }
+}

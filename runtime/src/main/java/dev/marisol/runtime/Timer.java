@@ -1,7 +1,0 @@
-package dev.marisol.runtime;
-
-/** A scheduled task. */
-public interface Timer {
-  /** Prevents the task from running. Has no effect once it has run. */
-  void cancel();
-}

@@ -1,0 +1,24 @@
+package dev.marisol.services.settings;
+
+import java.util.Locale;
+
+/** The overload controls, each of which can be switched alone. */
+public enum Control {
+  DEADLINES,
+  ADMISSION,
+  PRIORITY,
+  RETRY_BUDGET,
+  COALESCING,
+  REFILL_PACING,
+  FAILOVER,
+  DEFERRED_EXPIRY,
+  /**
+   * The usual alternative to {@link #DEFERRED_EXPIRY}: part of {@code industry}, not of {@code on}.
+   */
+  STALE_WHILE_REVALIDATE;
+
+  /** Returns the name on the command line, such as {@code retry-budget}. */
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
