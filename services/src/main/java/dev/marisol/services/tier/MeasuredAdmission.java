@@ -5,7 +5,6 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.AdmissionController;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.QueueDelayLimit;
-import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import org.jspecify.annotations.Nullable;
 

@@ -64,9 +64,7 @@ class SaturationAdmissionTest {
           RequestContext.DEFAULT
               .withDeadline(
                   Deadline.of(
-                      loop,
-                      loop.nanoTime() - MILLISECONDS.toNanos(ageMillis),
-                      Deadline.NEVER))
+                      loop, loop.nanoTime() - MILLISECONDS.toNanos(ageMillis), Deadline.NEVER))
               .withPriority(priority);
       if (admission.tryAdmit(new ReadAvailability(0), context) == null) {
         shedCount++;
