@@ -1,6 +1,7 @@
 package dev.marisol.checker;
 
 import dev.marisol.checker.events.RunDescription.Tier;
+import dev.marisol.checker.exemption.FaultCoverage;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.ReadBack;
@@ -10,11 +11,13 @@ import dev.marisol.checker.safety.SafetyChecks;
 import dev.marisol.checker.traffic.BookingGaps;
 import dev.marisol.checker.traffic.KeyTally;
 import dev.marisol.checker.traffic.LossTally;
+import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
 import dev.marisol.checker.verdict.GeneratorHealth;
 import dev.marisol.checker.verdict.RunEvents;
 import dev.marisol.checker.verdict.ShedLatencyCheck;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,41 +32,47 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   final KeyTally keys = new KeyTally();
   final BookingGaps bookingGaps;
   final GeneratorHealth generators = new GeneratorHealth();
+  final ShardTraffic shards;
+  final FaultCoverage faultCoverage;
 
   /** Why the histories are incomplete. */
   final List<String> problems = new ArrayList<>();
 
   private final long riderTimeoutNanos;
   private final int shardCount;
+  private final int cacheCount;
   private final int gatewayCount;
 
-  HistoryAnalysis(RunEvents events) {
+  /** The first answer of each request that still has an open attempt. */
+  private final Long2ObjectOpenHashMap<Attempt> earlyAnswers = new Long2ObjectOpenHashMap<>();
+
+  /** Creates an analysis that checks {@code shed_latency} from {@code shedLatencyFromNanos} on. */
+  HistoryAnalysis(RunEvents events, long shedLatencyFromNanos) {
     riderTimeoutNanos = events.run().riderTimeoutNanos();
-    shardCount = events.run().countGroups(Tier.STORE);
-    gatewayCount = events.run().countGroups(Tier.GATEWAY);
+    shardCount = Math.max(1, events.run().countGroups(Tier.STORE));
+    cacheCount = events.run().findNodes(Tier.CACHE).size();
+    gatewayCount = events.run().findNodes(Tier.GATEWAY).size();
     safety = new SafetyChecks(events.run());
-    shedLatency = new ShedLatencyCheck(events);
+    shedLatency = new ShedLatencyCheck(events, shedLatencyFromNanos);
+    shards = new ShardTraffic(shardCount);
+    faultCoverage = new FaultCoverage(events.run(), events.faults(), events.samples());
     loss = new LossTally(shardCount);
     bookingGaps = new BookingGaps(shardCount);
   }
 
   /** Analyses {@code file} as far as it is intact. */
-  void readHistory(Path file) {
-    try {
-      long scheduledCount = new RiderHistoryReader(shardCount, gatewayCount, this).readFile(file);
-      long startedCount = generators.getFirstAttemptCount();
-      long finishedCount = traffic.getRequests().requests().sumAll();
-      if (startedCount != scheduledCount || finishedCount != scheduledCount) {
-        problems.add(
-            "%s has %d first and %d last attempts for %d requests"
-                .formatted(file, startedCount, finishedCount, scheduledCount));
-      }
-    } catch (HistoryFormatException e) {
-      problems.add(String.valueOf(e.getMessage()));
-    } catch (IOException e) {
-      problems.add(file + " cannot be read: " + e);
+  void readHistory(Path file) throws IOException {
+    long scheduledCount =
+        new RiderHistoryReader(shardCount, cacheCount, gatewayCount, this).readFile(file);
+    long startedCount = generators.getFirstAttemptCount();
+    long finishedCount = traffic.getRequests().requests().sumAll();
+    if (startedCount != scheduledCount || finishedCount != scheduledCount) {
+      problems.add(
+          "%s has %d first and %d last attempts for %d requests"
+              .formatted(file, startedCount, finishedCount, scheduledCount));
+    } else if (!earlyAnswers.isEmpty()) {
+      problems.add(file + " has answers after the last attempt of their request");
     }
-    safety.finishHistory(problems.isEmpty());
   }
 
   void addAll(HistoryAnalysis other) {
@@ -113,17 +122,29 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   }
 
   private void addAttempt(Attempt attempt, boolean booking) {
-    boolean answer = attempt.outcome().isAnswer();
+    Attempt earlyAnswer = earlyAnswers.isEmpty() ? null : earlyAnswers.get(attempt.requestId());
     traffic.addAttempt(attempt);
     generators.addAttempt(attempt);
-    if (!answer) {
-      shedLatency.addFailure(attempt);
-    }
+    faultCoverage.addAttempt(attempt, booking);
+    shedLatency.addAttempt(attempt, booking, earlyAnswer != null && isAnswerInTime(earlyAnswer));
     if (attempt.last()) {
-      boolean answered = answer && attempt.endNanos() - attempt.arrivalNanos() <= riderTimeoutNanos;
-      traffic.addRequest(attempt, booking, answered);
-      loss.addRequest(attempt, booking, answered);
-      keys.addRequest(attempt, answered);
+      addRequest(earlyAnswer == null ? attempt : earlyAnswers.remove(attempt.requestId()), booking);
+    } else if (earlyAnswer == null && attempt.outcome().isAnswer()) {
+      earlyAnswers.put(attempt.requestId(), attempt);
     }
+  }
+
+  /** Counts a request by {@code deciding}: its first answer, or else its last attempt. */
+  private void addRequest(Attempt deciding, boolean booking) {
+    boolean answered = isAnswerInTime(deciding);
+    traffic.addRequest(deciding, booking, answered);
+    shards.addRequest(deciding, booking, answered);
+    loss.addRequest(deciding, booking, answered);
+    keys.addRequest(deciding, answered);
+  }
+
+  private boolean isAnswerInTime(Attempt attempt) {
+    return attempt.outcome().isAnswer()
+        && attempt.endNanos() - attempt.arrivalNanos() <= riderTimeoutNanos;
   }
 }

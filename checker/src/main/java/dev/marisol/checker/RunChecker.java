@@ -2,7 +2,7 @@ package dev.marisol.checker;
 
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.history.HistoryFormatException;
-import dev.marisol.checker.history.RiderHistoryFormat;
+import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseResult;
@@ -14,7 +14,6 @@ import dev.marisol.checker.verdict.RecoveryCheck;
 import dev.marisol.checker.verdict.RunEvents;
 import dev.marisol.checker.verdict.ValidityCheck;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -22,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Computes the verdict, promises and figures of one run from its recorded files alone. */
 public final class RunChecker {
@@ -35,8 +33,11 @@ public final class RunChecker {
    * @throws HistoryFormatException if the directories do not describe exactly one run
    */
   public static RunResult checkRun(List<Path> runDirectories) throws IOException {
-    RunEvents events = RunEvents.readLogs(findLogs(runDirectories));
-    HistoryAnalysis history = analyzeHistories(events, runDirectories);
+    List<EventLog> logs = findLogs(runDirectories);
+    RunEvents events = RunEvents.readLogs(logs);
+    HistoryFiles files =
+        new HistoryFiles(events, runDirectories, logs.get(0).identifiesHistories());
+    HistoryAnalysis history = files.analyzeHistories(0);
     List<String> invalidReasons = new ArrayList<>(events.logProblems());
     invalidReasons.addAll(history.problems);
     invalidReasons.addAll(history.generators.findProblems());
@@ -44,15 +45,29 @@ public final class RunChecker {
     boolean valid = invalidReasons.isEmpty();
 
     RunResult.Loss loss =
-        history.loss.createFigures(history.traffic, history.keys.measureLeastPopularKeys());
-    AmplificationCheck amplification = new AmplificationCheck(events, history.traffic);
-    RecoveryCheck recovery = new RecoveryCheck(events, history.traffic);
+        history.loss.createFigures(
+            history.traffic, history.keys.measureLeastPopularKeys(), history.problems.isEmpty());
+    RecoveryCheck recovery = new RecoveryCheck(events, history.traffic, history.shards);
+    long promiseStartNanos = valid ? recovery.getPromiseStartNanos() : 0;
+    AmplificationCheck amplification =
+        new AmplificationCheck(events, history.traffic, promiseStartNanos);
     Map<Promise, PromiseResult> promises =
         new EnumMap<>(
             history.safety.createResults(
                 loss.requestCount() - loss.bookingCount(), loss.bookingCount()));
     promises.put(Promise.SHED_LATENCY, history.shedLatency.createResult());
     promises.put(Promise.AMPLIFICATION, amplification.createResult());
+    if (promiseStartNanos > 0) {
+      String scope = "From the recovery at " + Nanos.formatTime(promiseStartNanos) + " on. ";
+      promises.put(
+          Promise.SHED_LATENCY,
+          files
+              .analyzeHistories(promiseStartNanos)
+              .shedLatency
+              .createResult()
+              .prefixSummary(scope));
+      promises.put(Promise.AMPLIFICATION, amplification.createResult().prefixSummary(scope));
+    }
     if (valid) {
       promises.put(Promise.RECOVERY, recovery.createResult());
     } else {
@@ -61,6 +76,15 @@ public final class RunChecker {
           Promise.RECOVERY, new PromiseResult(PromiseStatus.UNKNOWN, "The run is invalid."));
     }
 
+    if (events.run().isExternalService()) {
+      promises.replaceAll(
+          (promise, result) ->
+              promise.needsChain()
+                  ? new PromiseResult(
+                      PromiseStatus.NOT_APPLICABLE,
+                      "Only the Marisol chain can be checked for this.")
+                  : result);
+    }
     RunFigures figures = new RunFigures(events, history);
     List<Figures> timeline = figures.measureTimeline();
     return new RunResult(
@@ -68,9 +92,14 @@ public final class RunChecker {
         valid ? recovery.getVerdict() : Verdict.INVALID,
         invalidReasons,
         valid ? recovery.getRecoverySeconds() : Double.NaN,
+        valid ? recovery.getOutageSeconds() : Double.NaN,
+        valid ? recovery.getActionRecoverySeconds() : Double.NaN,
+        valid ? recovery.getCollapsedShards() : List.of(),
+        loss.complete() ? history.faultCoverage.createWarnings() : List.of(),
         promises,
         events.getTrigger(),
         events.faults(),
+        events.actions(),
         figures.measurePeriods(),
         loss,
         history.shedLatency.createFigures(),
@@ -105,38 +134,5 @@ public final class RunChecker {
       }
     }
     return logs;
-  }
-
-  private static HistoryAnalysis analyzeHistories(RunEvents events, List<Path> runDirectories) {
-    HistoryAnalysis total =
-        IntStream.range(0, events.run().generatorCount())
-            .parallel()
-            .mapToObj(generator -> analyzeHistory(events, runDirectories, generator))
-            .reduce(
-                (sum, next) -> {
-                  sum.addAll(next);
-                  return sum;
-                })
-            .orElseThrow();
-    if (total.keys.getSharedKeyCount() > 0) {
-      total.problems.add(total.keys.getSharedKeyCount() + " keys occur in several rider histories");
-    }
-    if (!total.problems.isEmpty()) {
-      total.safety.markUndecided("The rider history is incomplete: " + total.problems.get(0) + ".");
-    }
-    return total;
-  }
-
-  private static HistoryAnalysis analyzeHistory(
-      RunEvents events, List<Path> runDirectories, int generator) {
-    HistoryAnalysis analysis = new HistoryAnalysis(events);
-    runDirectories.stream()
-        .map(directory -> RiderHistoryFormat.resolveFile(directory, generator))
-        .filter(Files::exists)
-        .findFirst()
-        .ifPresentOrElse(
-            analysis::readHistory,
-            () -> analysis.problems.add("the history of generator " + generator + " is missing"));
-    return analysis;
   }
 }

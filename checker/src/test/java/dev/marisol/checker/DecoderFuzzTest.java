@@ -89,6 +89,7 @@ class DecoderFuzzTest extends RunTest {
       ByteBuffer.wrap(damaged)
           .putInt(FIRST_RECORD_OFFSET - Integer.BYTES, (int) checksum.getValue());
       Files.write(file, damaged);
+      run.writeEventLog();
       invalidCount += RunChecker.checkRun(List.of(directory)).verdict() == Verdict.INVALID ? 1 : 0;
     }
     assertThat(invalidCount).isBetween(ITERATION_COUNT / 2, ITERATION_COUNT - 1);
@@ -119,7 +120,7 @@ class DecoderFuzzTest extends RunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "null", "[]", "{\"format_version\":2}", "\0\0\0\1{"})
+  @ValueSource(strings = {"", "null", "[]", "{\"format_version\":3}", "\0\0\0\1{"})
   void refusesEventLogWithoutSupportedHeader(String content) throws IOException {
     Files.writeString(directory.resolve("events-0.jsonl"), content);
     assertThatThrownBy(() -> RunChecker.checkRun(List.of(directory)))

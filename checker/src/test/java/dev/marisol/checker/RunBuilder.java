@@ -47,9 +47,11 @@ final class RunBuilder {
           new Node("store-0-0", Tier.STORE, 0),
           new Node("store-0-1", Tier.STORE, 0),
           new Node("store-0-2", Tier.STORE, 0),
-          new Node("store-1-0", Tier.STORE, 1));
+          new Node("store-1-0", Tier.STORE, 1),
+          new Node("booking-1", Tier.BOOKING, 1),
+          new Node("cache-1", Tier.CACHE, 1));
 
-  List<String> metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS");
+  List<String> metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER");
   int readsPerSecond = 200;
   int bookingsPerSecond = 0;
   LongFunction<Outcome> readOutcomes = arrivalMillis -> Outcome.AVAILABILITY;
@@ -65,6 +67,10 @@ final class RunBuilder {
   int hostCount = 1;
   int generatorCount = 1;
   int faultCount = 0;
+  int actionCount = 0;
+  long riderTimeoutMillis = 1000;
+  RunDescription.ScheduledTrigger scheduledTrigger;
+  List<Node> nodes = NODES;
 
   private record Write(long endNanos, Consumer<RiderHistoryWriter> action) {}
 
@@ -83,6 +89,7 @@ final class RunBuilder {
     private final long arrivalMillis;
     private final int train;
     private int attemptCount;
+    private int endedCount;
     private int gateway;
     private int requestedSeat = NO_SEAT;
 
@@ -148,13 +155,14 @@ final class RunBuilder {
                       new Attempt(
                           id,
                           index,
-                          index == attemptCount - 1,
+                          ++endedCount == attemptCount,
                           arrivalMillis * MILLISECOND,
                           sendMillis * MILLISECOND,
                           endMillis * MILLISECOND,
                           train,
                           0,
                           Math.min(train, 1),
+                          0,
                           gateway,
                           outcome))));
       return this;
@@ -199,13 +207,28 @@ final class RunBuilder {
   void addFault(FaultType type, long startMillis, long endMillis, Integer... nodes) {
     addFault(
         new Event.FaultStarted(
-            startMillis * MILLISECOND, faultCount, type, "x", List.of(nodes), 1, 0, false),
+            startMillis * MILLISECOND,
+            faultCount,
+            type,
+            "x",
+            List.of(nodes),
+            List.of(),
+            1,
+            0,
+            false),
         endMillis);
   }
 
   void addFault(Event.FaultStarted start, long endMillis) {
     events.add(start);
     events.add(new Event.FaultEnded(endMillis * MILLISECOND, faultCount++));
+  }
+
+  void addAction(long startMillis, long endMillis, Integer... restartedNodes) {
+    events.add(
+        new Event.ActionStarted(
+            startMillis * MILLISECOND, actionCount, "x", null, List.of(restartedNodes)));
+    events.add(new Event.ActionEnded(endMillis * MILLISECOND, actionCount++));
   }
 
   RunDescription createDescription() {
@@ -216,15 +239,18 @@ final class RunBuilder {
         1,
         true,
         null,
+        RunDescription.Limits.NONE,
+        scheduledTrigger,
         hostCount,
         generatorCount,
         faultCount,
+        actionCount,
         SEAT_COUNT,
-        SECOND,
+        riderTimeoutMillis * MILLISECOND,
         cooperativeRiders,
         2 * SECOND,
         recoveryWindowMillis * MILLISECOND,
-        NODES,
+        nodes,
         List.of(
             new TierSettings(Tier.GATEWAY, gatewayCapacity, 0, SECOND),
             new TierSettings(Tier.CACHE, 0, 0, 250 * MILLISECOND),
@@ -248,6 +274,10 @@ final class RunBuilder {
       writes.forEach(write -> write.action().accept(writer));
       writer.writeEnd(requestCount);
     }
+    writeEventLog();
+  }
+
+  void writeEventLog() throws IOException {
     try (EventLogWriter log = new EventLogWriter(directory, 0, createDescription())) {
       events.forEach(log::writeEvent);
       writeStoreSamples(log);
@@ -274,11 +304,11 @@ final class RunBuilder {
     double queryCount = 0;
     for (long time = 0; time <= lastSampleMillis; time += 100) {
       long[] leaderValues = {
-        Math.round(queryCount / 2), (long) (storeUtilization * time * MILLISECOND)
+        Math.round(queryCount / 2), (long) (storeUtilization * time * MILLISECOND), 1
       };
-      for (int node = 4; node < NODES.size(); node++) {
+      for (int node = 4; node <= 7; node++) {
         boolean working = node == 4 || (node == 7 && !secondShardIdle);
-        long[] values = working ? leaderValues : new long[2];
+        long[] values = working ? leaderValues : new long[3];
         log.writeEvent(new Event.NodeSample(time * MILLISECOND, node, 0, values));
       }
       queryCount += storeQueriesPerSecond.applyAsDouble(time) / 10;

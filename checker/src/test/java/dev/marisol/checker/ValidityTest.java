@@ -162,7 +162,7 @@ class ValidityTest extends RunTest {
       log.writeEvent(new Event.FaultEnded(19 * SECOND, 0));
       log.writeEvent(new Event.RunEnded(40 * SECOND));
       history.writeRead(
-          new Attempt(-1, 0, true, 0, 0, 1, trainOfSecondHost, 0, 0, 0, Outcome.AVAILABILITY),
+          new Attempt(-1, 0, true, 0, 0, 1, trainOfSecondHost, 0, 0, 0, 0, Outcome.AVAILABILITY),
           0,
           new byte[1]);
       history.writeEnd(1);
@@ -171,7 +171,8 @@ class ValidityTest extends RunTest {
   }
 
   private static Event.FaultStarted createPause(int node) {
-    return new Event.FaultStarted(15 * SECOND, 0, FaultType.PAUSE, "x", List.of(node), 1, 0, false);
+    return new Event.FaultStarted(
+        15 * SECOND, 0, FaultType.PAUSE, "x", List.of(node), List.of(), 1, 0, false);
   }
 
   private static void assertInvalid(RunResult result, String expectedInReason) {

@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.LossCause;
+import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
@@ -47,20 +50,68 @@ class VerdictTest extends RunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.91, COLLAPSED", "0.89, DEGRADED"})
-  void isCollapsedOnlyWithBusyTier(double utilization, Verdict expected) {
+  @CsvSource({"5, COLLAPSED", "7, DEGRADED"})
+  void isCollapsedWithIdleTiersUnlessKillRemovedNeededCapacity(int killedNode, Verdict expected) {
     shedReads(12_000, RunBuilder.END_MILLIS);
-    run.storeUtilization = utilization;
-    assertThat(assertStatus(RECOVERY, FAIL).verdict()).isEqualTo(expected);
+    run.storeUtilization = 0.1;
+    run.addFault(FaultType.KILL, 13_000, 13_000, killedNode);
+    assertThat(run.checkRun().verdict()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, RECOVERED, 4.5", "40000, DEGRADED, NaN"})
+  void doesNotRecoverWhileOneShardIsCollapsed(
+      long outageEndMillis, Verdict expected, Double expectedSeconds) {
+    for (long time = 0; time < RunBuilder.END_MILLIS; time += 100) {
+      run.addFailedRead(
+          time, 1, time >= 12_000 && time < outageEndMillis ? Outcome.SHED : Outcome.AVAILABILITY);
+    }
+    RunResult result = run.checkRun();
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.recoverySeconds()).isEqualTo(expectedSeconds);
+    assertThat(result.collapsedShards())
+        .isEqualTo(expected == Verdict.DEGRADED ? List.of(0) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 12", "true, 20"})
+  void joinsRateChangesWithFaultsUnlessTriggerIsExplicit(
+      boolean explicit, long expectedStartSeconds) {
+    run.scheduledTrigger = new RunDescription.ScheduledTrigger(20 * SECOND, 26 * SECOND, explicit);
+    shedReads(20_000, 28_000);
+    RunResult result = run.checkRun();
+    assertThat(result.trigger())
+        .isEqualTo(new Interval(expectedStartSeconds * SECOND, 26 * SECOND));
+    assertThat(result.recoverySeconds()).isEqualTo(1.9);
+    assertThat(result.outageSeconds()).isCloseTo(27.9 - expectedStartSeconds, within(1e-9));
   }
 
   @Test
-  void judgesStoreTierByMeanOfShardsAndReportsBusiestShard() {
+  void countsRecoveryFromFirstActionAndWindowFromLast() {
+    run.addAction(18_000, 18_000);
+    run.addAction(20_000, 24_000);
+    run.storeQueriesPerSecond = time -> time > 12_000 && time < 29_000 ? 1000 : 20;
+    shedReads(12_000, 30_000);
+    RunResult result = assertStatus(RECOVERY, PASS);
+    assertThat(List.of(result.recoverySeconds(), result.actionRecoverySeconds()))
+        .containsExactly(14.9, 11.9);
+    assertThat(result.getPromise(Promise.AMPLIFICATION).status()).isEqualTo(PASS);
+    assertThat(result.amplification().perRequest()).isEqualTo(5);
+  }
+
+  @Test
+  void isInvalidWhenActionDidNotTakePlace() {
+    run.actionCount = 1;
+    assertThat(run.checkRun().invalidReasons())
+        .containsExactly("only 0 of 1 actions were confirmed");
+  }
+
+  @Test
+  void reportsMeanOfShardsAndBusiestShard() {
     shedReads(12_000, RunBuilder.END_MILLIS);
     run.storeUtilization = 1;
     run.secondShardIdle = true;
     RunResult result = run.checkRun();
-    assertThat(result.verdict()).isEqualTo(Verdict.DEGRADED);
     assertThat(result.periods().last().get(Figure.STORE_UTILIZATION)).isEqualTo(0.5);
     assertThat(result.periods().last().get(Figure.BUSIEST_SHARD_UTILIZATION)).isEqualTo(1);
   }
@@ -79,7 +130,8 @@ class VerdictTest extends RunTest {
   void judgesBookingsSeparatelyUnlessTooRare(int bookingsPerSecond, Verdict expected) {
     run.readsPerSecond = 500;
     run.bookingsPerSecond = bookingsPerSecond;
-    run.bookingOutcomes = time -> time < 12_000 ? Outcome.BOOKED : Outcome.SHED;
+    run.bookingOutcomes =
+        time -> time < 12_000 || time % 1000 > 300 ? Outcome.BOOKED : Outcome.SHED;
     assertThat(run.checkRun().verdict()).isEqualTo(expected);
   }
 
@@ -105,7 +157,7 @@ class VerdictTest extends RunTest {
   @CsvSource({
     "4, 4, 0, PASS",
     "4, 5, 0, NOT_APPLICABLE",
-    "3, 3, 0, NOT_APPLICABLE",
+    "3, 9, 0, NOT_APPLICABLE",
     "1, 1, 400, PASS",
     "1, 1, 390, NOT_APPLICABLE"
   })

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One line of a host's event log. Times are nanoseconds from the start of the measured period, and
@@ -14,12 +15,15 @@ import java.util.List;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Event.FaultStarted.class, name = "fault_started"),
   @JsonSubTypes.Type(value = Event.FaultEnded.class, name = "fault_ended"),
+  @JsonSubTypes.Type(value = Event.ActionStarted.class, name = "action_started"),
+  @JsonSubTypes.Type(value = Event.ActionEnded.class, name = "action_ended"),
   @JsonSubTypes.Type(value = Event.NodeSample.class, name = "node_sample"),
   @JsonSubTypes.Type(value = Event.ProcessSample.class, name = "process_sample"),
   @JsonSubTypes.Type(value = Event.HostSample.class, name = "host_sample"),
   @JsonSubTypes.Type(value = Event.HostStall.class, name = "host_stall"),
   @JsonSubTypes.Type(value = Event.ProcessDied.class, name = "process_died"),
-  @JsonSubTypes.Type(value = Event.RunEnded.class, name = "run_ended")
+  @JsonSubTypes.Type(value = Event.RunEnded.class, name = "run_ended"),
+  @JsonSubTypes.Type(value = Event.HistoryClosed.class, name = "history_closed")
 })
 public sealed interface Event {
 
@@ -32,8 +36,9 @@ public sealed interface Event {
    * @param faultIndex the fault's index in the schedule
    * @param target the target as the scenario states it, for display; empty for a surge
    * @param nodes the resolved target nodes
-   * @param factor the factor of a slowdown or surge, otherwise 1
-   * @param latencyNanos the latency of a delay, otherwise 0
+   * @param fromNodes the resolved {@code from} of a partition or delay; empty if it has none
+   * @param factor the factor of a slowdown, surge or release, the share of an error, otherwise 1
+   * @param latencyNanos the latency of a delay or slow disk, otherwise 0
    * @param damagedDisk whether a restarted replica returns with a disk other than {@code keep}
    */
   record FaultStarted(
@@ -42,12 +47,14 @@ public sealed interface Event {
       FaultType type,
       String target,
       List<Integer> nodes,
+      List<Integer> fromNodes,
       double factor,
       long latencyNanos,
       boolean damagedDisk)
       implements Event {
     public FaultStarted {
       nodes = List.copyOf(nodes);
+      fromNodes = List.copyOf(fromNodes);
       requireNonNull(type, "type");
       requireNonNull(target, "target");
     }
@@ -55,6 +62,29 @@ public sealed interface Event {
 
   /** This host confirmed the removal of a fault that it started. Optional for kill and flush. */
   record FaultEnded(long timeNanos, int faultIndex) implements Event {}
+
+  /**
+   * An operator's action began. Several hosts may each record their share of one action.
+   *
+   * @param label a description for display, such as {@code restart booking}
+   * @param controls the control set that the action switches to, if it does
+   * @param restartedNodes the nodes whose process the action restarts
+   */
+  record ActionStarted(
+      long timeNanos,
+      int actionIndex,
+      String label,
+      @Nullable String controls,
+      List<Integer> restartedNodes)
+      implements Event {
+    public ActionStarted {
+      restartedNodes = List.copyOf(restartedNodes);
+      requireNonNull(label, "label");
+    }
+  }
+
+  /** This host confirmed an action that it started, and the action's duration is over. */
+  record ActionEnded(long timeNanos, int actionIndex) implements Event {}
 
   /**
    * A node's cumulative counters and its gauges. Record one shortly before time 0 as the baseline.
@@ -94,9 +124,12 @@ public sealed interface Event {
   record ProcessDied(long timeNanos, String name, String reason) implements Event {}
 
   /**
-   * The last event of a complete log.
+   * The run is complete.
    *
    * @param timeNanos the end of the measured period, after which no request arrived
    */
   record RunEnded(long timeNanos) implements Event {}
+
+  /** Identifies the history that one generator of this host wrote, by the file's CRC-32C. */
+  record HistoryClosed(long timeNanos, int generator, long checksum) implements Event {}
 }

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One host's event log, of which the header has been read. */
-public record EventLog(Path file, int hostIndex, RunDescription run) {
+public record EventLog(Path file, int formatVersion, int hostIndex, RunDescription run) {
   private static final ObjectReader EVENT_READER = EventLogFormat.MAPPER.readerFor(Event.class);
 
   /** Returns the event logs directly in {@code directory}, ordered by host. */
@@ -39,13 +39,16 @@ public record EventLog(Path file, int hostIndex, RunDescription run) {
   private static EventLog readHeader(Path file) throws IOException {
     try (JsonParser parser = EventLogFormat.createParser(file)) {
       JsonNode tree = EventLogFormat.MAPPER.readValue(parser, JsonNode.class);
-      if (tree.path("format_version").asInt() != EventLogFormat.VERSION) {
+      int version = tree.path("format_version").asInt();
+      if (version == 1) {
+        EventLogFormat.upgradeHeader(tree);
+      } else if (version != EventLogFormat.VERSION) {
         throw new HistoryFormatException(
-            "%s: format_version must be %d, got '%s'"
+            "%s: format_version must be from 1 to %d, got '%s'"
                 .formatted(file, EventLogFormat.VERSION, tree.path("format_version")));
       }
       var header = EventLogFormat.MAPPER.treeToValue(tree, EventLogFormat.Header.class);
-      return new EventLog(file, header.hostIndex(), header.run());
+      return new EventLog(file, version, header.hostIndex(), header.run());
     } catch (JacksonException e) {
       throw new HistoryFormatException(file + ": bad header: " + e.getOriginalMessage(), e);
     }
@@ -61,13 +64,23 @@ public record EventLog(Path file, int hostIndex, RunDescription run) {
       parser.nextToken();
       parser.skipChildren();
       while (parser.nextToken() != null) {
-        consumer.accept(validateEvent(EVENT_READER.readValue(parser)));
+        Event event =
+            formatVersion == 1
+                ? EVENT_READER.readValue(
+                    EventLogFormat.upgradeEvent(EventLogFormat.MAPPER.readTree(parser)))
+                : EVENT_READER.readValue(parser);
+        consumer.accept(validateEvent(event));
       }
     } catch (JacksonException e) {
       throw new HistoryFormatException(file + ": bad event: " + e.getOriginalMessage(), e);
     } catch (IllegalArgumentException e) {
       throw new HistoryFormatException(file + ": bad event: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns whether the log's format has a {@link Event.HistoryClosed} for each history. */
+  public boolean identifiesHistories() {
+    return formatVersion > 1;
   }
 
   private Event validateEvent(@Nullable Event event) {
@@ -84,7 +97,12 @@ public record EventLog(Path file, int hostIndex, RunDescription run) {
       checkNode(sample.node());
     } else if (event instanceof Event.FaultStarted fault) {
       RunDescription.checkRange("fault_index", fault.faultIndex(), 0, run.faultCount() - 1);
+      RunDescription.checkRange("latency_nanos", fault.latencyNanos(), 0, maxNanos);
       fault.nodes().forEach(this::checkNode);
+      fault.fromNodes().forEach(this::checkNode);
+    } else if (event instanceof Event.ActionStarted action) {
+      RunDescription.checkRange("action_index", action.actionIndex(), 0, run.actionCount() - 1);
+      action.restartedNodes().forEach(this::checkNode);
     }
     return event;
   }

@@ -3,15 +3,17 @@ package dev.marisol.checker.events;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 
 /** The layout of an event log: JSON Lines, with a {@link Header} and then one event a line. */
 final class EventLogFormat {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final String FILE_GLOB = "events-*.jsonl";
   static final ObjectMapper MAPPER =
       JsonMapper.builder(
@@ -28,6 +30,24 @@ final class EventLogFormat {
   }
 
   private EventLogFormat() {}
+
+  /** Gives a header of version 1 the fields that were added since. */
+  static void upgradeHeader(JsonNode header) {
+    if (header.path("run") instanceof ObjectNode run) {
+      run.set("limits", MAPPER.valueToTree(RunDescription.Limits.NONE));
+      run.putNull("scheduled_trigger");
+      run.put("action_count", 0);
+    }
+  }
+
+  /** Gives an event of version 1 the fields that were added since. */
+  static JsonNode upgradeEvent(JsonNode event) {
+    if (event instanceof ObjectNode fields
+        && event.path("event").asText().equals("fault_started")) {
+      fields.putArray("from_nodes");
+    }
+    return event;
+  }
 
   static JsonParser createParser(Path file) throws IOException {
     return MAPPER.createParser(file.toFile());

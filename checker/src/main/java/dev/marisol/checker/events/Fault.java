@@ -14,6 +14,7 @@ public record Fault(
     FaultType type,
     String target,
     List<Integer> nodes,
+    List<Integer> fromNodes,
     long startNanos,
     long endNanos,
     double factor,

@@ -44,6 +44,7 @@ public final class FaultLog {
         first.type(),
         first.target(),
         starts.stream().flatMap(start -> start.nodes().stream()).distinct().toList(),
+        starts.stream().flatMap(start -> start.fromNodes().stream()).distinct().toList(),
         startTimes.getMin(),
         endNanos,
         first.factor(),

@@ -9,7 +9,11 @@ public enum FaultType {
   PARTITION,
   DELAY,
   SLOWDOWN,
-  SURGE;
+  SURGE,
+  ERROR,
+  SLOW_DISK,
+  RELEASE,
+  COMMAND;
 
   /** Returns whether the target's process does not run while the fault is in effect. */
   public boolean stopsProcess() {

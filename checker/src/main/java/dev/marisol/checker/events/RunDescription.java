@@ -2,6 +2,7 @@ package dev.marisol.checker.events;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.marisol.checker.history.RiderHistoryFormat;
 import dev.marisol.checker.result.Verdict;
 import java.util.List;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param controls the entry of {@code --controls}, such as {@code off} or {@code on}
  * @param expectedVerdict the scenario's {@code expect} for these controls, if it has one
+ * @param limits the numeric limits of that {@code expect}
+ * @param scheduledTrigger the part of the trigger that no fault event records, if there is one
  * @param faultCount faults in the schedule; each index below this must be recorded by some host
+ * @param actionCount the same for actions
  * @param nodes every node of the run, in the order of the node indexes that events use
  * @param tiers one entry for each tier
  * @param metricNames the name of each position in {@link Event.NodeSample#values}
@@ -25,9 +29,12 @@ public record RunDescription(
     double scale,
     boolean simulated,
     @Nullable Verdict expectedVerdict,
+    Limits limits,
+    @Nullable ScheduledTrigger scheduledTrigger,
     int hostCount,
     int generatorCount,
     int faultCount,
+    int actionCount,
     int seatCount,
     long riderTimeoutNanos,
     boolean cooperativeRiders,
@@ -46,13 +53,21 @@ public record RunDescription(
     metricNames = List.copyOf(metricNames);
     requireNonNull(scenario, "scenario");
     requireNonNull(controls, "controls");
+    requireNonNull(limits, "limits");
     checkRange("hostCount", hostCount, 1, MAX_PROCESS_COUNT);
     checkRange("generatorCount", generatorCount, 1, MAX_PROCESS_COUNT);
     checkRange("faultCount", faultCount, 0, MAX_FAULT_COUNT);
+    checkRange("actionCount", actionCount, 0, MAX_FAULT_COUNT);
     checkRange("seatCount", seatCount, 1, RiderHistoryFormat.MAX_SEAT_COUNT);
     checkRange("riderTimeoutNanos", riderTimeoutNanos, 1, RiderHistoryFormat.MAX_TIME_NANOS);
     checkRange("maxStalenessNanos", maxStalenessNanos, 0, RiderHistoryFormat.MAX_TIME_NANOS);
     checkRange("recoveryWindowNanos", recoveryWindowNanos, 0, RiderHistoryFormat.MAX_TIME_NANOS);
+  }
+
+  /** Returns whether the run is of a user's service, of which only the URLs are known. */
+  @JsonIgnore
+  public boolean isExternalService() {
+    return nodes.stream().allMatch(node -> node.tier() == Tier.GATEWAY);
   }
 
   /** Returns the number of shards of the store, or the number of nodes of another tier. */
@@ -83,6 +98,26 @@ public record RunDescription(
     if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(
           name + " must be in [" + minimum + ", " + maximum + "], got " + value);
+    }
+  }
+
+  /** The highest figures with which a run passes; null for no limit. */
+  public record Limits(
+      @Nullable Long maxLostRequests,
+      @Nullable Long maxLostBookings,
+      @Nullable Double maxRecoverySeconds) {
+    public static final Limits NONE = new Limits(null, null, null);
+  }
+
+  /**
+   * The scenario's {@code trigger}, or else the ramps and spikes of its rate profile.
+   *
+   * @param explicit whether this is the whole trigger, whatever faults the run has
+   */
+  public record ScheduledTrigger(long startNanos, long endNanos, boolean explicit) {
+    public ScheduledTrigger {
+      checkRange("startNanos", startNanos, 0, RiderHistoryFormat.MAX_TIME_NANOS);
+      checkRange("endNanos", endNanos, startNanos, RiderHistoryFormat.MAX_TIME_NANOS);
     }
   }
 

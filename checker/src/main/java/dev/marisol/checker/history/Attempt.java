@@ -1,16 +1,17 @@
 package dev.marisol.checker.history;
 
 /**
- * One finished attempt of a rider request. A request's attempts do not overlap. Times are
+ * One finished attempt of a rider request. A hedge overlaps an earlier attempt. Times are
  * nanoseconds from the start of the measured period, on the generator's monotonic clock.
  *
  * @param requestId unique in the run; for a booking it also identifies the booking id
- * @param attemptIndex 0 for the original attempt, 1 for the first resend, and so on
- * @param last whether the rider sends no further attempt for this request
+ * @param attemptIndex 0 for the original attempt, 1 for the first resend or hedge, and so on
+ * @param last whether no other attempt of this request is open or will be sent
  * @param arrivalNanos the request's scheduled arrival, at least 0
  * @param sendNanos when this attempt was sent
  * @param endNanos when its reply arrived, or it timed out or failed
  * @param shard the store shard that owns (train, day)
+ * @param cache the index of the cache node that holds (train, day), or {@link #UNKNOWN_CACHE}
  * @param gateway the gateway's index within its tier: 2 for {@code gateway-2}
  */
 public record Attempt(
@@ -23,11 +24,15 @@ public record Attempt(
     int train,
     int day,
     int shard,
+    int cache,
     int gateway,
     Outcome outcome) {
 
   /** The value of a seat parameter when a request or a reply names no seat. */
   public static final int NO_SEAT = -1;
+
+  /** The cache node in a history of version 1, or of a service that is not the chain. */
+  public static final int UNKNOWN_CACHE = -1;
 
   /** Returns the time from sending this attempt to its end. */
   public long getRoundTripNanos() {

@@ -9,6 +9,7 @@ import java.util.zip.CRC32C;
 final class BlockInput {
   private final DataInputStream stream;
   private final byte[] block = new byte[RiderHistoryFormat.MAX_BLOCK_BYTES];
+  private final int version;
   private int position;
   private int limit;
 
@@ -17,11 +18,15 @@ final class BlockInput {
     if (stream.readInt() != RiderHistoryFormat.MAGIC) {
       throw new HistoryFormatException("not a rider history");
     }
-    int version = stream.readInt();
-    if (version != RiderHistoryFormat.VERSION) {
+    version = stream.readInt();
+    if (version < 1 || version > RiderHistoryFormat.VERSION) {
       throw new HistoryFormatException(
-          "format version must be " + RiderHistoryFormat.VERSION + ", got " + version);
+          "format version must be from 1 to " + RiderHistoryFormat.VERSION + ", got " + version);
     }
+  }
+
+  int getVersion() {
+    return version;
   }
 
   /** Starts a record and returns its tag. */

@@ -32,7 +32,9 @@ public enum Outcome {
    * A reply that cannot be right: 400, 404 or 422 for a valid request, an undecodable body, or a
    * body with another train, day, booking id or rider. Violates a safety promise.
    */
-  WRONG_REPLY;
+  WRONG_REPLY,
+  /** The rider stopped waiting. Unless another attempt was answered in time, this is a timeout. */
+  ABANDONED;
 
   /** Returns whether this is a 2xx or 409 that the rider accepted. */
   public boolean isAnswer() {

@@ -1,7 +1,12 @@
 package dev.marisol.checker.history;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /**
  * The layout of a rider history file.
@@ -11,7 +16,7 @@ import java.time.Duration;
  * block   = length:int32 crc32c:int32 record*     (no record spans two blocks)
  * record  = tag:byte fields                       (every field is a varint)
  * attempt = outcome and last flag, attemptIndex, requestId delta, end delta, end - send,
- *           send - arrival, train, day, shard, gateway
+ *           send - arrival, train, day, shard, cache + 1 (from version 2), gateway
  * read    = attempt [ageMillis, count, seats that differ from the key's previous bitmap]
  * booking = attempt rider, requestedSeat, bookedSeat
  * </pre>
@@ -20,12 +25,12 @@ public final class RiderHistoryFormat {
   /** The highest supported number of seats on a train. */
   public static final int MAX_SEAT_COUNT = 1 << 16;
 
-  /** The latest supported time in a history. */
-  public static final long MAX_TIME_NANOS = Duration.ofDays(1).toNanos();
+  /** The latest supported time. A fault's start, its duration and the recovery window add up. */
+  public static final long MAX_TIME_NANOS = Duration.ofDays(4).toNanos();
 
   static final int MAX_DAY_COUNT = 10_000;
   static final int MAGIC = 0x4D525248; // "MRRH"
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int HEADER_BYTES = 8;
   static final int BLOCK_TARGET_BYTES = 1 << 16;
   static final int MAX_BLOCK_BYTES = BLOCK_TARGET_BYTES + 3 * MAX_SEAT_COUNT + 256;
@@ -47,5 +52,14 @@ public final class RiderHistoryFormat {
   /** Returns one number that identifies (train, day). */
   public static long packKey(int train, int day) {
     return (long) train << 32 | day;
+  }
+
+  /** Returns the CRC-32C of a whole history, which ties it to the event log of its run. */
+  public static long computeChecksum(Path file) throws IOException {
+    try (CheckedInputStream stream =
+        new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
+      stream.transferTo(OutputStream.nullOutputStream());
+      return stream.getChecksum().getValue();
+    }
   }
 }

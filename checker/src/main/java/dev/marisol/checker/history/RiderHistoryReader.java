@@ -12,15 +12,18 @@ public final class RiderHistoryReader {
   private static final Outcome[] OUTCOMES = Outcome.values();
 
   private final int shardCount;
+  private final int cacheCount;
   private final int gatewayCount;
   private final RiderHistoryVisitor visitor;
   private final IntArrayList changedSeats = new IntArrayList();
   private long requestId;
   private long endNanos;
 
-  /** Creates a reader for one file, which refuses shards and gateways beyond the given counts. */
-  public RiderHistoryReader(int shardCount, int gatewayCount, RiderHistoryVisitor visitor) {
+  /** Creates a reader for one file, which refuses indexes beyond the given counts. */
+  public RiderHistoryReader(
+      int shardCount, int cacheCount, int gatewayCount, RiderHistoryVisitor visitor) {
     this.shardCount = shardCount;
+    this.cacheCount = cacheCount;
     this.gatewayCount = gatewayCount;
     this.visitor = visitor;
   }
@@ -88,6 +91,9 @@ public final class RiderHistoryReader {
         input.readIndex("train", Integer.MAX_VALUE),
         input.readIndex("day", RiderHistoryFormat.MAX_DAY_COUNT),
         input.readIndex("shard", shardCount),
+        input.getVersion() == 1
+            ? Attempt.UNKNOWN_CACHE
+            : input.readIndex("cache + 1", cacheCount + 1) - 1,
         input.readIndex("gateway", gatewayCount),
         OUTCOMES[outcomeAndLast >> 1]);
   }

@@ -147,6 +147,7 @@ public final class RiderHistoryWriter implements Closeable {
     output.writeUnsigned(attempt.train());
     output.writeUnsigned(attempt.day());
     output.writeUnsigned(attempt.shard());
+    output.writeUnsigned(attempt.cache() + 1L);
     output.writeUnsigned(attempt.gateway());
     previousRequestId = attempt.requestId();
     previousEndNanos = attempt.endNanos();

@@ -13,4 +13,9 @@ public enum Promise {
   public boolean isSafety() {
     return this == DURABILITY || this == NO_DOUBLE_SALE || this == STALENESS;
   }
+
+  /** Returns whether the promise needs the chain's API or its nodes' counters. */
+  public boolean needsChain() {
+    return isSafety() || this == AMPLIFICATION;
+  }
 }

@@ -19,4 +19,9 @@ public record PromiseResult(
   public PromiseResult(PromiseStatus status, String summary) {
     this(status, summary, status == PromiseStatus.FAIL ? 1 : 0, List.of());
   }
+
+  /** Returns this result with {@code prefix} before its summary. */
+  public PromiseResult prefixSummary(String prefix) {
+    return new PromiseResult(status, prefix + summary, violationCount, examples);
+  }
 }

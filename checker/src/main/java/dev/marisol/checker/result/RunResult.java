@@ -1,5 +1,6 @@
 package dev.marisol.checker.result;
 
+import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
@@ -12,7 +13,10 @@ import java.util.Objects;
  *
  * @param invalidReasons why the verdict is {@code INVALID}; otherwise empty
  * @param recoverySeconds time from the trigger's end to recovery; NaN unless the run recovered
- * @param trigger from the start of the first fault to the confirmed removal of the last
+ * @param outageSeconds the same from the trigger's start; 0 if goodput never fell under 90%
+ * @param actionRecoverySeconds the same from the first action; NaN without one
+ * @param collapsedShards the shards that lost most reads or bookings after the recovery window
+ * @param warnings what may make the run test less than its scenario intends
  * @param timeline the figures of each whole second of the measured period
  */
 public record RunResult(
@@ -20,9 +24,14 @@ public record RunResult(
     Verdict verdict,
     List<String> invalidReasons,
     double recoverySeconds,
+    double outageSeconds,
+    double actionRecoverySeconds,
+    List<Integer> collapsedShards,
+    List<String> warnings,
     Map<Promise, PromiseResult> promises,
     Interval trigger,
     List<Fault> faults,
+    List<Action> actions,
     Periods periods,
     Loss loss,
     Refusals refusals,
@@ -48,9 +57,12 @@ public record RunResult(
   /**
    * The lost requests of the whole measured period. Counts of requests include bookings.
    *
+   * @param complete false if a history is missing, damaged or of another run, so that no count
+   *     holds
    * @param leastPopularKeys the least requested keys that together have a tenth of the requests
    */
   public record Loss(
+      boolean complete,
       long requestCount,
       long bookingCount,
       long attemptCount,
@@ -65,10 +77,16 @@ public record RunResult(
    * The attempts that got no answer. Latencies are those of refusals that are not exempt.
    *
    * @param lateFailures late failures that are not exempt
+   * @param supersededAttempts failures after another attempt of their request was answered in time
    * @param maxMs 0 if there was no refusal
    */
   public record Refusals(
-      long lateFailures, long exemptLateFailures, double medianMs, double p99Ms, double maxMs) {}
+      long lateFailures,
+      long exemptLateFailures,
+      long supersededAttempts,
+      double medianMs,
+      double p99Ms,
+      double maxMs) {}
 
   /**
    * The highest values over all 10 s windows.

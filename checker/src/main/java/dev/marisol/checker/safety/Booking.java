@@ -11,11 +11,14 @@ final class Booking {
   final SeatLedger ledger;
   final long rider;
   final int requestedSeat;
-  final long firstSendNanos;
+  long firstSendNanos;
 
   boolean refusedOnEveryAttempt = true;
 
-  /** The attempt that got a 2xx or a 409. */
+  /** Whether an attempt ended with neither an answer nor a 503, and so may have been executed. */
+  boolean hasIndefiniteAttempt;
+
+  /** The first attempt that got a 2xx, or else the first that got a 409. */
   @Nullable Attempt answer;
 
   int acknowledgedSeat = Attempt.NO_SEAT;
@@ -35,7 +38,7 @@ final class Booking {
 
   /** Returns whether nothing says if the booking holds a seat. */
   boolean isUnresolved() {
-    return answer == null && readBack == null;
+    return readBack == null && (answer == null || (!isAcknowledged() && hasIndefiniteAttempt));
   }
 
   @Override

@@ -18,6 +18,20 @@ final class DoubleSaleCheck {
     this.seatCount = seatCount;
   }
 
+  /** Records an answer to {@code booking}, which must agree with an overlapping attempt's. */
+  void addAnswer(Booking booking, Attempt answer, int bookedSeat) {
+    boolean booked = answer.outcome() == Outcome.BOOKED;
+    if (booking.answer != null && booked != booking.isAcknowledged()) {
+      addViolation(booking, "got both a seat and a 409");
+    } else if (booking.isAcknowledged() && bookedSeat != booking.acknowledgedSeat) {
+      addViolation(booking, "has seats " + booking.acknowledgedSeat + " and " + bookedSeat);
+    }
+    if (booking.answer == null || (booked && !booking.isAcknowledged())) {
+      booking.answer = answer;
+      booking.acknowledgedSeat = booked ? bookedSeat : Attempt.NO_SEAT;
+    }
+  }
+
   /** Makes {@code booking} the owner of the seat that its reply or its read-back names. */
   void assignSeat(Booking booking) {
     ReadBack stored = booking.readBack;

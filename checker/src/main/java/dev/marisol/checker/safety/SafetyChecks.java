@@ -74,14 +74,15 @@ public final class SafetyChecks {
       bookings.put(attempt.requestId(), booking);
     }
     Outcome outcome = attempt.outcome();
+    booking.firstSendNanos = Math.min(booking.firstSendNanos, attempt.sendNanos());
     booking.refusedOnEveryAttempt &= outcome.isDefiniteRefusal();
+    booking.hasIndefiniteAttempt |= !outcome.isDefiniteRefusal() && !outcome.isAnswer();
     if (outcome == Outcome.WRONG_REPLY) {
       doubleSale.addViolation(booking, "got a reply that does not match the request");
     } else if (outcome.isAnswer()) {
-      booking.answer = attempt;
+      doubleSale.addAnswer(booking, attempt, bookedSeat);
     }
     if (outcome == Outcome.BOOKED) {
-      booking.acknowledgedSeat = bookedSeat;
       booking.ledger.acknowledgeSeat(bookedSeat, attempt.endNanos());
       updateOmissionFlag(attempt, booking.ledger);
     }

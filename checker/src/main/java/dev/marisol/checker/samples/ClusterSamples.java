@@ -73,6 +73,11 @@ public final class ClusterSamples {
     return requireNonNull(nodesByTier.get(tier));
   }
 
+  /** Returns the replicas of {@code shard}; none in a run without a store. */
+  public List<Integer> getReplicas(int shard) {
+    return replicasByShard.isEmpty() ? List.of() : replicasByShard.get(shard);
+  }
+
   public Series getSeries(int node, SampledMetric metric) {
     return requireNonNull(columns.get(metric)).seriesByNode().get(node);
   }

@@ -57,6 +57,18 @@ public final class Series {
     return values.subList(0, findLatestIndex(timeNanos) + 1).longStream().max().orElse(0);
   }
 
+  /** Returns whether a gauge was above 0 at some time in [fromNanos, toNanos]. */
+  public boolean isEverPositive(long fromNanos, long toNanos) {
+    for (int index = findLatestIndex(toNanos);
+        index >= 0 && times.getLong(index) > fromNanos;
+        index--) {
+      if (values.getLong(index) > 0) {
+        return true;
+      }
+    }
+    return getLevel(fromNanos) > 0;
+  }
+
   /** Returns a counter's increase, interpolated linearly between samples. */
   public double getIncrease(Interval interval) {
     return interpolateValue(interval.endNanos()) - interpolateValue(interval.startNanos());

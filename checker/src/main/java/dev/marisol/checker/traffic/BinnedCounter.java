@@ -2,14 +2,14 @@ package dev.marisol.checker.traffic;
 
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Nanos;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /** Counts occurrences in each 100 ms of the run. */
 public final class BinnedCounter {
   public static final long BIN_NANOS = 100 * Nanos.MILLISECOND;
 
-  private long[] counts = new long[1024];
+  private int[] counts = {};
 
   /** Returns the index of the bin that holds {@code timeNanos}. */
   public static int toBin(long timeNanos) {
@@ -19,13 +19,13 @@ public final class BinnedCounter {
   void increment(long timeNanos) {
     int bin = toBin(timeNanos);
     if (bin >= counts.length) {
-      counts = LongArrays.grow(counts, bin + 1);
+      counts = IntArrays.grow(counts, bin + 1);
     }
     counts[bin]++;
   }
 
   void addAll(BinnedCounter other) {
-    counts = LongArrays.grow(counts, other.counts.length);
+    counts = IntArrays.grow(counts, other.counts.length);
     for (int bin = 0; bin < other.counts.length; bin++) {
       counts[bin] += other.counts[bin];
     }
@@ -46,6 +46,6 @@ public final class BinnedCounter {
   }
 
   public long sumAll() {
-    return Arrays.stream(counts).sum();
+    return Arrays.stream(counts).asLongStream().sum();
   }
 }

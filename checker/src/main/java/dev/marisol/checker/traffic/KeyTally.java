@@ -13,9 +13,9 @@ public final class KeyTally {
 
   private long sharedKeyCount;
 
-  /** Counts the request that {@code last} ends. */
-  public void addRequest(Attempt last, boolean answered) {
-    countsByKey.addValue(last.train(), last.day(), (1L << 32) + (answered ? 0 : 1));
+  /** Counts the request that {@code deciding} decided. */
+  public void addRequest(Attempt deciding, boolean answered) {
+    countsByKey.addValue(deciding.train(), deciding.day(), (1L << 32) + (answered ? 0 : 1));
   }
 
   public void addAll(KeyTally other) {

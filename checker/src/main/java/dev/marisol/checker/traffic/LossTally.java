@@ -23,14 +23,14 @@ public final class LossTally {
     lostRequestsByShard = new long[shardCount];
   }
 
-  /** Counts the request that {@code last} ends. */
+  /** Counts the request that {@code deciding} decided. */
   @SuppressWarnings("EnumOrdinal") // An EnumMap would box each count.
-  public void addRequest(Attempt last, boolean booking, boolean answered) {
-    requestsByShard[last.shard()]++;
+  public void addRequest(Attempt deciding, boolean booking, boolean answered) {
+    requestsByShard[deciding.shard()]++;
     if (!answered) {
-      lostRequestsByShard[last.shard()]++;
-      lostRequestsByOutcome[last.outcome().ordinal()]++;
-      lostBookingsByOutcome[last.outcome().ordinal()] += booking ? 1 : 0;
+      lostRequestsByShard[deciding.shard()]++;
+      lostRequestsByOutcome[deciding.outcome().ordinal()]++;
+      lostBookingsByOutcome[deciding.outcome().ordinal()] += booking ? 1 : 0;
     }
   }
 
@@ -41,8 +41,10 @@ public final class LossTally {
     addCounts(lostRequestsByShard, other.lostRequestsByShard);
   }
 
-  public RunResult.Loss createFigures(Traffic traffic, RunResult.LossShare leastPopularKeys) {
+  public RunResult.Loss createFigures(
+      Traffic traffic, RunResult.LossShare leastPopularKeys, boolean complete) {
     return new RunResult.Loss(
+        complete,
         traffic.getRequests().requests().sumAll(),
         traffic.getBookings().requests().sumAll(),
         traffic.getAttempts().sumAll(),
@@ -77,7 +79,7 @@ public final class LossTally {
       case STALE, REFUSED_BY_CLIENT -> LossCause.STALE;
       case UNAVAILABLE -> LossCause.UNAVAILABLE;
       case OUTCOME_UNKNOWN -> LossCause.OUTCOME_UNKNOWN;
-      case TIMED_OUT -> LossCause.TIMED_OUT;
+      case TIMED_OUT, ABANDONED -> LossCause.TIMED_OUT;
       case SERVER_ERROR, CONNECTION_ERROR, LOCAL_SOCKET_ERROR, WRONG_REPLY -> LossCause.ERROR;
     };
   }

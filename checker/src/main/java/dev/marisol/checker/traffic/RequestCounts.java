@@ -14,6 +14,13 @@ public record RequestCounts(BinnedCounter requests, BinnedCounter answered) {
     return (double) answered.sumInterval(interval) / requests.sumInterval(interval);
   }
 
+  void addRequest(long arrivalNanos, boolean isAnswered) {
+    requests.increment(arrivalNanos);
+    if (isAnswered) {
+      answered.increment(arrivalNanos);
+    }
+  }
+
   void addAll(RequestCounts other) {
     requests.addAll(other.requests);
     answered.addAll(other.answered);

@@ -30,20 +30,16 @@ public final class Traffic {
     }
   }
 
-  /** Counts the request that {@code last} ends. */
-  public void addRequest(Attempt last, boolean booking, boolean answered) {
-    long arrivalNanos = last.arrivalNanos();
-    RequestCounts counts = booking ? bookings : reads;
-    counts.requests().increment(arrivalNanos);
-    all.requests().increment(arrivalNanos);
-    if (answered) {
-      counts.answered().increment(arrivalNanos);
-      all.answered().increment(arrivalNanos);
-    } else if (last.outcome().isAnswer()) {
+  /** Counts the request that {@code deciding} decided. */
+  public void addRequest(Attempt deciding, boolean booking, boolean answered) {
+    long arrivalNanos = deciding.arrivalNanos();
+    (booking ? bookings : reads).addRequest(arrivalNanos, answered);
+    all.addRequest(arrivalNanos, answered);
+    if (!answered && deciding.outcome().isAnswer()) {
       lateAnswers.increment(arrivalNanos);
     }
-    if (last.outcome().isAnswer()) {
-      latencies.recordLatency(arrivalNanos, last.endNanos() - arrivalNanos);
+    if (deciding.outcome().isAnswer()) {
+      latencies.recordLatency(arrivalNanos, deciding.endNanos() - arrivalNanos);
     }
   }
 

@@ -22,12 +22,21 @@ public final class AmplificationCheck {
 
   private final RunEvents events;
   private final Traffic traffic;
+  private final long fromNanos;
   private final Findings findings = new Findings();
   private double perRequest;
   private double perRiderAttempt;
   private double perFirstAttempt;
+  private double checkedRatio;
 
-  public AmplificationCheck(RunEvents events, Traffic traffic) {
+  /** Measures all windows, and applies the bound to those from {@code fromNanos} on. */
+  public AmplificationCheck(RunEvents events, Traffic traffic, long fromNanos) {
+    this.fromNanos =
+        Math.min(
+            fromNanos,
+            events.getFinalPeriod().startNanos()
+                / BinnedCounter.BIN_NANOS
+                * BinnedCounter.BIN_NANOS);
     this.events = events;
     this.traffic = traffic;
     if (events.endNanos() < WINDOW_NANOS) {
@@ -43,7 +52,7 @@ public final class AmplificationCheck {
   private void checkSampleCoverage(int node) {
     Series arrivals = events.samples().getSeries(node, SampledMetric.STORE_ARRIVALS);
     List<Fault> faults =
-        events.faults().stream()
+        events.listFaultsAndRestarts().stream()
             .filter(fault -> fault.type().stopsProcess() && fault.nodes().contains(node))
             .toList();
     for (long time = Nanos.SECOND; time <= events.endNanos(); time += Nanos.SECOND) {
@@ -69,7 +78,11 @@ public final class AmplificationCheck {
     perRequest = Math.max(perRequest, queryCount / Math.max(1, requestCount));
     perRiderAttempt = Math.max(perRiderAttempt, queryCount / Math.max(1, attemptCount));
     perFirstAttempt = Math.max(perFirstAttempt, queryCount / Math.max(1, firstCount));
+    if (window.startNanos() < fromNanos) {
+      return;
+    }
     long allowedBase = events.run().cooperativeRiders() ? requestCount : attemptCount;
+    checkedRatio = Math.max(checkedRatio, queryCount / Math.max(1, allowedBase));
     if (Math.rint(queryCount) > BOUND * allowedBase) {
       findings.addViolation(
           () ->
@@ -90,17 +103,17 @@ public final class AmplificationCheck {
     return findings.createResult(
         String.format(
             Locale.ROOT,
-            "The worst 10 s window had %.2f store attempts per request%s; the bound is %.1f.",
-            createFigures().checkedRatio(),
+            "The worst 10 s window had %.2f store attempts per request%s; the bound is %.1f. Store attempts per first attempt peaked at %.2f.",
+            checkedRatio,
             resends,
-            BOUND));
+            BOUND,
+            perFirstAttempt));
   }
 
   public RunResult.Amplification createFigures() {
-    return new RunResult.Amplification(
-        perRequest,
-        perRiderAttempt,
-        perFirstAttempt,
-        events.run().cooperativeRiders() ? perRequest : perRiderAttempt);
+    if (events.run().isExternalService()) {
+      return new RunResult.Amplification(Double.NaN, Double.NaN, Double.NaN, Double.NaN);
+    }
+    return new RunResult.Amplification(perRequest, perRiderAttempt, perFirstAttempt, checkedRatio);
   }
 }

@@ -10,19 +10,20 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Gives the verdict of a valid run, and checks the {@code recovery} promise. */
 public final class RecoveryCheck {
   private static final double COLLAPSED_GOODPUT = 0.5;
-  private static final double BUSY_UTILIZATION = 0.9;
+
   private static final double PROMISED_CAPACITY_SHARE = 0.8;
 
   /** Arrivals are Poisson, so a rate is higher only if it exceeds this many standard errors. */
@@ -30,37 +31,98 @@ public final class RecoveryCheck {
 
   private final RunEvents events;
   private final Traffic traffic;
+  private final RecoveryTime recoveryTime;
+  private final List<Integer> collapsedShards;
+
+  /**
+   * When the chain recovered, no earlier than the trigger's end; empty if not within the window.
+   */
   private final OptionalLong recoveryNanos;
 
-  public RecoveryCheck(RunEvents events, Traffic traffic) {
+  public RecoveryCheck(RunEvents events, Traffic traffic, ShardTraffic shards) {
     this.events = events;
     this.traffic = traffic;
-    recoveryNanos = new RecoveryTime(events, traffic).findRecoveryNanos();
+    recoveryTime = new RecoveryTime(events, traffic, shards);
+    Interval afterWindow = events.getPeriodAfterRecoveryWindow();
+    Interval last =
+        new Interval(
+            Math.max(afterWindow.startNanos(), events.getFinalPeriod().startNanos()),
+            events.endNanos());
+    collapsedShards =
+        IntStream.range(0, events.run().countGroups(Tier.STORE))
+            .filter(
+                shard -> shards.isCollapsed(shard, afterWindow) || shards.isCollapsed(shard, last))
+            .boxed()
+            .toList();
+    recoveryNanos =
+        recoveryTime.findRecoveryNanos(events.getTrigger().endNanos()).stream()
+            .filter(
+                nanos ->
+                    nanos <= events.getRecoveryWindow().endNanos() && collapsedShards.isEmpty())
+            .findFirst();
   }
 
   public Verdict getVerdict() {
-    if (!Double.isNaN(getRecoverySeconds())) {
+    if (recoveryNanos.isPresent()) {
       return Verdict.RECOVERED;
     }
     Interval period = events.getPeriodAfterRecoveryWindow();
-    boolean busy =
-        Arrays.stream(Tier.values())
-            .anyMatch(tier -> events.samples().getUtilization(tier, period) >= BUSY_UTILIZATION);
-    return busy && measureTraffic(period).get(Figure.GOODPUT_WITH_LATE_ANSWERS) < COLLAPSED_GOODPUT
+    return measureTraffic(period).get(Figure.GOODPUT_WITH_LATE_ANSWERS) < COLLAPSED_GOODPUT
+            && findRemovedCapacity(period).isEmpty()
         ? Verdict.COLLAPSED
         : Verdict.DEGRADED;
   }
 
-  /** Returns the time from the trigger's end to recovery, or NaN if it is past the window. */
+  /** Returns the shards that lost most of their reads or bookings after the recovery window. */
+  public List<Integer> getCollapsedShards() {
+    return collapsedShards;
+  }
+
+  /** Returns the time from the trigger's end to recovery, or NaN unless the run recovered. */
   public double getRecoverySeconds() {
-    long nanos = recoveryNanos.orElse(Long.MAX_VALUE);
-    return nanos <= events.run().recoveryWindowNanos()
-        ? Nanos.toSeconds((double) nanos)
-        : Double.NaN;
+    return measureSecondsFrom(events.getTrigger().endNanos());
+  }
+
+  /** Returns the time from the trigger's start to recovery, or NaN unless the run recovered. */
+  public double getOutageSeconds() {
+    return measureSecondsFrom(events.getTrigger().startNanos());
+  }
+
+  /** Returns the time from the first action to recovery, or NaN without either. */
+  public double getActionRecoverySeconds() {
+    return events.actions().isEmpty()
+        ? Double.NaN
+        : measureSecondsFrom(events.actions().get(0).startNanos());
+  }
+
+  private double measureSecondsFrom(long fromNanos) {
+    return recoveryNanos.isEmpty()
+        ? Double.NaN
+        : Nanos.toSeconds((double) (findRecoveryFrom(fromNanos) - fromNanos));
+  }
+
+  private long findRecoveryFrom(long fromNanos) {
+    return recoveryTime.findRecoveryNanos(fromNanos).orElseGet(recoveryNanos::getAsLong);
+  }
+
+  /**
+   * Returns the time from which {@code shed_latency} and {@code amplification} apply: 0, or, if
+   * actions rescued a failing chain, the end of its first recovered second.
+   */
+  public long getPromiseStartNanos() {
+    if (events.actions().isEmpty() || recoveryNanos.isEmpty()) {
+      return 0;
+    }
+    long actionNanos = events.actions().get(0).startNanos();
+    return recoveryTime.isHealthyBefore(actionNanos)
+        ? 0
+        : findRecoveryFrom(actionNanos) + Nanos.SECOND;
   }
 
   public PromiseResult createResult() {
     Interval afterTrigger = new Interval(events.getTrigger().endNanos(), events.endNanos());
+    long windowStartNanos = events.getRecoveryWindow().startNanos();
+    String origin = windowStartNanos > afterTrigger.startNanos() ? "last action" : "trigger";
     Optional<String> exclusion =
         findRemovedCapacity(afterTrigger).or(() -> findExcessLoad(afterTrigger));
     if (exclusion.isPresent()) {
@@ -72,19 +134,33 @@ public final class RecoveryCheck {
           PromiseStatus.PASS,
           String.format(
               Locale.ROOT,
-              "Goodput stayed at 90%% of its pre-trigger level from %.1f s after the trigger; the"
+              "Goodput stayed at 90%% of its pre-trigger level from %.1f s after the %s; the"
                   + " bound is %.0f s.",
-              getRecoverySeconds(),
+              Nanos.toSeconds((double) Math.max(0, recoveryNanos.getAsLong() - windowStartNanos)),
+              origin,
               windowSeconds));
+    }
+    if (!collapsedShards.isEmpty() && getVerdict() == Verdict.DEGRADED) {
+      return new PromiseResult(
+          PromiseStatus.FAIL,
+          String.format(
+              Locale.ROOT,
+              "Most reads or bookings of %s were still lost %.0f s after the %s.",
+              collapsedShards.stream()
+                  .map(shard -> "store-" + shard)
+                  .collect(Collectors.joining(", ")),
+              windowSeconds,
+              origin));
     }
     Figures figures = measureTraffic(events.getPeriodAfterRecoveryWindow());
     return new PromiseResult(
         PromiseStatus.FAIL,
         String.format(
             Locale.ROOT,
-            "Goodput did not stay at 90%% of its pre-trigger level from %.0f s after the trigger;"
+            "Goodput did not stay at 90%% of its pre-trigger level from %.0f s after the %s;"
                 + " its mean was %.1f%%.",
             windowSeconds,
+            origin,
             100 * figures.get(Figure.GOODPUT)));
   }
 

@@ -1,5 +1,6 @@
 package dev.marisol.checker.verdict;
 
+import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.events.Fault;
@@ -11,7 +12,9 @@ import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.samples.ClusterSamples;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The event logs of all hosts of one run, merged.
@@ -24,6 +27,7 @@ public record RunEvents(
     RunDescription run,
     long endNanos,
     List<Fault> faults,
+    List<Action> actions,
     ClusterSamples samples,
     List<Host> hosts,
     List<String> logProblems) {
@@ -75,8 +79,12 @@ public record RunEvents(
             .mapToLong(Event::timeNanos)
             .min()
             .orElse(lastEventNanos[0]);
+    List<Action> actions =
+        Action.mergeEvents(
+            findEvents(hosts, Event.ActionStarted.class),
+            findEvents(hosts, Event.ActionEnded.class));
     return new RunEvents(
-        run, Math.max(0, endNanos), faultLog.getFaults(), samples, hosts, problems);
+        run, Math.max(0, endNanos), faultLog.getFaults(), actions, samples, hosts, problems);
   }
 
   /** Returns the events of one type from all hosts. */
@@ -88,14 +96,38 @@ public record RunEvents(
     return hosts.stream().flatMap(host -> host.findEvents(type).stream()).toList();
   }
 
-  /** Returns the time from the first fault's start to the last confirmed removal. */
+  /** Returns the faults and the restarts by an operator, ordered by their start. */
+  public List<Fault> listFaultsAndRestarts() {
+    return Stream.concat(
+            faults.stream(),
+            actions.stream()
+                .filter(action -> !action.restartedNodes().isEmpty())
+                .map(Action::toRestart))
+        .sorted(Comparator.comparingLong(Fault::startNanos))
+        .toList();
+  }
+
+  /** Returns the stated trigger, or else the span of the faults and the rate profile's changes. */
   public Interval getTrigger() {
-    if (faults.isEmpty()) {
-      return new Interval(PERIOD_NANOS, PERIOD_NANOS);
+    RunDescription.ScheduledTrigger scheduled = run.scheduledTrigger();
+    List<Interval> parts = new ArrayList<>();
+    if (scheduled != null) {
+      parts.add(new Interval(scheduled.startNanos(), scheduled.endNanos()));
     }
-    long startNanos = Math.max(0, faults.get(0).startNanos());
-    long lastEndNanos = faults.stream().mapToLong(Fault::endNanos).max().orElseThrow();
+    if (scheduled == null || !scheduled.explicit()) {
+      faults.forEach(fault -> parts.add(new Interval(fault.startNanos(), fault.endNanos())));
+    }
+    long startNanos =
+        Math.max(0, parts.stream().mapToLong(Interval::startNanos).min().orElse(PERIOD_NANOS));
+    long lastEndNanos = parts.stream().mapToLong(Interval::endNanos).max().orElse(PERIOD_NANOS);
     return new Interval(startNanos, Math.max(startNanos, Math.min(lastEndNanos, endNanos)));
+  }
+
+  /** Returns the recovery window, which starts when the trigger and the last action have ended. */
+  public Interval getRecoveryWindow() {
+    long startNanos =
+        actions.stream().mapToLong(Action::endNanos).reduce(getTrigger().endNanos(), Math::max);
+    return new Interval(startNanos, startNanos + run.recoveryWindowNanos());
   }
 
   public Interval getPreTriggerPeriod() {
@@ -104,8 +136,7 @@ public record RunEvents(
 
   /** Returns the time from the end of the recovery window to the end of the run. */
   public Interval getPeriodAfterRecoveryWindow() {
-    return new Interval(
-        Math.min(getTrigger().endNanos() + run.recoveryWindowNanos(), endNanos), endNanos);
+    return new Interval(Math.min(getRecoveryWindow().endNanos(), endNanos), endNanos);
   }
 
   public Interval getFinalPeriod() {

@@ -2,6 +2,8 @@ package dev.marisol.checker.verdict;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.exemption.ShedExemptions;
+import dev.marisol.checker.exemption.ShedExemptions.Timeliness;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.history.Outcome;
@@ -13,7 +15,7 @@ import org.HdrHistogram.Histogram;
 
 /** Checks the {@code shed_latency} promise. */
 public final class ShedLatencyCheck {
-  private static final long BOUND_NANOS = 50 * Nanos.MILLISECOND;
+  private final long fromNanos;
 
   private final ShedExemptions exemptions;
   private final IntervalSet hostStalls;
@@ -23,9 +25,12 @@ public final class ShedLatencyCheck {
   private long timeoutCount;
   private long exemptCount;
   private long stalledCount;
+  private long supersededCount;
 
-  public ShedLatencyCheck(RunEvents events) {
-    exemptions = new ShedExemptions(events.run(), events.faults());
+  /** Checks the attempts that were sent at {@code fromNanos} or later. */
+  public ShedLatencyCheck(RunEvents events, long fromNanos) {
+    this.fromNanos = fromNanos;
+    exemptions = new ShedExemptions(events.run(), events.listFaultsAndRestarts(), events.samples());
     hostStalls =
         new IntervalSet(
             events.findEvents(Event.HostStall.class).stream()
@@ -35,18 +40,34 @@ public final class ShedLatencyCheck {
                 .toList());
   }
 
-  /** Checks an attempt that got no answer. */
-  public void addFailure(Attempt attempt) {
-    long roundTripNanos = attempt.getRoundTripNanos();
-    boolean refused = attempt.outcome() != Outcome.TIMED_OUT;
-    boolean late =
-        !refused
-            || (roundTripNanos > BOUND_NANOS
-                && roundTripNanos > BOUND_NANOS + exemptions.getInjectedDelayNanos(attempt));
-    if (exemptions.isExempt(attempt)) {
-      exemptCount += late ? 1 : 0;
+  /**
+   * Checks an attempt with any outcome.
+   *
+   * @param superseded whether another attempt of its request had been answered in time before it
+   *     ended
+   */
+  public void addAttempt(Attempt attempt, boolean booking, boolean superseded) {
+    exemptions.observeAttempt(attempt, booking);
+    if (attempt.outcome().isAnswer() || attempt.sendNanos() < fromNanos) {
       return;
     }
+    if (superseded) {
+      supersededCount++;
+    } else {
+      addFailure(attempt, booking);
+    }
+  }
+
+  private void addFailure(Attempt attempt, boolean booking) {
+    long roundTripNanos = attempt.getRoundTripNanos();
+    boolean refused =
+        attempt.outcome() != Outcome.TIMED_OUT && attempt.outcome() != Outcome.ABANDONED;
+    Timeliness timeliness = exemptions.judgeFailure(attempt, booking, refused);
+    if (timeliness == Timeliness.EXEMPT) {
+      exemptCount++;
+      return;
+    }
+    boolean late = timeliness == Timeliness.LATE;
     if (refused) {
       refusalNanos.recordValue(roundTripNanos);
       maxRefusalNanos = Math.max(maxRefusalNanos, roundTripNanos);
@@ -56,14 +77,15 @@ public final class ShedLatencyCheck {
     if (late && hostStalls.overlaps(attempt.sendNanos(), attempt.endNanos())) {
       stalledCount++;
     } else if (late) {
-      findings.addViolation(() -> describeLateFailure(attempt));
+      findings.addViolation(() -> describeLateFailure(attempt, booking));
     }
   }
 
-  private static String describeLateFailure(Attempt attempt) {
-    return "Attempt %d of request %d (shard %d), sent to gateway-%d at %s, ended as %s after %s."
+  private static String describeLateFailure(Attempt attempt, boolean booking) {
+    return "Attempt %d of %s %d (shard %d), sent to gateway-%d at %s, ended as %s after %s."
         .formatted(
             attempt.attemptIndex() + 1,
+            booking ? "booking" : "read",
             attempt.requestId(),
             attempt.shard(),
             attempt.gateway(),
@@ -79,6 +101,7 @@ public final class ShedLatencyCheck {
     timeoutCount += other.timeoutCount;
     exemptCount += other.exemptCount;
     stalledCount += other.stalledCount;
+    supersededCount += other.supersededCount;
   }
 
   public PromiseResult createResult() {
@@ -106,6 +129,7 @@ public final class ShedLatencyCheck {
     return new RunResult.Refusals(
         findings.getViolationCount() + stalledCount,
         exemptCount,
+        supersededCount,
         getPercentileMillis(50),
         getPercentileMillis(99),
         Nanos.toMillis((double) maxRefusalNanos));

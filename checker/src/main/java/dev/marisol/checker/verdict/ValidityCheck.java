@@ -32,7 +32,7 @@ public final class ValidityCheck {
               .formatted(death.name(), Nanos.formatTime(death.timeNanos()), death.reason()));
     }
     events.hosts().forEach(check::checkHost);
-    if (check.checkFaults()) {
+    if (check.checkSchedule()) {
       check.checkPeriodAfterRecoveryWindow(traffic);
     }
     check.checkPreTrigger(traffic.getRequests().getGoodput(events.getPreTriggerPeriod()));
@@ -49,8 +49,8 @@ public final class ValidityCheck {
     }
   }
 
-  /** Returns whether every fault started and was removed. */
-  private boolean checkFaults() {
+  /** Returns whether every fault and action started and ended. */
+  private boolean checkSchedule() {
     int problemCount = problems.size();
     if (events.faults().size() < events.run().faultCount()) {
       problems.add(
@@ -61,6 +61,12 @@ public final class ValidityCheck {
       if (fault.endNanos() == Fault.NOT_REMOVED) {
         problems.add("the fault '" + fault.getLabel() + "' was not confirmed removed");
       }
+    }
+    long endedCount =
+        events.actions().stream().filter(action -> action.endNanos() != Fault.NOT_REMOVED).count();
+    if (endedCount < events.run().actionCount()) {
+      problems.add(
+          "only %d of %d actions were confirmed".formatted(endedCount, events.run().actionCount()));
     }
     return problems.size() == problemCount;
   }

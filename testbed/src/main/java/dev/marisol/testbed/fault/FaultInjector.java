@@ -106,7 +106,7 @@ public final class FaultInjector {
   private ActiveFault startFault(
       int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> peers) {
     activeLabelsByIndex.put(faultIndex, fault.getLabel());
-    eventSink.accept(timeNanos -> describeStart(timeNanos, faultIndex, fault, targets));
+    eventSink.accept(timeNanos -> describeStart(timeNanos, faultIndex, fault, targets, peers));
     Effect effect = createEffect(faultIndex, fault, targets, peers);
     CompletableFuture<Void> applied = Futures.runAll(effect.nodes(), effect.apply());
     CompletableFuture<Void> removed =
@@ -187,13 +187,14 @@ public final class FaultInjector {
   }
 
   private static Event describeStart(
-      long timeNanos, int faultIndex, Fault fault, Set<Integer> targets) {
+      long timeNanos, int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> peers) {
     return new Event.FaultStarted(
         timeNanos,
         faultIndex,
         FaultType.valueOf(fault.type().toUpperCase(Locale.ROOT)),
         Target.joinNames(fault.targets()),
         List.copyOf(targets),
+        List.copyOf(peers),
         getFactor(fault),
         getLatencyNanos(fault),
         fault instanceof Fault.Restart restart && restart.disk() != Fault.Disk.KEEP);

@@ -144,6 +144,7 @@ final class ReadBackPhase {
               scenario.inventory().getTrain(key),
               scenario.inventory().getDay(key),
               Placement.getShard(key, scenario.topology()),
+              Placement.getCacheNode(key, scenario.topology()),
               gateway,
               outcome);
       history.writeFinalRead(

@@ -111,6 +111,7 @@ final class RiderClient {
               scenario.inventory().getTrain(arrival.key()),
               scenario.inventory().getDay(arrival.key()),
               Placement.getShard(arrival.key(), scenario.topology()),
+              Placement.getCacheNode(arrival.key(), scenario.topology()),
               gateway,
               outcome);
       recorder.recordAttempt(arrival, attempt, reply);

@@ -1,15 +1,15 @@
 package dev.marisol.testbed.phase;
 
 import dev.marisol.checker.events.RunDescription;
-import dev.marisol.checker.result.Verdict;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
+import dev.marisol.testbed.scenario.Expectation;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.Trigger;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** Translates a scenario into the checker's terms. */
@@ -23,7 +23,8 @@ public final class RunDescriptions {
       boolean simulated,
       int hostCount,
       int generatorCount) {
-    String expectedVerdict = scenario.expectedVerdicts().get(controls.name());
+    Expectation expectation = scenario.expectations().getOrDefault(controls.name(), Expectation.NONE);
+ Trigger trigger = scenario.trigger();
     Topology topology = scenario.topology();
     ChainSettings settings = scenario.toChainSettings(controls);
     return new RunDescription(
@@ -32,10 +33,16 @@ public final class RunDescriptions {
         scenario.seed(),
         scenario.scale(),
         simulated,
-        expectedVerdict == null ? null : Verdict.valueOf(expectedVerdict.toUpperCase(Locale.ROOT)),
+        expectation.verdict(),
+        expectation.limits(),
+        trigger == null
+            ? null
+            : new RunDescription.ScheduledTrigger(
+                trigger.start().toNanos(), trigger.end().toNanos(), trigger.explicit()),
         hostCount,
         generatorCount,
         scenario.faults().size(),
+        0,
         scenario.inventory().seats(),
         settings.riderTimeoutNanos(),
         scenario.rider().cooperative(),

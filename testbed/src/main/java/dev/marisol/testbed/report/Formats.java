@@ -20,6 +20,11 @@ final class Formats {
     return String.format(Locale.ROOT, "%,d", count);
   }
 
+  /** Formats a count from the rider histories, which is no data unless they are complete. */
+  static String formatLoss(RunResult result, long count) {
+    return result.loss().complete() ? formatCount(count) : NO_DATA;
+  }
+
   static String formatNumber(double value, int decimals, String unit) {
     return Double.isFinite(value)
         ? String.format(Locale.ROOT, "%,." + decimals + "f%s", value, unit)

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 /** States the verdicts of a report in one sentence, and what was run in a few phrases. */
 final class Headline {
   private static final int MAX_RUNS_NAMED = 2;
+  private static final int MAX_SHARDS_NAMED = 3;
 
   private Headline() {}
 
@@ -50,18 +51,26 @@ final class Headline {
     String loss =
         (lostCount == 0 ? "no" : Formats.formatCount(lostCount))
             + (lostCount == 1 ? " request" : " requests");
+    String system = result.run().isExternalService() ? "the service " : "the chain ";
     String outcome =
         switch (result.verdict()) {
-          case RECOVERED -> "the chain " + describeRecovery(result) + " and lost " + loss;
-          case COLLAPSED -> "the chain stayed collapsed and lost " + loss;
+          case RECOVERED -> system + describeRecovery(result) + " and lost " + loss;
+          case COLLAPSED -> system + "stayed collapsed and lost " + loss;
           case DEGRADED ->
-              "the chain stayed degraded, ending at %s goodput, and lost %s"
+              "%sstayed degraded%s, ending at %s goodput, and lost %s"
                   .formatted(
-                      Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)), loss);
+                      system,
+                      describeCollapsedShards(result),
+                      Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)),
+                      loss);
           case INVALID -> "the run is invalid, because " + result.invalidReasons().get(0);
         };
     String violated = describeViolations(result);
-    return subject + " " + outcome + (violated.isEmpty() ? "" : ", violating " + violated);
+    boolean named =
+        !result.run().isExternalService() || !run.label().equals(result.run().controls());
+    return (named ? subject + " " : "")
+        + outcome
+        + (violated.isEmpty() ? "" : ", violating " + violated);
   }
 
   /** Returns the names of the required promises that failed, joined for a sentence. */
@@ -73,11 +82,38 @@ final class Headline {
         .collect(Collectors.joining(" and "));
   }
 
-  private static String describeRecovery(RunResult result) {
-    if (result.recoverySeconds() > 0) {
-      return "recovered in " + Formats.formatNumber(result.recoverySeconds(), 1, " s");
+  private static String describeCollapsedShards(RunResult result) {
+    List<Integer> shards = result.collapsedShards();
+    if (shards.size() > MAX_SHARDS_NAMED) {
+      return " with " + shards.size() + " shards collapsed";
     }
-    return result.faults().isEmpty() ? "stayed healthy" : "recovered at once";
+    return shards.isEmpty()
+        ? ""
+        : shards.stream()
+            .map(shard -> "store-" + shard)
+            .collect(Collectors.joining(" and ", " with ", " collapsed"));
+  }
+
+  private static String describeRecovery(RunResult result) {
+    if (result.actionRecoverySeconds() > 0
+        && result.actions().get(0).startNanos() >= result.trigger().startNanos()) {
+      return "recovered %s after the action '%s'"
+          .formatted(
+              formatSeconds(result.actionRecoverySeconds()), result.actions().get(0).label());
+    }
+    if (result.outageSeconds() == 0) {
+      return result.faults().isEmpty() ? "stayed healthy" : "recovered at once";
+    }
+    return "recovered %s (%s after the trigger began)"
+        .formatted(
+            result.recoverySeconds() > 0
+                ? "in " + formatSeconds(result.recoverySeconds())
+                : "at once",
+            formatSeconds(result.outageSeconds()));
+  }
+
+  private static String formatSeconds(double seconds) {
+    return Formats.formatNumber(seconds, 1, " s");
   }
 
   /** Returns the distinct scenario names of {@code runs}. */

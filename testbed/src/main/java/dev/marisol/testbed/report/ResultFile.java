@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultFile {
   private static final int FORMAT_VERSION = 1;
 
-  private record FaultEntry(String label, double startSeconds, double endSeconds) {}
+  private record PeriodEntry(String label, double startSeconds, double endSeconds) {}
 
   private ResultFile() {}
 
@@ -51,11 +51,14 @@ final class ResultFile {
     entry.put("controls", result.run().controls());
     entry.put("verdict", result.verdict());
     entry.put("recovery_seconds", result.recoverySeconds());
-    entry.put("request_count", result.loss().requestCount());
-    entry.put("lost_requests", result.loss().lostRequests());
-    entry.put("lost_bookings", result.loss().lostBookings());
-    entry.put("late_failures", result.refusals().lateFailures());
-    entry.put("exempt_late_failures", result.refusals().exemptLateFailures());
+    entry.put("outage_seconds", result.outageSeconds());
+    entry.put("action_recovery_seconds", result.actionRecoverySeconds());
+    boolean complete = result.loss().complete();
+    entry.put("request_count", complete ? result.loss().requestCount() : null);
+    entry.put("lost_requests", complete ? result.loss().lostRequests() : null);
+    entry.put("lost_bookings", complete ? result.loss().lostBookings() : null);
+    entry.put("late_failures", complete ? result.refusals().lateFailures() : null);
+    entry.put("exempt_late_failures", complete ? result.refusals().exemptLateFailures() : null);
     entry.put("max_shed_latency_ms", result.refusals().maxMs());
     entry.put("max_staleness_ms", result.safety().maxStalenessMs());
     entry.put("max_amplification", result.amplification().checkedRatio());
@@ -63,9 +66,24 @@ final class ResultFile {
     entry.put("promises", statuses);
     entry.put("expected_verdict", result.run().expectedVerdict());
     entry.put("invalid_reasons", result.invalidReasons());
+    entry.put("expected_limits", result.run().limits());
+    entry.put("collapsed_shards", result.collapsedShards());
+    entry.put("warnings", result.warnings());
     entry.put("label", run.label());
     putDescription(entry, result.run());
-    entry.put("faults", result.faults().stream().map(ResultFile::describeFault).toList());
+    entry.put(
+        "trigger",
+        describePeriod("trigger", result.trigger().startNanos(), result.trigger().endNanos()));
+    entry.put(
+        "faults",
+        result.faults().stream()
+            .map(fault -> describePeriod(fault.getLabel(), fault.startNanos(), fault.endNanos()))
+            .toList());
+    entry.put(
+        "actions",
+        result.actions().stream()
+            .map(action -> describePeriod(action.label(), action.startNanos(), action.endNanos()))
+            .toList());
     entry.put("pre_trigger", describeFigures(result.periods().preTrigger()));
     entry.put("during_trigger", describeFigures(result.periods().duringTrigger()));
     entry.put("final", describeFigures(result.periods().last()));
@@ -78,13 +96,11 @@ final class ResultFile {
     return entry;
   }
 
-  private static FaultEntry describeFault(Fault fault) {
-    return new FaultEntry(
-        fault.getLabel(),
-        Nanos.toSeconds((double) fault.startNanos()),
-        fault.endNanos() == Fault.NOT_REMOVED
-            ? Double.NaN
-            : Nanos.toSeconds((double) fault.endNanos()));
+  private static PeriodEntry describePeriod(String label, long startNanos, long endNanos) {
+    return new PeriodEntry(
+        label,
+        Nanos.toSeconds((double) startNanos),
+        endNanos == Fault.NOT_REMOVED ? Double.NaN : Nanos.toSeconds((double) endNanos));
   }
 
   private static Map<Figure, Double> describeFigures(Figures figures) {

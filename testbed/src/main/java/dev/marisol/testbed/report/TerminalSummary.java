@@ -1,6 +1,6 @@
 package dev.marisol.testbed.report;
 
-import static dev.marisol.testbed.report.Formats.formatCount;
+import static dev.marisol.testbed.report.Formats.formatLoss;
 import static dev.marisol.testbed.report.Formats.formatMillis;
 import static dev.marisol.testbed.report.Formats.formatName;
 import static dev.marisol.testbed.report.Formats.formatNumber;
@@ -43,6 +43,10 @@ final class TerminalSummary {
         }
       }
     }
+    runs.stream()
+        .flatMap(run -> run.result().warnings().stream())
+        .distinct()
+        .forEach(warning -> lines.add("Warning: " + warning));
     out.println();
     lines.stream().map(Formats::replaceControlCharacters).forEach(out::println);
     out.flush();
@@ -52,14 +56,33 @@ final class TerminalSummary {
     Table.Builder table = new Table.Builder(runs);
     table.addRow("verdict", result -> formatName(result.verdict()));
     table.addRow("recovery time", result -> formatNumber(result.recoverySeconds(), 1, " s"));
-    table.addRow("requests", result -> formatCount(result.loss().requestCount()));
-    table.addRow("lost requests", result -> formatCount(result.loss().lostRequests()));
-    table.addRow("lost bookings", result -> formatCount(result.loss().lostBookings()));
-    table.addRow("late failures", result -> formatCount(result.refusals().lateFailures()));
+    table.addRow(
+        "recovery time from the trigger's start",
+        result -> formatNumber(result.outageSeconds(), 1, " s"));
+    if (runs.stream().anyMatch(run -> !run.result().actions().isEmpty())) {
+      table.addRow(
+          "recovery time from the first action",
+          result -> formatNumber(result.actionRecoverySeconds(), 1, " s"));
+    }
+    table.addRow("requests", result -> formatLoss(result, result.loss().requestCount()));
+    table.addRow("lost requests", result -> formatLoss(result, result.loss().lostRequests()));
+    table.addRow("lost bookings", result -> formatLoss(result, result.loss().lostBookings()));
+    table.addRow("late failures", result -> formatLoss(result, result.refusals().lateFailures()));
+    table.addRow(
+        "exempt late failures",
+        result -> formatLoss(result, result.refusals().exemptLateFailures()));
+    if (runs.stream().anyMatch(run -> run.result().refusals().supersededAttempts() > 0)) {
+      table.addRow(
+          "superseded attempts",
+          result -> formatLoss(result, result.refusals().supersededAttempts()));
+    }
     table.addRow("slowest refusal", Formats::formatSlowestRefusal);
     table.addRow(
         "store attempts per request, worst 10 s",
         result -> formatNumber(result.amplification().perRequest(), 2, ""));
+    table.addRow(
+        "store attempts per first attempt, worst 10 s",
+        result -> formatNumber(result.amplification().perFirstAttempt(), 2, ""));
     table.addRow(
         "before: hit ratio",
         result -> formatPercent(result.periods().preTrigger().get(Figure.HIT_RATIO)));

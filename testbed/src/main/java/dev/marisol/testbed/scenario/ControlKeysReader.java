@@ -3,14 +3,12 @@ package dev.marisol.testbed.scenario;
 import dev.marisol.node.assembly.ControlParameters;
 import dev.marisol.services.settings.ControlSet;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Reads {@code control_parameters} and {@code expect}, whose keys depend on the control sets. */
 final class ControlKeysReader {
   private static final String EXPECT_PREFIX = "controls_";
-  private static final List<String> VERDICTS = List.of("recovered", "collapsed", "degraded");
 
   private ControlKeysReader() {}
 
@@ -27,22 +25,22 @@ final class ControlKeysReader {
     return Collections.unmodifiableMap(parameters);
   }
 
-  /** Returns verdict names by control set name: {@code controls_off} has the key {@code off}. */
-  static Map<String, String> readExpectedVerdicts(Field section) {
-    Map<String, String> verdicts = new TreeMap<>();
+  /** Returns expectations by control set name: {@code controls_off} has the key {@code off}. */
+  static Map<String, Expectation> readExpectations(Field section) {
+    Map<String, Expectation> expectations = new TreeMap<>();
     for (String key : section.listKeys()) {
-      Field verdict = section.get(key);
+      Field entry = section.get(key);
       String controls = key.replaceFirst("^" + EXPECT_PREFIX, "").replace('_', '-');
       if (!key.startsWith(EXPECT_PREFIX) || !isControlSet(controls)) {
         throw new ScenarioException(
             "%s: unknown key %s; expected %s and an entry of --controls, such as controls_off"
-                .formatted(verdict.value().origin(), verdict.path(), EXPECT_PREFIX));
+                .formatted(entry.value().origin(), entry.path(), EXPECT_PREFIX));
       }
-      if (!verdict.isAbsent()) {
-        verdicts.put(controls, verdict.readChoice(VERDICTS));
+      if (!entry.isAbsent()) {
+        expectations.put(controls, Expectation.readExpectation(entry));
       }
     }
-    return Collections.unmodifiableMap(verdicts);
+    return Collections.unmodifiableMap(expectations);
   }
 
   private static void collectParameters(Field section, String prefix, Map<String, String> result) {

@@ -9,14 +9,17 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated scenario with its defaults filled in, its random faults drawn and {@code scale}
  * already applied to every value. {@code ScenarioDocument} creates it.
  *
  * @param duration the configured measured period; see {@link #getMeasuredDuration}
+ * @param trigger null if only the faults make the trigger
  * @param faults in ascending order of start time
- * @param expectedVerdicts verdict names by control set name, such as {@code off=collapsed}
+ * @param expectations by control set name, such as {@code off}
  * @param yaml the text of a self-contained scenario file that loads to an equal scenario
  */
 public record Scenario(
@@ -34,12 +37,13 @@ public record Scenario(
     CallingTier booking,
     Cache cache,
     Store store,
+    @Nullable Trigger trigger,
     List<Fault> faults,
     Map<String, String> controlParameters,
-    Map<String, String> expectedVerdicts,
+    Map<String, Expectation> expectations,
     String yaml) {
 
-  /** The start and end of the trigger in a scenario without faults. */
+  /** The start and end of the trigger in a steady scenario without faults. */
   private static final Duration IMPLICIT_TRIGGER_TIME = Duration.ofSeconds(10);
 
   /** The period after the recovery window over which the final state is measured. */
@@ -86,17 +90,25 @@ public record Scenario(
     return new KeyDistribution(inventory, workload);
   }
 
-  /** Returns the scheduled start of the first fault. */
+  /** Returns the scheduled start of the trigger. */
   public Duration getTriggerStart() {
-    return faults.isEmpty() ? IMPLICIT_TRIGGER_TIME : faults.get(0).at();
+    return streamTriggerTimes().min(Comparator.naturalOrder()).orElse(IMPLICIT_TRIGGER_TIME);
   }
 
-  /** Returns the scheduled end of the last fault. */
+  /** Returns the scheduled end of the trigger, or of a fault that outlasts an explicit one. */
   public Duration getTriggerEnd() {
-    return faults.stream()
-        .map(Fault::getEnd)
+    return Stream.concat(streamTriggerTimes(), faults.stream().map(Fault::getEnd))
         .max(Comparator.naturalOrder())
         .orElse(IMPLICIT_TRIGGER_TIME);
+  }
+
+  private Stream<Duration> streamTriggerTimes() {
+    Stream<Duration> faultStarts = faults.stream().map(Fault::at);
+    if (trigger == null) {
+      return faultStarts;
+    }
+    Stream<Duration> bounds = Stream.of(trigger.start(), trigger.end());
+    return trigger.explicit() ? bounds : Stream.concat(bounds, faultStarts);
   }
 
   /** Returns the measured period of a run whose trigger ends at {@code triggerEnd}. */

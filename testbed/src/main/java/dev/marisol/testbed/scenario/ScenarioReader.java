@@ -41,6 +41,7 @@ final class ScenarioReader {
 
   private Scenario createScenario(List<Fault> faults) {
     Field rider = root.get("rider");
+    Workload workload = readWorkload(root.get("workload"));
     Field description = root.get("description");
     return new Scenario(
         readName(root.get("name")),
@@ -51,15 +52,16 @@ final class ScenarioReader {
         scale,
         readTopology(root.get("topology")),
         readInventory(root.get("inventory")),
-        readWorkload(root.get("workload")),
+        workload,
         new Scenario.Rider(readCalls(rider), rider.get("cooperative").readBoolean()),
         readCallingTier(root.get("gateway")),
         readCallingTier(root.get("booking")),
         readCache(root.get("cache")),
         readStore(root.get("store")),
+        Trigger.readTrigger(root.get("trigger"), workload.rateProfile(), !faults.isEmpty()),
         faults,
         ControlKeysReader.readParameters(root.get("control_parameters")),
-        ControlKeysReader.readExpectedVerdicts(root.get("expect")),
+        ControlKeysReader.readExpectations(root.get("expect")),
         YamlCodec.format(root.value()));
   }
 

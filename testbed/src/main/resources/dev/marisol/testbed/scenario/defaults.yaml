@@ -28,6 +28,7 @@ booking: {timeout: 250ms, retries: 3, backoff: 0ms, max_concurrency: 512, queue_
 cache:   {ttl: 30s, max_staleness: 2s, change_feed: true, max_entries: 100000, queue_timeout: 10s, capacity: null}
 store:   {capacity: 5000, service_time: 5ms, queue_timeout: 10s}
 
+trigger: {at: null, duration: null}   # the faults, and the ramps and spikes of the rate profile
 faults: []
 random_faults:
   count: 0

@@ -46,9 +46,12 @@ final class RecordedRuns {
         0.5,
         true,
         expected,
+        RunDescription.Limits.NONE,
+        null,
         1,
         1,
         1,
+        0,
         600,
         SECOND,
         true,
@@ -62,15 +65,6 @@ final class RecordedRuns {
   static Path writeRun(Path outputDirectory, String controls, Behavior behavior, Verdict expected)
       throws IOException {
     Path directory = Files.createDirectories(outputDirectory.resolve(controls));
-    try (EventLogWriter log = new EventLogWriter(directory, 0, describeRun(controls, expected))) {
-      emitSamples(SECOND_COUNT, log::writeEvent);
-      log.writeEvent(createFault());
-      log.writeEvent(new Event.FaultEnded(12 * SECOND, 0));
-      if (behavior.name().endsWith("UNPLANNED_DEATH")) {
-        log.writeEvent(new Event.ProcessDied(SECOND, "store-0-0", NAME));
-      }
-      log.writeEvent(new Event.RunEnded(SECOND_COUNT * SECOND));
-    }
     try (RiderHistoryWriter history = new RiderHistoryWriter(directory, 0)) {
       history.writeBooking(createAttempt(0, 0, Outcome.BOOKED), 1, 5, 5);
       for (int id = 1; id < 100 * SECOND_COUNT; id++) {
@@ -88,12 +82,21 @@ final class RecordedRuns {
       }
       history.writeEnd(100 * SECOND_COUNT);
     }
+    try (EventLogWriter log = new EventLogWriter(directory, 0, describeRun(controls, expected))) {
+      emitSamples(SECOND_COUNT, log::writeEvent);
+      log.writeEvent(createFault());
+      log.writeEvent(new Event.FaultEnded(12 * SECOND, 0));
+      if (behavior.name().endsWith("UNPLANNED_DEATH")) {
+        log.writeEvent(new Event.ProcessDied(SECOND, "store-0-0", NAME));
+      }
+      log.writeEvent(new Event.RunEnded(SECOND_COUNT * SECOND));
+    }
     return directory;
   }
 
   static Event.FaultStarted createFault() {
     return new Event.FaultStarted(
-        10 * SECOND, 0, FaultType.SLOWDOWN, NAME, List.of(1), 5, 0, false);
+        10 * SECOND, 0, FaultType.SLOWDOWN, NAME, List.of(1), List.of(), 5, 0, false);
   }
 
   /** Emits samples of a gateway with 100 requests/s and a fully busy store with 10 queries/s. */
@@ -109,6 +112,18 @@ final class RecordedRuns {
   private static Attempt createAttempt(int id, int train, Outcome outcome) {
     long sendNanos = id * 10L * MILLISECOND;
     long endNanos = sendNanos + (outcome == Outcome.TIMED_OUT ? SECOND : MILLISECOND);
-    return new Attempt(id, 0, true, sendNanos, sendNanos, endNanos, train, 0, 0, 0, outcome);
+    return new Attempt(
+        id,
+        0,
+        true,
+        sendNanos,
+        sendNanos,
+        endNanos,
+        train,
+        0,
+        0,
+        Attempt.UNKNOWN_CACHE,
+        0,
+        outcome);
   }
 }

@@ -3,6 +3,8 @@ package dev.marisol.testbed.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.result.Verdict;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
@@ -184,7 +186,8 @@ class ScenarioDocumentTest {
         .containsExactly(Duration.ZERO, Duration.ofMillis(1500));
     assertThat(scenario.booking().calls())
         .isEqualTo(new Scenario.Calls(Duration.ofMillis(250), 0, Duration.ZERO));
-    assertThat(scenario.expectedVerdicts()).isEqualTo(Map.of("on", "recovered"));
+    assertThat(scenario.expectations())
+        .isEqualTo(Map.of("on", new Expectation(Verdict.RECOVERED, RunDescription.Limits.NONE)));
   }
 
   @ParameterizedTest

@@ -1,0 +1,59 @@
+package dev.marisol.checker.exemption;
+
+import dev.marisol.checker.events.RunDescription.Tier;
+import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.samples.ClusterSamples;
+import dev.marisol.checker.samples.SampledMetric;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the nodes that an attempt can have passed. Immutable. */
+final class ChainLayout {
+  /** Leadership is sampled, and callers learn of a change of leader only after it. */
+  private static final long LEADER_MARGIN_NANOS = Nanos.SECOND;
+
+  private final ClusterSamples samples;
+
+  ChainLayout(ClusterSamples samples) {
+    this.samples = samples;
+  }
+
+  int getGateway(Attempt attempt) {
+    return samples.getNodes(Tier.GATEWAY).get(attempt.gateway());
+  }
+
+  /** Returns every booking node, since riders do not see which one served them. */
+  List<Integer> getBookingNodes() {
+    return samples.getNodes(Tier.BOOKING);
+  }
+
+  /**
+   * Returns the cache node of a read, all of them if it was not recorded, or none for a booking.
+   */
+  List<Integer> getCacheNodes(Attempt attempt, boolean booking) {
+    if (booking) {
+      return List.of();
+    }
+    List<Integer> nodes = samples.getNodes(Tier.CACHE);
+    return attempt.cache() == Attempt.UNKNOWN_CACHE ? nodes : List.of(nodes.get(attempt.cache()));
+  }
+
+  List<Integer> getReplicas(Attempt attempt) {
+    return samples.getReplicas(attempt.shard());
+  }
+
+  /** Returns the replicas that led the attempt's shard around its time, or all if none did. */
+  List<Integer> findLeaders(Attempt attempt) {
+    long fromNanos = attempt.sendNanos() - LEADER_MARGIN_NANOS;
+    List<Integer> leaders = new ArrayList<>();
+    for (int replica : getReplicas(attempt)) {
+      if (samples
+          .getSeries(replica, SampledMetric.STORE_LEADER)
+          .isEverPositive(fromNanos, attempt.endNanos())) {
+        leaders.add(replica);
+      }
+    }
+    return leaders.isEmpty() ? getReplicas(attempt) : leaders;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.marisol.checker.traffic;
+
+import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.history.Attempt;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The reads and the bookings of each shard over time. */
+public final class ShardTraffic {
+  /** Fewer lost requests than this can be chance. */
+  private static final int MIN_LOST_COUNT = 5;
+
+  /** The reads of shard n at index 2n, and its bookings at 2n + 1. */
+  private final List<RequestCounts> counts;
+
+  public ShardTraffic(int shardCount) {
+    counts = Stream.generate(RequestCounts::new).limit(2L * shardCount).toList();
+  }
+
+  public int getShardCount() {
+    return counts.size() / 2;
+  }
+
+  /** Counts the request that {@code deciding} decided. */
+  public void addRequest(Attempt deciding, boolean booking, boolean answered) {
+    counts
+        .get(2 * deciding.shard() + (booking ? 1 : 0))
+        .addRequest(deciding.arrivalNanos(), answered);
+  }
+
+  public void addAll(ShardTraffic other) {
+    for (int index = 0; index < counts.size(); index++) {
+      counts.get(index).addAll(other.counts.get(index));
+    }
+  }
+
+  /**
+   * Returns whether {@code shard} lost most of its reads or of its bookings in {@code interval}.
+   */
+  public boolean isCollapsed(int shard, Interval interval) {
+    for (RequestCounts requestClass : counts.subList(2 * shard, 2 * shard + 2)) {
+      long answeredCount = requestClass.answered().sumInterval(interval);
+      long lostCount = requestClass.requests().sumInterval(interval) - answeredCount;
+      if (lostCount >= MIN_LOST_COUNT && lostCount > answeredCount) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

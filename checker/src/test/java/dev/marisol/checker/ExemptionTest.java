@@ -1,0 +1,253 @@
+package dev.marisol.checker;
+
+import static dev.marisol.checker.history.Attempt.NO_SEAT;
+import static dev.marisol.checker.history.Nanos.MILLISECOND;
+import static dev.marisol.checker.result.Promise.SHED_LATENCY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.history.Outcome;
+import dev.marisol.checker.result.PromiseStatus;
+import dev.marisol.checker.result.RunResult;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The attempts of these tests pass gateway-0, cache-0 and store-0-0, which leads its shard. */
+class ExemptionTest extends RunTest {
+  @ParameterizedTest
+  @CsvSource({
+    "PAUSE, gateway-0, , PASS",
+    "PAUSE, gateway-1, , FAIL",
+    "KILL, cache-0, , PASS",
+    "KILL, cache-1, , FAIL",
+    "RESTART, store-0-0, , PASS",
+    "RESTART, store-1-0, , FAIL",
+    "PAUSE, store-0-1, , FAIL",
+    "PAUSE, store-0-1 store-0-2, , PASS",
+    "PARTITION, store-0-0, , PASS",
+    "PARTITION, store-0-0, store-0-1, FAIL",
+    "PARTITION, cache-0, store-0-0, FAIL",
+    "PARTITION, cache-0, booking-0 booking-1, PASS",
+    "PARTITION, gateway-0, store-0-0, FAIL",
+    "PAUSE, booking-0, , FAIL",
+    "PAUSE, booking-0 booking-1, , PASS",
+    "FLUSH, cache-0, , FAIL",
+    "ERROR, cache-0, , FAIL",
+    "SURGE, , , FAIL",
+    "RELEASE, , , FAIL"
+  })
+  void exemptsTimeoutOnlyIfFaultBlocksItsPath(
+      FaultType type, String targets, String from, PromiseStatus expected) {
+    addFault(type, targets, from, 15_000, 5000, 1, 0);
+    run.addFailedRead(15_500, 1000, Outcome.TIMED_OUT);
+    assertThat(assertStatus(SHED_LATENCY, expected).refusals().exemptLateFailures())
+        .isEqualTo(expected == PromiseStatus.PASS ? 1 : 0);
+  }
+
+  @Test
+  void exemptsNoBookingForFaultOfCacheAndWarnsThatItTouchedNothing() {
+    run.readsPerSecond = 0;
+    run.bookingsPerSecond = 20;
+    addFault(FaultType.PAUSE, "cache-0", null, 15_000, 5000, 1, 0);
+    addFault(FaultType.PAUSE, "store-0-1", null, 15_000, 5000, 1, 0);
+    run.addRequest(15_500)
+        .addBooking(15_500, 16_500, Outcome.TIMED_OUT, NO_SEAT)
+        .addReadBack(NO_SEAT);
+    assertThat(assertStatus(SHED_LATENCY, PromiseStatus.FAIL).warnings())
+        .containsExactly("The fault 'pause cache-0' at 15.000 s touched no traffic.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PARTITION, cache-0, 1, 1, 0, SHED, 62, FAIL",
+    "PARTITION, cache-0, 20, 1, 0, SHED, 440, PASS",
+    "PARTITION, cache-0, 20, 1, 0, TIMED_OUT, 1000, FAIL",
+    "PAUSE, booking-0, 5000, 1, 0, SHED, 500, PASS",
+    "PAUSE, booking-0, 5000, 1, 0, SHED, 501, FAIL",
+    "DELAY, cache-0, 5000, 1, 499, TIMED_OUT, 1000, FAIL",
+    "DELAY, cache-0, 5000, 1, 500, TIMED_OUT, 1000, PASS",
+    "SLOWDOWN, store-0-0, 5000, 1.5, 0, SHED, 80, FAIL",
+    "SLOWDOWN, store-0-0, 5000, 5, 0, TIMED_OUT, 100, PASS",
+    "SLOWDOWN, store-0-0, 5000, 5, 0, TIMED_OUT, 1000, FAIL",
+    "SLOWDOWN, store-0-0, 5000, 45, 0, TIMED_OUT, 1000, PASS",
+    "SLOWDOWN, store-0-0, 5000, 55, 0, TIMED_OUT, 1000, PASS",
+    "SLOWDOWN, store-0-1 store-0-2, 5000, 55, 0, TIMED_OUT, 1000, FAIL",
+    "SLOW_DISK, store-0-0, 5000, 1, 400, TIMED_OUT, 1000, PASS",
+    "SLOW_DISK, store-0-0, 5000, 1, 40, TIMED_OUT, 1000, FAIL"
+  })
+  void exemptsOnlyWhatFaultIsLargeEnoughToExplain(
+      FaultType type,
+      String targets,
+      long durationMillis,
+      double factor,
+      long latencyMillis,
+      Outcome outcome,
+      long roundTripMillis,
+      PromiseStatus expected) {
+    addFault(type, targets, null, 15_000, durationMillis, factor, latencyMillis);
+    run.addFailedRead(15_000, roundTripMillis, outcome);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1000, TIMED_OUT, 14100, 1000, FAIL", "1000, TIMED_OUT, 14600, 1000, PASS",
+    "1000, TIMED_OUT, 16000, 1000, PASS", "1000, TIMED_OUT, 16001, 1000, FAIL",
+    "100, TIMED_OUT, 15900, 100, PASS", "30000, UNAVAILABLE, 12000, 3040, PASS",
+    "30000, SHED, 12000, 2990, FAIL", "30000, TIMED_OUT, 15000, 30000, FAIL"
+  })
+  void exemptsAttemptsFromThoseInFlightUntilDetection(
+      long timeoutMillis,
+      Outcome outcome,
+      long sendMillis,
+      long roundTripMillis,
+      PromiseStatus expected) {
+    run.riderTimeoutMillis = timeoutMillis;
+    addFault(FaultType.PAUSE, "store-0-0", null, 15_000, 5000, 1, 0);
+    run.addFailedRead(sendMillis, roundTripMillis, outcome);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @Test
+  void startsDetectionOfSlowdownWithFirstAttemptThatMeetsIt() {
+    addFault(FaultType.SLOWDOWN, "store-0-0", null, 12_000, 8000, 1000, 0);
+    List.of(17_000L, 18_000L, 18_001L)
+        .forEach(time -> run.addFailedRead(time, 1000, Outcome.TIMED_OUT));
+    RunResult.Refusals refusals = run.checkRun().refusals();
+    assertThat(List.of(refusals.exemptLateFailures(), refusals.lateFailures()))
+        .containsExactly(2L, 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, gateway-0, 19000, FAIL",
+    "false, gateway-0, 19000, PASS",
+    "true, gateway-0 gateway-1, 19000, PASS",
+    "false, gateway-0, 20001, FAIL"
+  })
+  void exemptsStoppedGatewayThroughoutOnlyIfRidersCannotAvoidIt(
+      boolean cooperative, String targets, long sendMillis, PromiseStatus expected) {
+    run.cooperativeRiders = cooperative;
+    addFault(FaultType.PAUSE, targets, null, 15_000, 5000, 1, 0);
+    run.addFailedRead(sendMillis, 1000, Outcome.TIMED_OUT);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 20500, PASS", "true, 21001, FAIL", "false, 20500, FAIL"})
+  void exemptsElectionAfterFollowerRejoinsWithDamagedDisk(
+      boolean damaged, long sendMillis, PromiseStatus expected) {
+    run.addFault(
+        new Event.FaultStarted(
+            15_000 * MILLISECOND,
+            0,
+            FaultType.RESTART,
+            "x",
+            findNodes("store-0-1"),
+            List.of(),
+            1,
+            0,
+            damaged),
+        20_000);
+    run.addFailedRead(sendMillis, 400, Outcome.UNAVAILABLE);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "store-0-0, 18000, 250, PASS", "store-0-0, 18000, 251, FAIL", "store-0-0, 21000, 51, FAIL",
+    "store-1-0, 18000, 51, FAIL", "store-0-1, 18000, 51, FAIL", "cache-1, 18000, 51, FAIL",
+    "booking-0, 18000, 300, PASS", "booking-0, 18000, 301, FAIL",
+        "booking-0 booking-1, 18000, 350, PASS"
+  })
+  void addsDelayOnThePathToTheBound(
+      String targets, long sendMillis, long roundTripMillis, PromiseStatus expected) {
+    addFault(FaultType.DELAY, targets, null, 15_000, 5000, 1, 100);
+    run.addFailedRead(sendMillis, roundTripMillis, Outcome.SHED);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  /** A harmless fault is off the attempt's path, too small, or not in effect during the attempt. */
+  @RepeatedTest(150)
+  void harmlessFaultsNeverExemptLateFailure(RepetitionInfo repetition) {
+    Random random = new Random(repetition.getCurrentRepetition());
+    run.readsPerSecond = 2;
+    run.addFault(FaultType.SURGE, 10_000, 11_000);
+    run.riderTimeoutMillis = List.of(100, 1000, 10_000).get(random.nextInt(3));
+    run.cooperativeRiders = random.nextBoolean();
+    long roundTripMillis =
+        random.nextBoolean() ? run.riderTimeoutMillis : random.nextLong(99, run.riderTimeoutMillis);
+    run.addFailedRead(
+        15_000,
+        roundTripMillis,
+        roundTripMillis == run.riderTimeoutMillis ? Outcome.TIMED_OUT : Outcome.SHED);
+    List<String> offPath = List.of("gateway-1", "cache-1", "store-1-0", "store-0-2");
+    List<FaultType> transientTypes =
+        List.copyOf(
+            EnumSet.complementOf(EnumSet.of(FaultType.KILL, FaultType.RESTART, FaultType.COMMAND)));
+    for (int index = 0; index < 4; index++) {
+      FaultType type = transientTypes.get(random.nextInt(transientTypes.size()));
+      String anyNode = RunBuilder.NODES.get(random.nextInt(RunBuilder.NODES.size())).name();
+      long startMillis = random.nextLong(14_900, 15_000 + roundTripMillis);
+      boolean lasting = type != FaultType.PAUSE && type != FaultType.PARTITION;
+      switch (random.nextInt(3)) {
+        case 0 ->
+            addFault(
+                random.nextInt(3) == 0 ? FaultType.RESTART : type,
+                offPath.get(random.nextInt(offPath.size())),
+                null,
+                startMillis,
+                3000,
+                1000,
+                2000);
+        case 1 -> addFault(type, anyNode, null, startMillis, lasting ? 3000 : 1, 1.05, 1);
+        default ->
+            addFault(
+                type,
+                anyNode,
+                null,
+                random.nextBoolean() ? 11_000 : 15_000 + roundTripMillis,
+                2900,
+                1000,
+                1000);
+      }
+    }
+    assertStatus(SHED_LATENCY, PromiseStatus.FAIL);
+  }
+
+  private void addFault(
+      FaultType type,
+      String targets,
+      String from,
+      long startMillis,
+      long durationMillis,
+      double factor,
+      long latencyMillis) {
+    run.addFault(
+        new Event.FaultStarted(
+            startMillis * MILLISECOND,
+            run.faultCount,
+            type,
+            String.valueOf(targets),
+            findNodes(targets),
+            findNodes(from),
+            factor,
+            latencyMillis * MILLISECOND,
+            false),
+        startMillis + durationMillis);
+  }
+
+  private static List<Integer> findNodes(String names) {
+    List<String> allNames = RunBuilder.NODES.stream().map(RunDescription.Node::name).toList();
+    return names == null ? List.of() : Stream.of(names.split(" ")).map(allNames::indexOf).toList();
+  }
+}

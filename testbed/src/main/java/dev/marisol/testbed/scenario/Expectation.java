@@ -1,0 +1,46 @@
+package dev.marisol.testbed.scenario;
+
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.result.Verdict;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** One entry of {@code expect}: the verdict, if it states one, and the limits of a run. */
+public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limits) {
+  public static final Expectation NONE = new Expectation(null, RunDescription.Limits.NONE);
+
+  private static final List<String> VERDICTS = List.of("recovered", "collapsed", "degraded");
+
+  /** Reads a verdict, or a mapping of a verdict and limits. */
+  static Expectation readExpectation(Field entry) {
+    if (!(entry.value() instanceof Value.Mapping)) {
+      return new Expectation(readVerdict(entry), RunDescription.Limits.NONE);
+    }
+    entry.rejectUnknownKeys(
+        List.of("verdict", "max_lost_requests", "max_lost_bookings", "max_recovery_seconds"));
+    Verdict verdict = readVerdict(entry.get("verdict"));
+    Field seconds = entry.get("max_recovery_seconds");
+    if (!seconds.isAbsent() && verdict != null && verdict != Verdict.RECOVERED) {
+      throw seconds.createError("needs the verdict recovered");
+    }
+    return new Expectation(
+        verdict,
+        new RunDescription.Limits(
+            readCount(entry.get("max_lost_requests")),
+            readCount(entry.get("max_lost_bookings")),
+            seconds.isAbsent()
+                ? null
+                : seconds.readDouble(0, (double) Field.MAX_DURATION.toSeconds())));
+  }
+
+  private static @Nullable Verdict readVerdict(Field field) {
+    return field.isAbsent()
+        ? null
+        : Verdict.valueOf(field.readChoice(VERDICTS).toUpperCase(Locale.ROOT));
+  }
+
+  private static @Nullable Long readCount(Field field) {
+    return field.isAbsent() ? null : field.readLong(0, Long.MAX_VALUE);
+  }
+}
