@@ -97,15 +97,12 @@ public final class ShedExemptions {
     }
     List<ExposedFault> onPath = findFaultsOnPath(attempt, booking);
     long transitNanos =
-        refused
-            ? sumAddedNanos(attempt, onPath, effect -> effect.fault.type() == FaultType.DELAY)
-            : 0;
+        refused ? sumAddedNanos(onPath, effect -> effect.fault.type() == FaultType.DELAY) : 0;
     if (refused && attempt.getRoundTripNanos() <= BOUND_NANOS + transitNanos) {
       return Timeliness.PROMPT;
     }
     long addedNanos =
-        sumAddedNanos(attempt, onPath, effect -> isUndetectable(effect, attempt))
-            + sumRejoinNanos(attempt);
+        sumAddedNanos(onPath, effect -> isUndetectable(effect, attempt)) + sumRejoinNanos(attempt);
     long durationNanos =
         attempt.endNanos() - (refused ? findDecisionNanos(attempt, onPath) : attempt.sendNanos());
     // The faults must account for half of the duration, or for all of it beyond the bound.
@@ -157,15 +154,13 @@ public final class ShedExemptions {
   }
 
   /** Returns the most time that the {@code selected} faults can have added together. */
-  private long sumAddedNanos(
-      Attempt attempt, List<ExposedFault> onPath, Predicate<FaultEffect> selected) {
+  private long sumAddedNanos(List<ExposedFault> onPath, Predicate<FaultEffect> selected) {
     long unavoidableNanos = 0;
     long avoidableNanos = 0;
     for (ExposedFault exposed : onPath) {
       if (selected.test(exposed.effect())) {
         long addedNanos = exposed.addedNanos();
-        if (exposed.exposure().commonCount() > 0
-            || impairsBookingTier(attempt, onPath, addedNanos)) {
+        if (exposed.exposure().commonCount() > 0 || impairsBookingTier(onPath, addedNanos)) {
           unavoidableNanos += addedNanos;
         } else {
           avoidableNanos += addedNanos;
@@ -178,7 +173,7 @@ public final class ShedExemptions {
   /**
    * Returns whether every booking node has a fault that adds half of {@code addedNanos} or more.
    */
-  private boolean impairsBookingTier(Attempt attempt, List<ExposedFault> onPath, long addedNanos) {
+  private boolean impairsBookingTier(List<ExposedFault> onPath, long addedNanos) {
     BitSet impaired = new BitSet();
     for (ExposedFault exposed : onPath) {
       if (2 * exposed.addedNanos() >= addedNanos) {

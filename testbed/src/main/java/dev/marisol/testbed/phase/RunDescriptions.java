@@ -23,8 +23,9 @@ public final class RunDescriptions {
       boolean simulated,
       int hostCount,
       int generatorCount) {
-    Expectation expectation = scenario.expectations().getOrDefault(controls.name(), Expectation.NONE);
- Trigger trigger = scenario.trigger();
+    Expectation expectation =
+        scenario.expectations().getOrDefault(controls.name(), Expectation.NONE);
+    Trigger trigger = scenario.trigger();
     Topology topology = scenario.topology();
     ChainSettings settings = scenario.toChainSettings(controls);
     return new RunDescription(
