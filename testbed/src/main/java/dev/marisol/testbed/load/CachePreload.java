@@ -2,7 +2,7 @@ package dev.marisol.testbed.load;
 
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
-import dev.marisol.testbed.scenario.CacheModel;
+import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,34 +10,33 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
-/**
- * A seeded sample of the cache tier's steady state at the scenario's initial rate. Each key is
- * present with the probability that {@link CacheModel} gives, with a uniform remaining lifetime.
- */
+/** A seeded sample of the cache tier's steady state at the scenario's initial rate. */
 public final class CachePreload {
   private final Topology topology;
   private final List<Entries> entriesByCacheNode;
 
-  /** The entries of one cache node, as parallel lists. */
+  /** The entries of one cache node, as parallel lists. An expired entry has a negative TTL. */
   public record Entries(IntArrayList keys, LongArrayList remainingTtlNanos) {}
 
   public CachePreload(Scenario scenario) {
     topology = scenario.topology();
-    entriesByCacheNode =
-        Stream.generate(() -> new Entries(new IntArrayList(), new LongArrayList()))
-            .limit(topology.cacheNodes())
-            .toList();
-    CacheModel model = new CacheModel(scenario, scenario.workload().rateProfile().getRate(0));
-    SplittableRandom random = new SplittableRandom(LoadSeeds.getPreloadSeed(scenario));
-    long lifetimeNanos = scenario.cache().getEntryLifetime().toNanos();
-    // Descending keys put the busiest trains last, where an LRU cache evicts them last.
-    for (int key = scenario.inventory().countKeys() - 1; key >= 0; key--) {
-      if (random.nextDouble() < model.getPresenceProbability(key)) {
-        Entries entries = entriesByCacheNode.get(Placement.getCacheNode(key, topology));
-        entries.keys().add(key);
-        entries.remainingTtlNanos().add(1 + random.nextLong(lifetimeNanos));
+    KeyDistribution distribution = scenario.createKeyDistribution();
+    double readRate =
+        scenario.workload().rateProfile().getRate(0) * (1 - scenario.workload().bookingShare());
+    List<IntArrayList> keysByNode =
+        Stream.generate(IntArrayList::new).limit(topology.cacheNodes()).toList();
+    for (int key = 0; key < scenario.inventory().countKeys(); key++) {
+      if (readRate * distribution.getProbability(key) > 0) {
+        keysByNode.get(Placement.getCacheNode(key, topology)).add(key);
       }
     }
+    CacheNodeSampler sampler =
+        new CacheNodeSampler(
+            distribution,
+            readRate,
+            scenario.cache(),
+            new SplittableRandom(LoadSeeds.getPreloadSeed(scenario)));
+    entriesByCacheNode = keysByNode.stream().map(sampler::sampleEntries).toList();
   }
 
   /** Returns the entries of the cache node whose node index is {@code nodeIndex}. */

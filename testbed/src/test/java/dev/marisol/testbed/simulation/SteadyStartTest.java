@@ -1,0 +1,37 @@
+package dev.marisol.testbed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A run starts in the steady state, so the time of a fault does not change its result. */
+class SteadyStartTest {
+  @TempDir Path outputDirectory;
+
+  @Test
+  void slowdownLosesAsLittleEarlyAsLate() throws Exception {
+    String fault = "type: slowdown, target: store, factor: 5, duration: 5s";
+
+    assertThat(countLostRequests(3, fault)).isCloseTo(countLostRequests(150, fault), within(10L));
+  }
+
+  private long countLostRequests(int faultSeconds, String fault, String... assignments)
+      throws Exception {
+    List<String> all = new ArrayList<>(List.of(assignments));
+    all.add("faults=[{at: " + faultSeconds + "s, " + fault + "}]");
+    Scenario scenario =
+        SmallScenarios.shrink(ScenarioDocument.load("steady"), all.toArray(String[]::new));
+    Path runDirectory = Files.createTempDirectory(outputDirectory, "run");
+    return SmallScenarios.simulateAndCheck(scenario, "on", runDirectory, SimulationHooks.NONE)
+        .loss()
+        .lostRequests();
+  }
+}
