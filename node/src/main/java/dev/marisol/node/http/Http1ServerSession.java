@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * at a time, so that each sees the effects of those before it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> {
+final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
+    implements ServerConnection.Session {
   /** The scheme and authority, which a request target may include (RFC 9112, section 3.2.2). */
   private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("^(?i)https?://[^/?]*");
 
@@ -45,14 +46,18 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> {
   private final long requestTimeoutNanos;
   private final Http2ServerSession http2;
 
-  /** The first element is executing, and ends by calling {@link #sendResponse}. */
-  private final Queue<Runnable> exchanges = new ArrayDeque<>();
+  /** The first element is executing. */
+  private final Queue<Exchange> exchanges = new ArrayDeque<>();
 
   private @Nullable HttpRequest head;
   private byte[] body = Request.NO_BODY;
   private boolean inputRejected;
   private long idleSinceNanos;
   private Timer timer;
+  private long queuedBytes;
+
+  /** A queued request, whose {@code task} ends by calling {@link #sendResponse}. */
+  private record Exchange(Runnable task, int byteCount) {}
 
   Http1ServerSession(
       NettyEventLoop loop,
@@ -75,6 +80,16 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> {
         && request.decoderResult().isSuccess()
         && HttpUtil.getContentLength(request, 0L) == 0
         && !HttpUtil.isTransferEncodingChunked(request);
+  }
+
+  @Override
+  public long countBufferedBytes() {
+    return queuedBytes;
+  }
+
+  @Override
+  public void close() {
+    Sockets.close(channel);
   }
 
   @Override
@@ -136,19 +151,22 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> {
       boolean keepAlive = HttpUtil.isKeepAlive(head);
       head = null;
       addExchange(
-          () -> dispatcher.dispatch(request, response -> sendResponse(response, keepAlive)));
+          new Exchange(
+              () -> dispatcher.dispatch(request, response -> sendResponse(response, keepAlive)),
+              request.estimateHeapBytes()));
     }
   }
 
   private void rejectInput(Response response) {
     inputRejected = true;
-    addExchange(() -> sendResponse(response, false));
+    addExchange(new Exchange(() -> sendResponse(response, false), 0));
   }
 
-  private void addExchange(Runnable exchange) {
+  private void addExchange(Exchange exchange) {
+    queuedBytes += exchange.byteCount();
     exchanges.add(exchange);
     if (exchanges.size() == 1) {
-      exchange.run();
+      exchange.task().run();
     }
     updateAutoRead();
   }
@@ -177,10 +195,10 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> {
    * and stop the reading, so one connection cannot hold the loop for more than one read.
    */
   private void endExchange() {
-    exchanges.remove();
+    queuedBytes -= exchanges.remove().byteCount();
     idleSinceNanos = loop.nanoTime();
     if (!exchanges.isEmpty()) {
-      loop.execute(exchanges.element());
+      loop.execute(exchanges.element().task());
     }
     updateAutoRead();
   }

@@ -13,8 +13,6 @@ import dev.marisol.services.settings.Inventory;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -24,7 +22,6 @@ import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A rider's HTTP/2 connection, which carries each request frame and its reply on one stream. */
 final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
@@ -62,7 +59,7 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
       ConnectionLifecycle lifecycle,
       String authority,
       Inventory inventory) {
-    super(channel, WriteBatcher.install(loop, channel, HttpLimits.MAX_UNSENT_BYTES), false);
+    super(channel, WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES), false);
     this.loop = loop;
     this.lifecycle = lifecycle;
     this.authority = AsciiString.of(authority);
@@ -88,9 +85,11 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
       close();
       return;
     }
-    Exchange exchange = new Exchange(nextStreamId, (Frame.Request) frame);
+    Frame.Request call = (Frame.Request) frame;
+    Exchange exchange = new Exchange(nextStreamId, call);
     nextStreamId += 2;
-    Request request = requestCodec.encode(exchange.call);
+    Request request =
+        requestCodec.encode(call.message(), call.sentAtNanos(), call.timeoutNanos(), call.retry());
     streams.open(exchange);
     streams.sendMessage(exchange, createHeaders(request), request.body());
     scheduleResets();
@@ -150,12 +149,11 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
 
   private Http2Headers createHeaders(Request request) {
     List<AsciiString> namesAndValues = new ArrayList<>(8);
-    addHeader(namesAndValues, RequestCodec.TIMEOUT_HEADER, request.timeoutMillis());
-    addHeader(namesAndValues, RequestCodec.SENT_HEADER, request.sentMillis());
-    addHeader(namesAndValues, RequestCodec.RETRY_HEADER, request.retryAttempt());
-    if (request.body().length > 0) {
-      addHeader(namesAndValues, HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
-    }
+    request.forEachHeader(
+        (name, value) -> {
+          namesAndValues.add(name);
+          namesAndValues.add(AsciiString.of(value));
+        });
     return ReadOnlyHttp2Headers.clientHeaders(
         false,
         AsciiString.of(request.method()),
@@ -165,19 +163,9 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
         namesAndValues.toArray(AsciiString[]::new));
   }
 
-  private static void addHeader(
-      List<AsciiString> namesAndValues, AsciiString name, @Nullable CharSequence value) {
-    if (value != null) {
-      namesAndValues.add(name);
-      namesAndValues.add(AsciiString.of(value));
-    }
-  }
-
   private void rejectReply(Exchange exchange, String reason) {
-    String description =
-        "invalid reply with status %d to %s: %s"
-            .formatted(exchange.statusCode, exchange.call.message(), reason);
-    lifecycle.deliver(new Frame.Reply(exchange.call.callId(), 0, new MalformedReply(description)));
+    Message reply = new MalformedReply(exchange.call.message(), exchange.statusCode, reason);
+    lifecycle.deliver(new Frame.Reply(exchange.call.callId(), 0, reply));
   }
 
   private void scheduleResets() {

@@ -1,7 +1,9 @@
 package dev.marisol.node.http;
 
 import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
+import static io.netty.handler.codec.http2.Http2Error.STREAM_CLOSED;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.buffer.ByteBuf;
@@ -19,24 +21,41 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The server end of one HTTP/2 connection. A reset stream only loses its response. */
-final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange> {
+final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
+    implements ServerConnection.Session {
+  /** A client stops sending on a stream within a round trip, so only the latest matter. */
+  private static final int MAX_DISCARDED_STREAMS = 256;
+
+  private static final long UNDECLARED_LENGTH = -1;
+
   private static final Http2Headers CONTINUE_HEADERS =
       ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.CONTINUE.codeAsText());
 
   private final NettyEventLoop loop;
+  private final ServerConnection connection;
   private final RequestDispatcher dispatcher;
   private final long requestTimeoutNanos;
   private final ByteBuf unreadPreface = Http2CodecUtil.connectionPrefaceBuf();
   private final Map<Integer, PartialRequest> partialRequests = new LinkedHashMap<>();
+
+  /** Streams that this end answered or reset early. Their remaining input is not an error. */
+  private final Set<Integer> discardedStreamIds = new LinkedHashSet<>();
+
+  private long partialRequestBytes;
   private long lastRequestNanos;
+  private @Nullable Timer timer;
 
   /** A request whose body has not ended. */
-  private record PartialRequest(Exchange exchange, Request request, long startNanos) {}
+  private record PartialRequest(
+      Exchange exchange, Request request, long declaredLength, long startNanos) {}
 
   /** A stream, which takes the response to its request. */
   final class Exchange extends Http2Stream implements Consumer<Response> {
@@ -60,10 +79,12 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       NettyEventLoop loop,
       Channel channel,
       WriteBatcher batcher,
+      ServerConnection connection,
       RequestDispatcher dispatcher,
       long requestTimeoutNanos) {
     super(channel, batcher, true);
     this.loop = loop;
+    this.connection = connection;
     this.dispatcher = dispatcher;
     this.requestTimeoutNanos = requestTimeoutNanos;
   }
@@ -71,9 +92,28 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   /** Called when the connection has become HTTP/2. */
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    connection.setSession(this);
     writeInitialFrames(new Http2Settings().maxConcurrentStreams(HttpLimits.MAX_CONCURRENT_STREAMS));
     lastRequestNanos = loop.nanoTime();
     checkTimeouts();
+  }
+
+  /** Cancels the timer, which would keep the buffers of a closed connection reachable. */
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  @Override
+  public long countBufferedBytes() {
+    return partialRequestBytes + streams.countBlockedBytes();
+  }
+
+  @Override
+  public void close() {
+    closeConnection(Http2Error.NO_ERROR);
   }
 
   void dispatchUpgradeRequest(Request request) {
@@ -94,13 +134,15 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
 
   @Override
   void onHeaders(int streamId, Http2Headers headers, boolean endOfStream) throws Http2Exception {
+    if (!channel.isOpen()) {
+      return;
+    }
     if (streamId % 2 == 0) {
       throw Http2Exception.connectionError(
           PROTOCOL_ERROR, "a client's stream id must be odd, got %d", streamId);
     }
     if (streamId <= streams.getLastStreamId()) {
-      // Trailers only end the body.
-      onData(streamId, Unpooled.EMPTY_BUFFER, endOfStream);
+      readTrailers(streamId, headers, endOfStream);
       return;
     }
     if (partialRequests.size() + streams.countBlocked() >= HttpLimits.MAX_STALLED_STREAMS) {
@@ -119,10 +161,11 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     }
     CharSequence method = headers.method();
     CharSequence path = headers.path();
-    if (method == null || path == null) {
-      exchange.accept(Problem.MALFORMED_REQUEST.createResponse(":method and :path are required"));
-      return;
+    if (method == null || path == null || headers.scheme() == null) {
+      throw Http2Exception.streamError(
+          streamId, PROTOCOL_ERROR, ":method, :scheme and :path are required");
     }
+    long declaredLength = parseContentLength(streamId, headers);
     Request request =
         new Request(
             method.toString(),
@@ -132,9 +175,10 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
             headers.get(RequestCodec.RETRY_HEADER),
             Request.NO_BODY);
     if (endOfStream) {
+      checkContentLength(streamId, declaredLength, 0);
       dispatch(exchange, request);
     } else {
-      partialRequests.put(streamId, new PartialRequest(exchange, request, loop.nanoTime()));
+      addPartialRequest(new PartialRequest(exchange, request, declaredLength, loop.nanoTime()));
       if (headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
         writer.writeHeaders(streamId, CONTINUE_HEADERS, false);
       }
@@ -142,23 +186,28 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   }
 
   @Override
-  void onData(int streamId, ByteBuf data, boolean endOfStream) {
-    PartialRequest partial = partialRequests.remove(streamId);
+  void onData(int streamId, ByteBuf data, boolean endOfStream) throws Http2Exception {
+    PartialRequest partial = removePartialRequest(streamId);
     if (partial == null) {
-      return;
+      if (discardedStreamIds.contains(streamId)) {
+        return;
+      }
+      throw Http2Exception.streamError(streamId, STREAM_CLOSED, "the request has ended");
     }
     try {
       byte[] body =
           HttpLimits.appendChunk(partial.request().body(), data, HttpLimits.MAX_REQUEST_BODY_BYTES);
       Request request = partial.request().withBody(body);
       if (endOfStream) {
+        checkContentLength(streamId, partial.declaredLength(), body.length);
         dispatch(partial.exchange(), request);
       } else {
-        partialRequests.put(
-            streamId, new PartialRequest(partial.exchange(), request, partial.startNanos()));
+        addPartialRequest(
+            new PartialRequest(
+                partial.exchange(), request, partial.declaredLength(), partial.startNanos()));
       }
     } catch (ProblemException exception) {
-      partial.exchange().accept(exception.getResponse());
+      rejectRequest(partial.exchange(), exception.getResponse());
     }
   }
 
@@ -166,7 +215,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   void onReset(Exchange exchange, long errorCode) {
     exchange.isReset = true;
     if (!partialRequests.isEmpty()) {
-      partialRequests.remove(exchange.id);
+      removePartialRequest(exchange.id);
     }
   }
 
@@ -175,10 +224,11 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     if (exception.streamId() > streams.getLastStreamId()) {
       Exchange exchange = openExchange(exception.streamId());
       if (exception instanceof Http2Exception.HeaderListSizeException) {
-        exchange.accept(HttpLimits.HEADERS_TOO_LARGE);
+        rejectRequest(exchange, HttpLimits.HEADERS_TOO_LARGE);
         return;
       }
     }
+    discardInput(exception.streamId());
     super.handleStreamError(exception);
   }
 
@@ -186,6 +236,67 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   void closeConnection(Http2Error error) {
     writer.writeGoAway(streams.getLastStreamId(), error);
     super.closeConnection(error);
+  }
+
+  /** Trailers only end the body. */
+  private void readTrailers(int streamId, Http2Headers trailers, boolean endOfStream)
+      throws Http2Exception {
+    if (partialRequests.containsKey(streamId)) {
+      if (!endOfStream
+          || trailers.names().stream()
+              .anyMatch(Http2Headers.PseudoHeaderName::hasPseudoHeaderFormat)) {
+        throw Http2Exception.streamError(
+            streamId, PROTOCOL_ERROR, "trailers must end the stream and have no pseudo-header");
+      }
+    } else if (streams.find(streamId) == null && !discardedStreamIds.contains(streamId)) {
+      throw Http2Exception.connectionError(
+          streamId == streams.getLastStreamId() ? STREAM_CLOSED : PROTOCOL_ERROR,
+          "a new stream's id must exceed %d, got %d",
+          streams.getLastStreamId(),
+          streamId);
+    }
+    onData(streamId, Unpooled.EMPTY_BUFFER, endOfStream);
+  }
+
+  private static long parseContentLength(int streamId, Http2Headers headers) throws Http2Exception {
+    CharSequence text = headers.get(HttpHeaderNames.CONTENT_LENGTH);
+    try {
+      return text == null ? UNDECLARED_LENGTH : RequestCodec.parseNumber("Content-Length", text);
+    } catch (ProblemException exception) {
+      throw Http2Exception.streamError(streamId, PROTOCOL_ERROR, "%s", exception);
+    }
+  }
+
+  private static void checkContentLength(int streamId, long declaredLength, int length)
+      throws Http2Exception {
+    if (declaredLength != UNDECLARED_LENGTH && declaredLength != length) {
+      throw Http2Exception.streamError(
+          streamId, PROTOCOL_ERROR, "Content-Length must be %d, got %d", length, declaredLength);
+    }
+  }
+
+  private void addPartialRequest(PartialRequest partial) {
+    partialRequests.put(partial.exchange().id, partial);
+    partialRequestBytes += partial.request().estimateHeapBytes();
+  }
+
+  private @Nullable PartialRequest removePartialRequest(int streamId) {
+    PartialRequest partial = partialRequests.remove(streamId);
+    if (partial != null) {
+      partialRequestBytes -= partial.request().estimateHeapBytes();
+    }
+    return partial;
+  }
+
+  private void rejectRequest(Exchange exchange, Response response) {
+    discardInput(exchange.id);
+    exchange.accept(response);
+  }
+
+  private void discardInput(int streamId) {
+    if (discardedStreamIds.add(streamId) && discardedStreamIds.size() > MAX_DISCARDED_STREAMS) {
+      discardedStreamIds.remove(discardedStreamIds.iterator().next());
+    }
   }
 
   private Exchange openExchange(int streamId) {
@@ -224,10 +335,10 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     }
     for (PartialRequest partial : List.copyOf(partialRequests.values())) {
       if (nowNanos - partial.startNanos() >= requestTimeoutNanos) {
-        partialRequests.remove(partial.exchange().id);
-        partial.exchange().accept(HttpLimits.REQUEST_TIMED_OUT);
+        removePartialRequest(partial.exchange().id);
+        rejectRequest(partial.exchange(), HttpLimits.REQUEST_TIMED_OUT);
       }
     }
-    loop.schedule(requestTimeoutNanos / 8, this::checkTimeouts);
+    timer = loop.schedule(requestTimeoutNanos / 8, this::checkTimeouts);
   }
 }

@@ -46,7 +46,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   abstract void onHeaders(int streamId, Http2Headers headers, boolean endOfStream)
       throws Http2Exception;
 
-  abstract void onData(int streamId, ByteBuf data, boolean endOfStream);
+  abstract void onData(int streamId, ByteBuf data, boolean endOfStream) throws Http2Exception;
 
   /** Called after either end has reset {@code stream}. */
   abstract void onReset(S stream, long errorCode);
@@ -166,10 +166,10 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
         writer.writeWindowUpdate(CONNECTION_STREAM_ID, consumedByteCount);
         consumedByteCount = 0;
       }
+      onData(streamId, data, endOfStream);
       if (!endOfStream && byteCount > 0) {
         writer.writeWindowUpdate(streamId, byteCount);
       }
-      onData(streamId, data, endOfStream);
       return byteCount;
     }
 

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The open streams of one HTTP/2 connection, and the flow control of what is sent on them. */
 final class Http2Streams<S extends Http2Stream> {
+  /** The size of a blocked stream's objects without its body. */
+  private static final int STREAM_OVERHEAD_BYTES = 128;
+
   private final Http2FrameWriter writer;
   private final boolean closesAfterSending;
   private final Int2ObjectLinkedOpenHashMap<S> streamsById = new Int2ObjectLinkedOpenHashMap<>();
@@ -23,6 +26,7 @@ final class Http2Streams<S extends Http2Stream> {
   private int initialStreamWindow = DEFAULT_WINDOW_SIZE;
   private boolean hasWindowChanged;
   private int lastStreamId;
+  private long blockedBodyBytes;
 
   /** {@code closesAfterSending} is true for a server, whose message is a stream's last. */
   Http2Streams(Http2FrameWriter writer, boolean closesAfterSending) {
@@ -39,8 +43,8 @@ final class Http2Streams<S extends Http2Stream> {
   /** Removes a stream and drops its unsent data. Returns null if it was not open. */
   @Nullable S close(int streamId) {
     S stream = streamsById.remove(streamId);
-    if (!blockedStreams.isEmpty()) {
-      blockedStreams.remove(stream);
+    if (stream != null && !blockedStreams.isEmpty() && blockedStreams.remove(stream)) {
+      blockedBodyBytes -= stream.outgoingBody.length;
     }
     return stream;
   }
@@ -61,6 +65,10 @@ final class Http2Streams<S extends Http2Stream> {
     return blockedStreams.size();
   }
 
+  long countBlockedBytes() {
+    return blockedBodyBytes + (long) STREAM_OVERHEAD_BYTES * blockedStreams.size();
+  }
+
   int getLastStreamId() {
     return lastStreamId;
   }
@@ -71,6 +79,7 @@ final class Http2Streams<S extends Http2Stream> {
     stream.outgoingBody = body;
     if (!sendBody(stream)) {
       blockedStreams.add(stream);
+      blockedBodyBytes += body.length;
     }
   }
 
@@ -104,7 +113,9 @@ final class Http2Streams<S extends Http2Stream> {
       hasWindowChanged = false;
       for (Iterator<S> streams = blockedStreams.iterator();
           streams.hasNext() && connectionWindow > 0; ) {
-        if (sendBody(streams.next())) {
+        S stream = streams.next();
+        if (sendBody(stream)) {
+          blockedBodyBytes -= stream.outgoingBody.length;
           streams.remove();
         }
       }

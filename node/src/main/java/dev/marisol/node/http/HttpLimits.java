@@ -19,9 +19,14 @@ final class HttpLimits {
   static final int MAX_HEADER_BLOCK_BYTES = 64 << 10;
 
   static final int MAX_REQUEST_BODY_BYTES = 1024;
+  static final int MAX_RESPONSE_HEADER_BYTES = 64 << 10;
   static final int MAX_RESPONSE_BODY_BYTES = 1 << 20;
   static final int MAX_CONCURRENT_STREAMS = 1 << 20;
-  static final int MAX_UNSENT_BYTES = 64 << 20;
+
+  /**
+   * Unsent responses, partial requests and pipelined requests, over all connections of a server.
+   */
+  static final int MAX_BUFFERED_BYTES = 64 << 20;
 
   /** Streams of one connection that wait for the client to send a body or accept a response. */
   static final int MAX_STALLED_STREAMS = 1 << 16;

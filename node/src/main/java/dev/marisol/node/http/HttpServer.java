@@ -21,31 +21,49 @@ public final class HttpServer {
   private final NetworkFaults faults;
   private final HttpHandler handler;
   private final long requestTimeoutNanos;
+  private final ConnectionTable connections;
 
   /** Creates a server whose responses are subject to the delay of {@code faults}. */
   public HttpServer(NettyEventLoop loop, NetworkFaults faults, HttpHandler handler) {
-    this(loop, faults, handler, HttpLimits.REQUEST_TIMEOUT_NANOS);
+    this(
+        loop,
+        faults,
+        handler,
+        HttpLimits.REQUEST_TIMEOUT_NANOS,
+        new ConnectionTable(HttpLimits.MAX_CONNECTIONS, HttpLimits.MAX_BUFFERED_BYTES));
   }
 
   HttpServer(
-      NettyEventLoop loop, NetworkFaults faults, HttpHandler handler, long requestTimeoutNanos) {
+      NettyEventLoop loop,
+      NetworkFaults faults,
+      HttpHandler handler,
+      long requestTimeoutNanos,
+      ConnectionTable connections) {
     this.loop = loop;
     this.faults = faults;
     this.handler = handler;
     this.requestTimeoutNanos = requestTimeoutNanos;
+    this.connections = connections;
   }
 
   /** Starts listening, and returns the bound address. */
   public CompletableFuture<InetSocketAddress> listen(InetSocketAddress address) {
-    return Sockets.listen(loop, address, HttpLimits.MAX_CONNECTIONS, this::buildPipeline)
+    return Sockets.listen(loop, address, this::buildPipeline)
         .thenApply(InetSocketAddress.class::cast);
   }
 
   private void buildPipeline(Channel channel) {
-    WriteBatcher batcher = WriteBatcher.install(loop, channel, HttpLimits.MAX_UNSENT_BYTES);
-    var dispatcher = new RequestDispatcher(loop, faults, handler);
-    var http2 = new Http2ServerSession(loop, channel, batcher, dispatcher, requestTimeoutNanos);
+    WriteBatcher batcher = WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES);
+    var connection = new ServerConnection(loop, channel, batcher, connections);
+    if (!connections.tryAdd(connection)) {
+      Sockets.close(channel);
+      return;
+    }
+    var dispatcher = new RequestDispatcher(loop, faults, handler, connection);
+    var http2 =
+        new Http2ServerSession(loop, channel, batcher, connection, dispatcher, requestTimeoutNanos);
     var http1 = new Http1ServerSession(loop, channel, dispatcher, requestTimeoutNanos, http2);
+    connection.setSession(http1);
     HttpServerCodec codec =
         new HttpServerCodec(
             new HttpDecoderConfig()
@@ -66,6 +84,9 @@ public final class HttpServer {
         };
     channel
         .pipeline()
-        .addLast(new CleartextHttp2ServerUpgradeHandler(codec, upgradeHandler, http2), http1);
+        .addLast(
+            connection,
+            new CleartextHttp2ServerUpgradeHandler(codec, upgradeHandler, http2),
+            http1);
   }
 }

@@ -1,6 +1,10 @@
 package dev.marisol.node.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.AsciiString;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,9 @@ public record Request(
 
   static final byte[] NO_BODY = {};
 
+  /** The size of a request's objects without their contents. */
+  private static final int OVERHEAD_BYTES = 256;
+
   /** Returns the target without its query. */
   public String getPath() {
     int queryIndex = target.indexOf('?');
@@ -35,6 +42,36 @@ public record Request(
 
   boolean isHead() {
     return method.equals(HttpMethod.HEAD.name());
+  }
+
+  /** Passes each header that a client sends with this request to {@code action}. */
+  void forEachHeader(BiConsumer<AsciiString, CharSequence> action) {
+    if (timeoutMillis != null) {
+      action.accept(RequestCodec.TIMEOUT_HEADER, timeoutMillis);
+    }
+    if (sentMillis != null) {
+      action.accept(RequestCodec.SENT_HEADER, sentMillis);
+    }
+    if (retryAttempt != null) {
+      action.accept(RequestCodec.RETRY_HEADER, retryAttempt);
+    }
+    if (body.length > 0) {
+      action.accept(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+    }
+  }
+
+  int estimateHeapBytes() {
+    return OVERHEAD_BYTES
+        + method.length()
+        + target.length()
+        + getLength(timeoutMillis)
+        + getLength(sentMillis)
+        + getLength(retryAttempt)
+        + body.length;
+  }
+
+  private static int getLength(@Nullable CharSequence value) {
+    return value == null ? 0 : value.length();
   }
 
   Request withBody(byte[] newBody) {

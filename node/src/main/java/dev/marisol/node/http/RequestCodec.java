@@ -9,7 +9,6 @@ import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -44,11 +43,10 @@ final class RequestCodec {
     this.inventory = inventory;
   }
 
-  Request encode(Frame.Request call) {
-    Message message = call.message();
-    String timeoutMillis = Long.toString(ResponseCodec.roundUpToMillis(call.timeoutNanos()));
-    String sentMillis = Long.toString(NANOSECONDS.toMillis(call.sentAtNanos()) & SENT_MILLIS_MASK);
-    String retryAttempt = call.retry() ? "1" : null;
+  Request encode(Message message, long sentAtNanos, long timeoutNanos, boolean isRetry) {
+    String timeoutMillis = Long.toString(ResponseCodec.roundUpToMillis(timeoutNanos));
+    String sentMillis = Long.toString(NANOSECONDS.toMillis(sentAtNanos) & SENT_MILLIS_MASK);
+    String retryAttempt = isRetry ? "1" : null;
     if (message instanceof BookSeat booking) {
       return new Request(
           "PUT",

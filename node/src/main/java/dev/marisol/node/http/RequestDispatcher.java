@@ -17,17 +17,21 @@ final class RequestDispatcher {
   private final NettyEventLoop loop;
   private final NetworkFaults faults;
   private final HttpHandler handler;
+  private final ServerConnection connection;
   private final TransitEstimator transit = new TransitEstimator();
   private long originMillis = NO_ORIGIN;
 
-  RequestDispatcher(NettyEventLoop loop, NetworkFaults faults, HttpHandler handler) {
+  RequestDispatcher(
+      NettyEventLoop loop, NetworkFaults faults, HttpHandler handler, ServerConnection connection) {
     this.loop = loop;
     this.faults = faults;
     this.handler = handler;
+    this.connection = connection;
   }
 
   void dispatch(Request request, Consumer<Response> responder) {
     loop.recordInput();
+    connection.recordRequest();
     try {
       handler.handle(
           request, estimateStartNanos(request), response -> sendResponse(response, responder));
@@ -41,12 +45,14 @@ final class RequestDispatcher {
   private long estimateStartNanos(Request request) throws ProblemException {
     long nowNanos = loop.nanoTime();
     if (request.sentMillis() == null) {
-      // The request may have waited in a socket buffer for as long as the loop lagged.
-      return nowNanos - loop.getLagNanos();
+      return nowNanos - connection.getInputAgeNanos();
     }
     long sentMillis = RequestCodec.parseNumber("Request-Sent-Ms", request.sentMillis());
     if (originMillis == NO_ORIGIN) {
+      // The first request has no faster one to be compared with.
       originMillis = sentMillis;
+      long arrivalNanos = nowNanos - connection.getInputAgeNanos();
+      return arrivalNanos - transit.estimateDelayNanos(0, arrivalNanos);
     }
     long elapsedMillis =
         Math.max(-MAX_ELAPSED_MILLIS, Math.min(sentMillis - originMillis, MAX_ELAPSED_MILLIS));
@@ -55,9 +61,14 @@ final class RequestDispatcher {
 
   private void sendResponse(Response response, Consumer<Response> responder) {
     if (faults.isDelaying()) {
-      faults.delay(() -> responder.accept(response));
+      faults.delay(() -> writeResponse(response, responder));
     } else {
-      responder.accept(response);
+      writeResponse(response, responder);
     }
+  }
+
+  private void writeResponse(Response response, Consumer<Response> responder) {
+    responder.accept(response);
+    connection.recordResponse();
   }
 }

@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -219,6 +220,66 @@ class Http2ServerSessionTest {
           .as(description)
           .isEqualTo(new Frame(GO_AWAY, 0, 0, "%016x".formatted(expectedError)));
       assertThat(client.input.read()).isEqualTo(-1);
+    }
+  }
+
+  /** {@code frames} lists "type flags payload" on stream 1. 0f0d01 begins a Content-Length. */
+  @ParameterizedTest
+  @CsvSource({
+    "no :method, 1 5 8684, 1",
+    "no :scheme, 1 5 8284, 1",
+    "no :path, 1 5 8286, 1",
+    "a missing body, 1 5 8386840f0d0132, 1",
+    "a Content-Length that is no number, 1 4 8386840f0d0161, 1",
+    "a short body, 1 4 8386840f0d0132;0 1 61, 1",
+    "a long body, 1 4 8386840f0d0131;0 0 61;0 1 61, 1",
+    "trailers without END_STREAM, 1 4 838684;1 4 0001610162, 1",
+    "a pseudo-header in trailers, 1 4 838684;1 5 83, 1",
+    "DATA after END_STREAM, 1 5 828684;0 1 61, 5",
+    "HEADERS after END_STREAM, 1 5 828684;1 5 828684, 5",
+    "DATA after RST_STREAM, 1 4 838684;3 0 00000008;0 0 61;0 1 61, 5"
+  })
+  void resetsTheStreamOnceOn(String description, String frames, int expectedError)
+      throws IOException {
+    Frame[] input =
+        Arrays.stream(frames.split(";", -1))
+            .map(frame -> frame.split(" ", -1))
+            .map(
+                fields ->
+                    new Frame(
+                        Integer.parseInt(fields[0]), Integer.parseInt(fields[1]), 1, fields[2]))
+            .toArray(Frame[]::new);
+    try (Client client = new Client(gateway.address, "000400000000")) {
+      assertThat(client.exchangeFrames(input))
+          .as(description)
+          .filteredOn(frame -> frame.type() == RST_STREAM)
+          .containsExactly(new Frame(RST_STREAM, 0, 1, "%08x".formatted(expectedError)));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "5, 5"})
+  void closesTheConnectionOnAStreamIdThatDoesNotAscend(int streamId, int expectedError)
+      throws IOException {
+    try (Client client = new Client(gateway.address, "")) {
+      client.exchangeFrames(Frame.createGet(5, "/healthz"));
+      client.writeBytes(Frame.createGet(streamId, "/healthz").encode());
+      assertThat(client.readFrame())
+          .isEqualTo(new Frame(GO_AWAY, 0, 0, "00000005%08x".formatted(expectedError)));
+    }
+  }
+
+  @Test
+  void ignoresTheRestOfARejectedRequest() throws IOException {
+    try (Client client = new Client(gateway.address, "")) {
+      assertThat(
+              client.exchangeFrames(
+                  new Frame(HEADERS, END_HEADERS, 1, "838684"),
+                  new Frame(DATA, 0, 1, "61".repeat(2000)),
+                  new Frame(DATA, 0, 1, "61"),
+                  new Frame(HEADERS, END_HEADERS | END_STREAM, 1, "0001610162")))
+          .anyMatch(frame -> frame.payload().contains(encodeText("body_too_large")))
+          .noneMatch(frame -> frame.type() == RST_STREAM);
     }
   }
 

@@ -128,7 +128,8 @@ class HttpServerTest {
 
   @Test
   void rejectsAndClosesOnInvalidOrOversizedHead() throws IOException {
-    assertThat(exchangeText("not http\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(exchangeText("not http\r\n\r\n")).isEmpty();
+    assertThat(exchangeText("GET /a b HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 400");
     assertThat(exchangeText("GET /" + "a".repeat(3000) + " HTTP/1.1\r\n\r\n"))
         .startsWith("HTTP/1.1 414");
     assertThat(exchangeText("GET / HTTP/1.1\r\nName: " + "a".repeat(9000) + "\r\n\r\n"))

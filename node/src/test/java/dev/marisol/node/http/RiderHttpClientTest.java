@@ -10,6 +10,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
@@ -42,7 +43,7 @@ class RiderHttpClientTest implements ReplyHandler {
 
   @AutoClose private final TestGateway gateway = new TestGateway();
   private final BlockingQueue<Object> outcomes = new LinkedBlockingQueue<>();
-  private RiderHttpClient client = new RiderHttpClient(gateway.loop, gateway.address, INVENTORY);
+  private Caller client = new RiderHttpClient(gateway.loop, gateway.address, INVENTORY);
 
   static Stream<Arguments> listExchanges() {
     return Stream.of(
@@ -71,6 +72,14 @@ class RiderHttpClientTest implements ReplyHandler {
     assertThat(call.request()).isEqualTo(request);
     assertThat(call.context().isRetry()).isTrue();
     assertThat(outcomes.take()).isEqualTo(reply);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listExchanges")
+  void carriesEveryRequestAndReplyUnchangedOverHttp1(Message request, Message reply)
+      throws Exception {
+    client = new RiderHttp1Client(gateway.loop, gateway.address, INVENTORY);
+    carriesEveryRequestAndReplyUnchanged(request, reply);
   }
 
   @ParameterizedTest

@@ -28,7 +28,15 @@ final class TestGateway implements AutoCloseable {
   record Call(Message request, RequestContext context, Responder responder) {}
 
   InetSocketAddress listen(HttpHandler handler, long requestTimeoutNanos) {
-    HttpServer server = new HttpServer(loop, new NetworkFaults(loop), handler, requestTimeoutNanos);
+    return listen(
+        handler,
+        requestTimeoutNanos,
+        new ConnectionTable(HttpLimits.MAX_CONNECTIONS, HttpLimits.MAX_BUFFERED_BYTES));
+  }
+
+  InetSocketAddress listen(HttpHandler handler, long requestTimeoutNanos, ConnectionTable table) {
+    HttpServer server =
+        new HttpServer(loop, new NetworkFaults(loop), handler, requestTimeoutNanos, table);
     return server.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).join();
   }
 

@@ -36,7 +36,7 @@ public final class ConnectionLifecycle {
 
   /** Connects a channel whose pipeline {@code initializer} builds. */
   public void connect(SocketAddress address, Consumer<Channel> initializer) {
-    Channel channel = Sockets.connect(loop, address, initializer, this::notifyClosed);
+    Channel channel = Sockets.connect(loop, address, initializer, cause -> notifyClosed());
     closeUnlessOpen(channel, CONNECT_TIMEOUT_NANOS);
   }
 

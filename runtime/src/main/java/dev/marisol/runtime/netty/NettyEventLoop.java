@@ -31,12 +31,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final ManualIoEventLoop ioLoop;
   private final PollSchedule pollSchedule;
   private final TrafficMeter traffic;
-  private final ReceiveBufferAllocator receiveBuffers = new ReceiveBufferAllocator();
+  private final ReceiveBufferAllocator receiveBuffers =
+      new ReceiveBufferAllocator(this::requestPoll);
+  private final SendBufferPool sendBuffers = new SendBufferPool();
   private final TimerQueue timers = new TimerQueue();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private @Nullable Throwable failure;
   private boolean waiting;
+  private boolean isPollRequested;
   private long plannedWakeNanos;
   private long wakeNanos = System.nanoTime();
   private long lastWorkNanos;
@@ -125,6 +128,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return receiveBuffers;
   }
 
+  SendBufferPool getSendBuffers() {
+    return sendBuffers;
+  }
+
+  /** Starts the next iteration without a wait. For a socket whose input was read only in part. */
+  void requestPoll() {
+    isPollRequested = true;
+  }
+
   void addFlush(Runnable flush) {
     flushes.add(flush);
   }
@@ -140,6 +152,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         ioLoop.runNow();
       }
       receiveBuffers.releaseBuffer();
+      sendBuffers.freeBuffers();
     }
   }
 
@@ -159,7 +172,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     lastWorkNanos = nowNanos - wakeNanos;
     busyNanos += lastWorkNanos;
     waiting = true;
-    if (!tasks.isEmpty() || !flushes.isEmpty()) {
+    if (isPollRequested || !tasks.isEmpty() || !flushes.isEmpty()) {
+      isPollRequested = false;
       plannedWakeNanos = nowNanos;
       ioLoop.runNow();
     } else if (traffic.isDense(nowNanos)) {

@@ -17,6 +17,7 @@ public final class NettyTransport implements Transport {
   private final Settings settings;
   private final NettyConnection.Endpoint endpoint;
   private final CompletableFuture<SocketAddress> boundAddress = new CompletableFuture<>();
+  private int acceptedCount;
 
   /**
    * A node's identity and its view of the run.
@@ -45,12 +46,7 @@ public final class NettyTransport implements Transport {
         Sockets.listen(
                 endpoint.loop(),
                 settings.bindAddress(),
-                MAX_CONNECTIONS,
-                channel -> {
-                  var lifecycle = new ConnectionLifecycle(endpoint.loop(), acceptor, () -> {});
-                  lifecycle.accept(channel);
-                  addConnection(channel, NettyConnection.UNKNOWN_PEER, lifecycle);
-                })
+                channel -> acceptConnection(channel, acceptor))
             .thenAccept(boundAddress::complete);
   }
 
@@ -66,6 +62,18 @@ public final class NettyTransport implements Transport {
     lifecycle.connect(
         settings.addressOfNode().apply(nodeIndex),
         channel -> addConnection(channel, nodeIndex, lifecycle));
+  }
+
+  private void acceptConnection(Channel channel, Function<Connection, ConnectionHandler> acceptor) {
+    if (acceptedCount == MAX_CONNECTIONS) {
+      Sockets.close(channel);
+      return;
+    }
+    acceptedCount++;
+    channel.closeFuture().addListener(closed -> acceptedCount--);
+    var lifecycle = new ConnectionLifecycle(endpoint.loop(), acceptor, () -> {});
+    lifecycle.accept(channel);
+    addConnection(channel, NettyConnection.UNKNOWN_PEER, lifecycle);
   }
 
   private void addConnection(Channel channel, int peerIndex, ConnectionLifecycle lifecycle) {

@@ -2,7 +2,6 @@ package dev.marisol.runtime.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 
 /**
@@ -10,15 +9,16 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
  * touches the same memory each time. Confined to that loop.
  */
 final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
+  /** A connection gets one read in a poll, so this bounds its share of an iteration. */
   private static final int CAPACITY = 64 << 10;
 
-  /** Bounds the share of an iteration that one connection takes. */
-  private static final int MAX_READS_PER_POLL = 16;
+  private final Runnable onFullRead;
+  private ByteBuf buffer = allocateBuffer();
 
-  private ByteBuf buffer = Unpooled.directBuffer(CAPACITY);
-
-  ReceiveBufferAllocator() {
-    super(MAX_READS_PER_POLL);
+  /** {@code onFullRead} runs after a read that may have left input in the socket. */
+  ReceiveBufferAllocator(Runnable onFullRead) {
+    super(1);
+    this.onFullRead = onFullRead;
   }
 
   @Override
@@ -28,6 +28,14 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
       @Override
       public ByteBuf allocate(ByteBufAllocator pool) {
         return lendBuffer();
+      }
+
+      @Override
+      public void lastBytesRead(int byteCount) {
+        super.lastBytesRead(byteCount);
+        if (byteCount == attemptedBytesRead()) {
+          onFullRead.run();
+        }
       }
 
       @Override
@@ -41,11 +49,15 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
     buffer.release();
   }
 
+  private static ByteBuf allocateBuffer() {
+    return ByteBufAllocator.DEFAULT.directBuffer(CAPACITY);
+  }
+
   private ByteBuf lendBuffer() {
     // A decoder that has read part of a message keeps the buffer.
     if (buffer.refCnt() > 1) {
       buffer.release();
-      buffer = Unpooled.directBuffer(CAPACITY);
+      buffer = allocateBuffer();
     }
     return buffer.clear().retain();
   }

@@ -3,12 +3,14 @@ package dev.marisol.runtime.netty;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -29,19 +31,26 @@ import org.slf4j.LoggerFactory;
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
 
+  /** Bounds the share of an iteration that new connections take. */
+  private static final int MAX_ACCEPTS_PER_POLL = 64;
+
+  /** Why a connection that this process opened has ended. */
+  public enum CloseCause {
+    /** It was refused, failed or was closed. */
+    DISCONNECTED,
+    /** This host had no file descriptor or local port for it. */
+    NO_LOCAL_SOCKET
+  }
+
   private Sockets() {}
 
   /**
-   * Listens on {@code address}, closing connections past {@code maxConnections} as they arrive. A
-   * failure to bind ends the loop.
+   * Listens on {@code address}. A failure to bind ends the loop.
    *
    * @return the bound address, once the socket listens
    */
   public static CompletableFuture<SocketAddress> listen(
-      NettyEventLoop loop,
-      SocketAddress address,
-      int maxConnections,
-      Consumer<Channel> initializer) {
+      NettyEventLoop loop, SocketAddress address, Consumer<Channel> initializer) {
     ChannelFactory<ServerChannel> factory =
         address instanceof DomainSocketAddress
             ? EpollServerDomainSocketChannel::new
@@ -50,8 +59,21 @@ public final class Sockets {
         new ServerBootstrap()
             .group(loop.getIoLoop())
             .channelFactory(factory)
+            // By default the epoll transport accepts one connection in each poll.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, loop.getReceiveBuffers())
-            .childHandler(new LimitedInitializer(maxConnections, initializer))
+            .childHandler(
+                new Initializer(
+                    channel -> {
+                      loop.recordInput();
+                      // The connection's first input, and further connections, may be waiting.
+                      loop.requestPoll();
+                      initializer.accept(channel);
+                    }))
             .bind(address);
     CompletableFuture<SocketAddress> boundAddress = new CompletableFuture<>();
     bind.addListener(
@@ -72,7 +94,10 @@ public final class Sockets {
    * attempt has failed or the connection has closed.
    */
   public static Channel connect(
-      NettyEventLoop loop, SocketAddress address, Consumer<Channel> initializer, Runnable onClose) {
+      NettyEventLoop loop,
+      SocketAddress address,
+      Consumer<Channel> initializer,
+      Consumer<CloseCause> onClose) {
     ChannelFactory<Channel> factory =
         address instanceof DomainSocketAddress
             ? EpollDomainSocketChannel::new
@@ -83,15 +108,17 @@ public final class Sockets {
             .channelFactory(factory)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
             .option(ChannelOption.RECVBUF_ALLOCATOR, loop.getReceiveBuffers())
-            .handler(new LimitedInitializer(1, initializer))
+            .handler(new Initializer(initializer))
             .connect(address);
     Channel channel = connect.channel();
     connect.addListener(
         result -> {
           if (result.isSuccess()) {
-            channel.closeFuture().addListener(closed -> loop.execute(onClose));
+            channel
+                .closeFuture()
+                .addListener(closed -> loop.execute(() -> onClose.accept(CloseCause.DISCONNECTED)));
           } else {
-            loop.execute(onClose);
+            loop.execute(() -> onClose.accept(classifyConnectFailure(result.cause())));
           }
         });
     return channel;
@@ -110,7 +137,9 @@ public final class Sockets {
 
   /** Starts to close {@code channel}, after any output that the socket takes at once. */
   public static void close(Channel channel) {
-    var unused = channel.close();
+    if (channel.isOpen()) {
+      var unused = channel.close();
+    }
   }
 
   /** Closes {@code channel} after a pipeline exception. An {@link Error} also ends the loop. */
@@ -128,24 +157,23 @@ public final class Sockets {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  private static final class LimitedInitializer extends ChannelInitializer<Channel> {
-    private final int maxConnections;
-    private final Consumer<Channel> initializer;
-    private int connectionCount;
+  /** Netty reports a failed {@code socket} call by its type, and EADDRNOTAVAIL only by its text. */
+  private static CloseCause classifyConnectFailure(Throwable cause) {
+    return cause instanceof ChannelException
+            || String.valueOf(cause.getMessage()).contains("assign requested address")
+        ? CloseCause.NO_LOCAL_SOCKET
+        : CloseCause.DISCONNECTED;
+  }
 
-    LimitedInitializer(int maxConnections, Consumer<Channel> initializer) {
-      this.maxConnections = maxConnections;
+  private static final class Initializer extends ChannelInitializer<Channel> {
+    private final Consumer<Channel> initializer;
+
+    Initializer(Consumer<Channel> initializer) {
       this.initializer = initializer;
     }
 
     @Override
     protected void initChannel(Channel channel) {
-      if (connectionCount == maxConnections) {
-        close(channel);
-        return;
-      }
-      connectionCount++;
-      channel.closeFuture().addListener(closed -> connectionCount--);
       initializer.accept(channel);
     }
   }

@@ -1,10 +1,10 @@
 package dev.marisol.runtime.netty;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.unix.UnixChannel;
@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
-  private static final int INITIAL_CAPACITY = 512;
-  private static final int MAX_RETAINED_CAPACITY = 256 << 10;
-
   private final NettyEventLoop loop;
   private final Channel channel;
   private final long maxUnsentBytes;
@@ -50,9 +47,18 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
       loop.addFlush(flushTask);
     }
     if (buffer == null) {
-      buffer = Unpooled.directBuffer(INITIAL_CAPACITY);
+      buffer = loop.getSendBuffers().acquireBuffer();
     }
     return buffer;
+  }
+
+  /**
+   * Returns the bytes of this iteration, and those of earlier ones that the socket has not taken.
+   */
+  public long countUnsentBytes() {
+    ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+    return (buffer == null ? 0 : buffer.readableBytes())
+        + (queue == null ? 0 : queue.totalPendingWriteBytes());
   }
 
   @Override
@@ -81,7 +87,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   private void flushBatch() {
     flushRequested = false;
     writeBuffer();
-    if (lastQueuedWrite != null && channel.bytesBeforeWritable() > maxUnsentBytes) {
+    if (lastQueuedWrite != null && countUnsentBytes() > maxUnsentBytes) {
       channel.close();
     }
   }
@@ -99,11 +105,10 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
       output.skipBytes(writeToSocket(socket, output));
     }
     if (output.isReadable()) {
-      buffer = null;
-      lastQueuedWrite = channel.pipeline().context(this).writeAndFlush(output);
-    } else if (output.clear().capacity() > MAX_RETAINED_CAPACITY) {
-      releaseBuffer();
+      // A copy, since the pooled buffer may be far larger than the unsent part.
+      lastQueuedWrite = channel.pipeline().context(this).writeAndFlush(output.copy());
     }
+    releaseBuffer();
   }
 
   /** Returns the number of bytes written. After an error, Netty's own write closes the channel. */
@@ -118,7 +123,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
 
   private void releaseBuffer() {
     if (buffer != null) {
-      buffer.release();
+      loop.getSendBuffers().releaseBuffer(buffer);
       buffer = null;
     }
   }

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.checker.history.RiderHistoryFormat;
 import dev.marisol.checker.history.RiderHistoryWriter;
+import dev.marisol.node.http.RiderHttp1Client;
 import dev.marisol.node.http.RiderHttpClient;
 import dev.marisol.node.process.PollSchedules;
 import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.BufferedReader;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,11 +41,9 @@ public final class GeneratorMain {
 
   private GeneratorMain(GeneratorLaunch launch) throws IOException {
     Scenario scenario = ScenarioDocument.parse(launch.scenarioYaml(), "scenarioYaml").resolve();
-    List<RiderHttpClient> gateways =
+    List<Caller> gateways =
         launch.gateways().stream()
-            .map(
-                gateway ->
-                    new RiderHttpClient(loop, gateway.resolveTierAddress(), scenario.inventory()))
+            .map(gateway -> createClient(gateway.resolveTierAddress(), scenario))
             .toList();
     Path historyFile =
         RiderHistoryFormat.resolveFile(
@@ -52,7 +53,6 @@ public final class GeneratorMain {
             new BackgroundOutputStream(Files.newOutputStream(historyFile), "history"));
     generator =
         new LoadGenerator(loop, gateways, scenario, launch.controls(), launch.partition(), history);
-    loop.execute(() -> gateways.forEach(RiderHttpClient::connectIfIdle));
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -67,6 +67,15 @@ public final class GeneratorMain {
       new GeneratorMain(GeneratorProtocol.LAUNCH.decode(launchLine)).serveCommands(input);
     }
     Runtime.getRuntime().halt(0);
+  }
+
+  private Caller createClient(InetSocketAddress gateway, Scenario scenario) {
+    if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
+      return new RiderHttp1Client(loop, gateway, scenario.inventory());
+    }
+    var client = new RiderHttpClient(loop, gateway, scenario.inventory());
+    loop.execute(client::connectIfIdle);
+    return client;
   }
 
   private void serveCommands(BufferedReader input) throws IOException {

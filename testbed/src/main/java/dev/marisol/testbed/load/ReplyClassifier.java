@@ -23,7 +23,11 @@ record ReplyClassifier(int seatCount, long maxStalenessNanos) {
   }
 
   static Outcome classifyFailure(CallFailure failure) {
-    return failure == CallFailure.TIMEOUT ? Outcome.TIMED_OUT : Outcome.CONNECTION_ERROR;
+    return switch (failure) {
+      case TIMEOUT -> Outcome.TIMED_OUT;
+      case NO_LOCAL_SOCKET -> Outcome.LOCAL_SOCKET_ERROR;
+      default -> Outcome.CONNECTION_ERROR;
+    };
   }
 
   Outcome classifyReply(Arrival arrival, Message reply, long roundTripNanos) {

@@ -60,7 +60,15 @@ public record Scenario(
   }
 
   /** Riders that are not {@code cooperative} resend as with controls off, whatever the controls. */
-  public record Rider(Calls calls, boolean cooperative) {}
+  public record Rider(Calls calls, boolean cooperative, Protocol protocol) {
+    /** How riders reach the gateways on real processes. */
+    public enum Protocol {
+      /** One multiplexed connection from each generator to each gateway. */
+      H2C,
+      /** One request at a time on a connection, which a timeout closes. */
+      HTTP1
+    }
+  }
 
   /** The gateway or booking tier. {@code capacity} is the tier's requests/s, or 0 for no limit. */
   public record CallingTier(

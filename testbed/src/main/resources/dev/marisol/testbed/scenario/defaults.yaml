@@ -21,7 +21,7 @@ workload:
   train_skew: 0.8
   day_skew: 1.0
 
-rider:   {timeout: 1s, retries: 3, backoff: 0ms, cooperative: true}
+rider:   {timeout: 1s, retries: 3, backoff: 0ms, cooperative: true, protocol: h2c}
 gateway: {timeout: 500ms, retries: 3, backoff: 0ms, max_concurrency: 131072, queue_timeout: 10s, capacity: null}
 booking: {timeout: 250ms, retries: 3, backoff: 0ms, max_concurrency: 512, queue_timeout: 10s, capacity: null}
 # The TTL is set to reproduce a 92% hit ratio with the default key space and rate.

@@ -92,15 +92,8 @@ class ProcessRunnerIT {
     assertThat(result.faults()).hasSize(2);
   }
 
-  /** A machine that other programs overload makes a run invalid; nothing else may. */
   private static void assertOutcome(RunResult result, Verdict expected) {
-    boolean isHostOverloaded =
-        result.invalidReasons().stream()
-            .anyMatch(
-                reason -> reason.contains("ran out of CPU") || reason.contains("fell behind"));
-    assertThat(result.verdict())
-        .as("%s", result.invalidReasons())
-        .isEqualTo(isHostOverloaded ? Verdict.INVALID : expected);
+    assertThat(result.verdict()).as("%s", result.invalidReasons()).isEqualTo(expected);
     assertThat(result.periods().preTrigger().get(Figure.GOODPUT)).isGreaterThan(0.9);
     assertThat(result.safety().acknowledgedBookings()).isPositive();
     assertThat(List.of(Promise.DURABILITY, Promise.NO_DOUBLE_SALE, Promise.STALENESS))

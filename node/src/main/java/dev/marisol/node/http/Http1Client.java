@@ -1,0 +1,141 @@
+package dev.marisol.node.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.rpc.CallFailure;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordinary HTTP/1.1 client of one http or https origin. A connection carries one request at a
+ * time, is kept alive after a response, and is closed at a timeout. A request that finds no idle
+ * connection opens one. It never resends and follows no redirect. Confined to its event loop, whose
+ * end closes the connections.
+ */
+public final class Http1Client {
+  /** Below the keep-alive timeout of common servers, whose close could cross a new request. */
+  private static final long MAX_IDLE_NANOS = SECONDS.toNanos(4);
+
+  private final NettyEventLoop loop;
+  private final InetSocketAddress address;
+  private final String authority;
+  private final @Nullable SslContext tls;
+  private final int maxBodyBytes;
+
+  /** The most recently used connection is first, so that those opened for a burst expire. */
+  private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
+
+  private record IdleConnection(Http1ClientSession session, long sinceNanos) {}
+
+  /** Receives exactly one call, on the loop and never inside {@link #send}. */
+  public interface ResponseHandler {
+    /** {@code body} holds the first {@code maxBodyBytes} of a body that has arrived in full. */
+    void onResponse(int statusCode, byte[] body);
+
+    /** An invalid response counts as a lost connection, and a failed TLS handshake as not sent. */
+    void onFailure(CallFailure failure);
+  }
+
+  /**
+   * Resolves the host of {@code origin}, once. With https, the server's certificate must be trusted
+   * by this JVM and match that host.
+   *
+   * @param origin gives the scheme, host and port; its path is not used
+   * @param maxBodyBytes how much of each response's body is kept
+   */
+  public Http1Client(NettyEventLoop loop, URI origin, int maxBodyBytes) {
+    boolean isSecure = "https".equalsIgnoreCase(origin.getScheme());
+    if (origin.getHost() == null || !(isSecure || "http".equalsIgnoreCase(origin.getScheme()))) {
+      throw new IllegalArgumentException("origin must be an http or https URL, got " + origin);
+    }
+    this.loop = loop;
+    this.maxBodyBytes = maxBodyBytes;
+    int port = origin.getPort();
+    authority = port < 0 ? origin.getHost() : origin.getHost() + ":" + port;
+    address = new InetSocketAddress(origin.getHost(), port >= 0 ? port : isSecure ? 443 : 80);
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("cannot resolve the host of " + origin);
+    }
+    tls = isSecure ? createTlsContext() : null;
+  }
+
+  /**
+   * Sends one request. {@code timeoutNanos} covers connecting and the whole response.
+   *
+   * @param target the encoded path and query
+   * @param headers may replace {@code Host}; {@code Content-Length} is computed
+   * @throws IllegalArgumentException if HTTP does not allow the method, the target or a header
+   */
+  public void send(
+      String method,
+      String target,
+      Map<? extends CharSequence, ? extends CharSequence> headers,
+      byte[] body,
+      long timeoutNanos,
+      ResponseHandler handler) {
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), target, Unpooled.wrappedBuffer(body));
+    request.headers().set(HttpHeaderNames.HOST, authority);
+    headers.forEach(request.headers()::set);
+    if (body.length > 0 || !(method.equals("GET") || method.equals("HEAD"))) {
+      request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    }
+    acquireSession().sendRequest(request, timeoutNanos, handler);
+  }
+
+  private Http1ClientSession acquireSession() {
+    long nowNanos = loop.nanoTime();
+    while (!idleConnections.isEmpty()
+        && nowNanos - idleConnections.getLast().sinceNanos() > MAX_IDLE_NANOS) {
+      idleConnections.removeLast().session().close();
+    }
+    while (!idleConnections.isEmpty()) {
+      Http1ClientSession session = idleConnections.pop().session();
+      if (session.isOpen()) {
+        return session;
+      }
+    }
+    var session = new Http1ClientSession(loop, maxBodyBytes, this::releaseSession);
+    session.connect(address, this::addTlsHandler);
+    return session;
+  }
+
+  private void releaseSession(Http1ClientSession session) {
+    idleConnections.push(new IdleConnection(session, loop.nanoTime()));
+  }
+
+  private void addTlsHandler(Channel channel) {
+    if (tls != null) {
+      SslHandler handler =
+          tls.newHandler(channel.alloc(), address.getHostString(), address.getPort());
+      handler.setHandshakeTimeoutMillis(0);
+      channel.pipeline().addLast(handler);
+    }
+  }
+
+  private static SslContext createTlsContext() {
+    try {
+      return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS").build();
+    } catch (SSLException exception) {
+      throw new UncheckedIOException("cannot initialize TLS", exception);
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package dev.marisol.node.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.services.protocol.Refusal;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** Many, idle, abandoned and stalled connections. */
+@Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ConnectionLimitsTest {
+  private static final String HEALTH = "GET /healthz HTTP/1.1\r\n\r\n";
+  private static final String READ = "GET /v1/trains/1/days/1/availability HTTP/1.1\r\n\r\n";
+  private static final String PING_PAYLOAD = "pingpong";
+
+  /** The preface, SETTINGS with a stream window of 0, "GET /" and a PING. */
+  private static final String BLOCKED_HTTP2_REQUEST =
+      "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+          + decodeHex("000006040000000000000400000000" + "000003010500000001828684")
+          + decodeHex("000008060000000000")
+          + PING_PAYLOAD;
+
+  @AutoClose private final TestGateway gateway = new TestGateway();
+  private final List<Socket> sockets = new ArrayList<>();
+  private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+
+  @AfterEach
+  void closeSockets() throws IOException {
+    resumed.complete(true);
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void acceptsManyConnectionsInEachIteration() throws IOException {
+    AtomicLong iteration = new AtomicLong();
+    Set<Long> iterationsWithRequests = ConcurrentHashMap.newKeySet();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> {
+              iterationsWithRequests.add(iteration.get());
+              gateway.loop.schedule(0, iteration::incrementAndGet);
+              gateway.api.handle(request, startNanos, responder);
+            },
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    pauseLoop();
+    for (int index = 0; index < 100; index++) {
+      connect(address, HEALTH);
+    }
+    resumed.complete(true);
+    for (Socket socket : sockets) {
+      readUntil(socket, "ok");
+    }
+    assertThat(iterationsWithRequests).hasSizeLessThan(5);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void datesRequestsFromTheirArrivalAndDropsAbandonedOnesAfterAPause() throws Exception {
+    Map<String, Long> startNanosByTarget = new ConcurrentHashMap<>();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> {
+              startNanosByTarget.put(request.target(), startNanos);
+              gateway.api.handle(request, startNanos, responder);
+            },
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    Socket keptAlive = connect(address, HEALTH);
+    readUntil(keptAlive, "ok");
+    pauseLoop();
+    connect(address, HEALTH.replace("z", "z?abandoned")).close();
+    Socket queued = connect(address, HEALTH.replace("z", "z?old"));
+    long oldNanos = System.nanoTime();
+    Thread.sleep(400);
+    long freshNanos = System.nanoTime();
+    write(keptAlive, HEALTH.replace("z", "z?fresh"));
+    resumed.complete(true);
+    readUntil(queued, "ok");
+    readUntil(keptAlive, "ok");
+
+    long toleranceNanos = MILLISECONDS.toNanos(100);
+    assertThat(startNanosByTarget).doesNotContainKey("/healthz?abandoned");
+    assertThat(startNanosByTarget.get("/healthz?old")).isLessThan(oldNanos + toleranceNanos);
+    assertThat(startNanosByTarget.get("/healthz?fresh")).isGreaterThan(freshNanos - toleranceNanos);
+  }
+
+  @Test
+  void closesTheLongestIdleConnectionForANewOne() throws Exception {
+    InetSocketAddress address = listen(gateway.api, 3, HttpLimits.MAX_BUFFERED_BYTES);
+    Socket executing = connect(address, READ);
+    TestGateway.Call call = gateway.calls.take();
+    Socket stalled = connect(address, BLOCKED_HTTP2_REQUEST);
+    readUntil(stalled, PING_PAYLOAD);
+    Socket idle = connect(address, HEALTH);
+    readUntil(idle, "ok");
+
+    readUntil(connect(address, HEALTH), "ok");
+
+    readUntilClosed(stalled);
+    write(idle, HEALTH);
+    readUntil(idle, "ok");
+    gateway.loop.runAndWait(() -> call.responder().reply(Refusal.SHED));
+    readUntil(executing, "shed");
+  }
+
+  @Test
+  void closesANewConnectionIfAllOthersAreExecuting() throws Exception {
+    InetSocketAddress address = listen(gateway.api, 1, HttpLimits.MAX_BUFFERED_BYTES);
+    connect(address, READ);
+    gateway.calls.take();
+    assertThat(readUntilClosed(connect(address, ""))).isZero();
+  }
+
+  @Test
+  void closesTheConnectionWithTheMostUnsentBytesWhenAllTogetherExceedTheLimit() throws Exception {
+    var bodyLengths = List.of(200_000, 700_000, 200_000).iterator();
+    InetSocketAddress address =
+        listen(
+            (request, startNanos, responder) ->
+                responder.accept(createResponse(bodyLengths.next())),
+            HttpLimits.MAX_CONNECTIONS,
+            1_000_000);
+    for (int index = 0; index < 3; index++) {
+      readUntil(connect(address, BLOCKED_HTTP2_REQUEST), PING_PAYLOAD);
+    }
+
+    assertThat(readUntilClosed(sockets.get(1))).isLessThan(100);
+    for (Socket socket : List.of(sockets.get(0), sockets.get(2))) {
+      write(socket, decodeHex("00000408000000000000100000" + "00000408000000000100100000"));
+      readUntil(socket, "end");
+    }
+  }
+
+  @Test
+  void countsResponsesThatTheSocketHasNotTaken() throws Exception {
+    int bodyLength = 32 << 20;
+    InetSocketAddress address =
+        listen(
+            (request, startNanos, responder) -> responder.accept(createResponse(bodyLength)),
+            HttpLimits.MAX_CONNECTIONS,
+            48 << 20);
+    Socket unread = connect(address, HEALTH);
+    readUntil(unread, "200 OK");
+    Socket evicted = connect(address, HEALTH);
+    readUntil(evicted, "200 OK");
+    gateway.loop.runAndWait(() -> {});
+    assertThat(readUntilClosed(evicted)).isLessThan(bodyLength / 2);
+  }
+
+  private static Response createResponse(int bodyLength) {
+    return Response.createJson(
+        HttpResponseStatus.OK, (" ".repeat(bodyLength) + "end").getBytes(ISO_8859_1));
+  }
+
+  private InetSocketAddress listen(HttpHandler handler, int maxConnections, long maxBufferedBytes) {
+    return gateway.listen(
+        handler,
+        HttpLimits.REQUEST_TIMEOUT_NANOS,
+        new ConnectionTable(maxConnections, maxBufferedBytes));
+  }
+
+  private void pauseLoop() {
+    CompletableFuture<Boolean> paused = new CompletableFuture<>();
+    gateway.loop.execute(
+        () -> {
+          paused.complete(true);
+          resumed.join();
+        });
+    paused.join();
+  }
+
+  private Socket connect(InetSocketAddress address, String input) throws IOException {
+    Socket socket = new Socket(address.getAddress(), address.getPort());
+    sockets.add(socket);
+    write(socket, input);
+    return socket;
+  }
+
+  private static void write(Socket socket, String input) throws IOException {
+    socket.getOutputStream().write(input.getBytes(ISO_8859_1));
+  }
+
+  private static void readUntil(Socket socket, String expected) throws IOException {
+    StringBuilder received = new StringBuilder();
+    byte[] buffer = new byte[65_536];
+    while (received.indexOf(expected) < 0) {
+      int length = socket.getInputStream().read(buffer);
+      assertThat(length).as("bytes read while waiting for %s", expected).isPositive();
+      received.append(new String(buffer, 0, length, ISO_8859_1));
+    }
+  }
+
+  private static long readUntilClosed(Socket socket) throws IOException {
+    return socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+  }
+
+  private static String decodeHex(String hex) {
+    return new String(HexFormat.of().parseHex(hex), ISO_8859_1);
+  }
+}
