@@ -53,7 +53,10 @@ final class ScenarioReader {
         readTopology(root.get("topology")),
         readInventory(root.get("inventory")),
         workload,
-        new Scenario.Rider(readCalls(rider), rider.get("cooperative").readBoolean(), rider.get("protocol").readEnum(Scenario.Rider.Protocol.class)),
+        new Scenario.Rider(
+            readCalls(rider),
+            rider.get("cooperative").readBoolean(),
+            rider.get("protocol").readEnum(Scenario.Rider.Protocol.class)),
         readCallingTier(root.get("gateway")),
         readCallingTier(root.get("booking")),
         readCache(root.get("cache")),
