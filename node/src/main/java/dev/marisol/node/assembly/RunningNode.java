@@ -1,7 +1,8 @@
 package dev.marisol.node.assembly;
 
-import dev.marisol.controls.RequestContext;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.runtime.Message;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.cache.CacheService;
@@ -17,9 +18,9 @@ public final class RunningNode implements RequestHandler {
   private final Service service;
   private final NodeStage stage;
   private final LoadMeter loadMeter;
-  private final Metrics metrics;
+  private final Metrics metrics; private final InjectedRefusals refusals; private NodeConditions conditions = NodeConditions.HEALTHY;
 
-  RunningNode(Service service, NodeStage stage, LoadMeter loadMeter, Metrics metrics) {
+  RunningNode(Service service, NodeStage stage, LoadMeter loadMeter, Metrics metrics, InjectedRefusals refusals) { this.refusals = refusals;
     this.service = service;
     this.stage = stage;
     this.loadMeter = loadMeter;
@@ -28,7 +29,7 @@ public final class RunningNode implements RequestHandler {
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
-    if (request instanceof Ping) {
+    Refusal refusal = refusals.drawRefusal(request, context.isRetry(), conditions); if (refusal != null) { responder.reply(refusal); } else if (request instanceof Ping) {
       responder.reply(request);
     } else if (request instanceof ReadLoad) {
       responder.reply(loadMeter.getReport());
@@ -41,10 +42,8 @@ public final class RunningNode implements RequestHandler {
     return metrics;
   }
 
-  /** Multiplies the service time by {@code factor}; 1 ends a slowdown. */
-  public void setSlowdown(double factor) {
-    stage.setSlowdown(factor);
-  }
+  /** Applies {@code newConditions}, except those of the links and the disk, which its runtime does. */
+public void setConditions(NodeConditions newConditions) { conditions = newConditions; stage.setSlowdown(conditions.slowdownFactor()); }
 
   /** Empties a cache node. Has no effect on other tiers. */
   public void flushCache() {

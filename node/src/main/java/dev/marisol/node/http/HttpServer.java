@@ -1,7 +1,7 @@
 package dev.marisol.node.http;
 
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
-import dev.marisol.runtime.netty.NetworkFaults;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.channel.Channel;

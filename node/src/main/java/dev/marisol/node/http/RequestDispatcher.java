@@ -2,8 +2,8 @@ package dev.marisol.node.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
-import dev.marisol.runtime.netty.NetworkFaults;
 import dev.marisol.runtime.rpc.TransitEstimator;
 import java.util.function.Consumer;
 
@@ -60,8 +60,8 @@ final class RequestDispatcher {
   }
 
   private void sendResponse(Response response, Consumer<Response> responder) {
-    if (faults.isDelaying()) {
-      faults.delay(() -> writeResponse(response, responder));
+    if (faults.affects(NetworkFaults.EXTERNAL_CLIENT)) {
+      faults.send(NetworkFaults.EXTERNAL_CLIENT, () -> writeResponse(response, responder));
     } else {
       writeResponse(response, responder);
     }

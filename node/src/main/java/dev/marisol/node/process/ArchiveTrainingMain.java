@@ -1,5 +1,6 @@
 package dev.marisol.node.process;
 
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import java.io.IOException;
@@ -17,7 +18,7 @@ final class ArchiveTrainingMain {
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::haltOnFailure);
     ChainSettings settings = SmallChain.createSettings(ControlSet.ON);
     int nodeCount = settings.topology().countNodes();
-    NodeCommand command = new NodeCommand.SetConditions(1, 0, Set.of(), 0);
+    NodeCommand command = new NodeCommand.SetConditions(NodeConditions.HEALTHY);
     for (int nodeIndex = nodeCount - 1; nodeIndex >= 0; nodeIndex--) {
       // A replica's two Unix sockets are named after their ports, which must therefore differ.
       NodeAddress anyPorts = new NodeAddress("127.0.0.1", 1, 0, 0);

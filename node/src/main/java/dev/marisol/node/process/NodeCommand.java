@@ -1,5 +1,6 @@
 package dev.marisol.node.process;
 
+import dev.marisol.node.assembly.NodeConditions;
 import java.util.List;
 import java.util.Set;
 
@@ -8,27 +9,29 @@ import java.util.Set;
  * each with one {@link NodeEvent.Confirmed}, in order.
  */
 public sealed interface NodeCommand {
-  /**
-   * Replaces the node's slowdown, delay and partition.
-   *
-   * @param slowdownFactor multiplies the service time
-   * @param delayNanos latency added to everything that the node sends
-   * @param blockedDestinations nodes to which this node's frames are silently dropped
-   * @param expiresAfterNanos the time after which the node drops the delay and the partition
-   */
-  record SetConditions(
-      double slowdownFactor,
-      long delayNanos,
-      Set<Integer> blockedDestinations,
-      long expiresAfterNanos)
-      implements NodeCommand {}
+  /** Calls the method of {@code handler} for this command. */
+void applyTo(Handler handler);
+
+/** Has one method for each command, so that a command without a handler does not compile. */
+interface Handler {
+ void setConditions(SetConditions command);
+
+ void setWarmUp(SetWarmUp command);
+
+ void flushCache();
+
+ void preloadCache(PreloadCache command);
+}
+
+/** Replaces the node's conditions. */
+record SetConditions(NodeConditions conditions) implements NodeCommand { @Override public void applyTo(Handler handler) { handler.setConditions(this); } }
 
   /** Makes a gateway accept or refuse shadow trains. Other tiers only confirm it. */
-  record SetWarmUp(boolean enabled) implements NodeCommand {}
+  record SetWarmUp(boolean enabled) implements NodeCommand { @Override public void applyTo(Handler handler) { handler.setWarmUp(this); } }
 
   /** Empties a cache node. */
-  record FlushCache() implements NodeCommand {}
+  record FlushCache() implements NodeCommand { @Override public void applyTo(Handler handler) { handler.flushCache(); } }
 
   /** Fills a cache node with {@code keys}, each with the remaining TTL at the same index. */
-  record PreloadCache(List<Integer> keys, List<Long> remainingTtlNanos) implements NodeCommand {}
+  record PreloadCache(List<Integer> keys, List<Long> remainingTtlNanos) implements NodeCommand { @Override public void applyTo(Handler handler) { handler.preloadCache(this); } }
 }

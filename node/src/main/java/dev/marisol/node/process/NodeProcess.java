@@ -11,7 +11,7 @@ import dev.marisol.node.http.Response;
 import dev.marisol.node.http.RiderApi;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.netty.NettyEventLoop;
-import dev.marisol.runtime.netty.NetworkFaults;
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * A node on real sockets and files. Events and metrics are rendered on a separate reporting loop,
  * so that neither a scrape nor a full pipe delays a request.
  */
-final class NodeProcess {
+final class NodeProcess implements NodeCommand.Handler {
   private static final long STORE_SAMPLE_NANOS = MILLISECONDS.toNanos(100);
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -56,8 +56,7 @@ final class NodeProcess {
     runtime = new NodeRuntime(launch);
     loop = runtime.getLoop();
     for (NodeCommand command : launch.initialCommands()) {
-      if (command instanceof NodeCommand.SetConditions conditions) {
-        runtime.setNetworkFaults(conditions);
+      if (command instanceof NodeCommand.SetConditions initial) { runtime.setConditions(initial.conditions());
       }
     }
     Environment environment = runtime.getEnvironment();
@@ -74,7 +73,7 @@ final class NodeProcess {
       SelfWarmUp.run(launch.settings(), tier, MAX_WARM_UP_NANOS);
     }
     NodeProcess process = new NodeProcess(launch, events);
-    launch.initialCommands().forEach(process::applyCommand);
+    launch.initialCommands().forEach(command -> command.applyTo(process));
     process.listen();
     process.publishEvent(new NodeEvent.Ready());
     process.loop.execute(process::publishSamples);
@@ -83,11 +82,20 @@ final class NodeProcess {
 
   /** Applies and confirms {@code command}. It blocks, so that confirmations are in order. */
   void submitCommand(NodeCommand command) {
-    applyCommand(command);
+    command.applyTo(this);
     publishEvent(new NodeEvent.Confirmed());
   }
 
-  private void listen() {
+  @Override public void setConditions(NodeCommand.SetConditions command) { runtime.setConditions(command.conditions()); loop.runAndWait(() -> node.setConditions(command.conditions())); }
+
+@Override public void setWarmUp(NodeCommand.SetWarmUp command) { loop.runAndWait(() -> riderApi.setShadowTrainsEnabled(command.enabled())); }
+
+@Override public void flushCache() { loop.runAndWait(node::flushCache); }
+
+@Override public void preloadCache(NodeCommand.PreloadCache preload) {
+int[] keys = preload.keys().stream().mapToInt(Integer::intValue).toArray(); long[] ttlNanos = preload.remainingTtlNanos().stream().mapToLong(Long::longValue).toArray(); loop.runAndWait(() -> node.preloadCache(keys, ttlNanos)); if (keys.length >= MIN_COLLECTED_PRELOAD_SIZE) { System.gc(); } }
+
+private void listen() {
     NodeAddress address = launch.addresses().get(launch.nodeIndex());
     new HttpServer(reportingLoop, new NetworkFaults(reportingLoop), this::serveMetrics)
         .listen(new InetSocketAddress(launch.bindHost(), address.metricsPort()))
@@ -100,23 +108,7 @@ final class NodeProcess {
     }
   }
 
-  private void applyCommand(NodeCommand command) {
-    if (command instanceof NodeCommand.SetConditions conditions) {
-      runtime.setNetworkFaults(conditions);
-      loop.runAndWait(() -> node.setSlowdown(conditions.slowdownFactor()));
-    } else if (command instanceof NodeCommand.SetWarmUp warmUp) {
-      loop.runAndWait(() -> riderApi.setShadowTrainsEnabled(warmUp.enabled()));
-    } else if (command instanceof NodeCommand.FlushCache) {
-      loop.runAndWait(node::flushCache);
-    } else if (command instanceof NodeCommand.PreloadCache preload) {
-      int[] keys = preload.keys().stream().mapToInt(Integer::intValue).toArray();
-      long[] ttlNanos = preload.remainingTtlNanos().stream().mapToLong(Long::longValue).toArray();
-      loop.runAndWait(() -> node.preloadCache(keys, ttlNanos));
-      if (keys.length >= MIN_COLLECTED_PRELOAD_SIZE) {
-        System.gc();
-      }
-    }
-  }
+  
 
   private void publishSamples() {
     publishEvent(takeSample());

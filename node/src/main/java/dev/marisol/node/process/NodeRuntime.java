@@ -1,11 +1,13 @@
 package dev.marisol.node.process;
 
+import dev.marisol.node.assembly.NodeConditions;
+import org.jspecify.annotations.Nullable;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.runtime.file.FileStorage;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.NettyTransport;
-import dev.marisol.runtime.netty.NetworkFaults;
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.services.protocol.ProtocolCodec;
@@ -25,7 +27,7 @@ import java.util.function.ToIntFunction;
 final class NodeRuntime {
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Endpoint requests;
-  private final Environment environment;
+  private final Environment environment; private @Nullable FileStorage storage;
 
   private record Endpoint(NettyEventLoop loop, NetworkFaults faults, NettyTransport transport) {}
 
@@ -40,7 +42,7 @@ final class NodeRuntime {
     endpoints.add(requests);
     Environment.Replication replication = null;
     if (tier == Tier.STORE) {
-      FileStorage storage = FileStorage.open(Path.of(launch.dataDirectory()));
+      storage =  FileStorage.open(Path.of(launch.dataDirectory()));
       Endpoint raft =
           createEndpoint(
               launch,
@@ -68,20 +70,10 @@ final class NodeRuntime {
     return requests.faults();
   }
 
-  /** Blocks until every loop has applied the delay and the partition of {@code conditions}. */
-  void setNetworkFaults(NodeCommand.SetConditions conditions) {
-    for (Endpoint endpoint : endpoints) {
-      endpoint
-          .loop()
-          .runAndWait(
-              () ->
-                  endpoint
-                      .faults()
-                      .setFaults(
-                          conditions.delayNanos(),
-                          conditions.blockedDestinations(),
-                          conditions.expiresAfterNanos()));
-    }
+  /** Blocks until the disk and every loop's links are under {@code conditions}. */
+void setConditions(NodeConditions conditions) {
+if (storage != null) { storage.setAddedLatency(conditions.diskLatencyNanos()); }
+for (Endpoint endpoint : endpoints) { endpoint.loop().runAndWait(() -> endpoint.faults().setConditions(conditions.links(), conditions.expiresAfterNanos())); }
   }
 
   void waitUntilListening() {

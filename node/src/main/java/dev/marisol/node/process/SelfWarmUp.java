@@ -11,7 +11,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Transport;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.NettyTransport;
-import dev.marisol.runtime.netty.NetworkFaults;
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.RpcClient;

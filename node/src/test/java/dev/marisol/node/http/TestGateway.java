@@ -2,8 +2,8 @@ package dev.marisol.node.http;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
-import dev.marisol.runtime.netty.NetworkFaults;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.settings.Inventory;

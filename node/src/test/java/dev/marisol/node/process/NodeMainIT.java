@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import java.io.IOException;
@@ -11,10 +13,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,7 +62,7 @@ class NodeMainIT {
     assertThat(booking).contains("\"seat\":5");
 
     Process store = processes.get(STORE);
-    var partition = new NodeCommand.SetConditions(1, 0, Set.of(1), HOURS.toNanos(1));
+    var partition = new NodeCommand.SetConditions(NodeConditions.ofLinks(LinkConditions.ofPartition(Set.of(1))).withExpiry(HOURS.toNanos(1)));
     writeLine(store, NodeProtocol.COMMANDS.encode(partition));
     waitForEvent(store, new NodeEvent.Confirmed());
     assertThat(sendRequest(addresses.get(GATEWAY).tierPort(), "GET", BOOKING_PATH).statusCode())

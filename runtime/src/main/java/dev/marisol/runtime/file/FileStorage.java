@@ -1,5 +1,6 @@
 package dev.marisol.runtime.file;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -33,7 +34,7 @@ public final class FileStorage implements Storage, Closeable {
   private final Path directory;
   private final FileChannel lockChannel;
   private final Map<String, ByteArrayOutputStream> unsyncedBytes = new HashMap<>();
-  private final Map<String, FileChannel> appendChannels = new HashMap<>();
+  private final Map<String, FileChannel> appendChannels = new HashMap<>(); private volatile long addedLatencyNanos;
 
   private FileStorage(Path directory, FileChannel lockChannel) {
     this.directory = directory;
@@ -81,7 +82,7 @@ public final class FileStorage implements Storage, Closeable {
   public void sync(String name) throws IOException {
     FileChannel channel = openForAppend(name);
     ByteArrayOutputStream bytes = unsyncedBytes.remove(name);
-    if (bytes != null) {
+    if (bytes != null) { waitForAddedLatency();
       bytes.writeTo(Channels.newOutputStream(channel));
     }
     channel.force(false);
@@ -90,7 +91,7 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public void replaceFile(String name, byte[] contents) throws IOException {
     Path target = resolveFile(name);
-    Path temporary = directory.resolve(TEMPORARY_FILE);
+    Path temporary = directory.resolve(TEMPORARY_FILE); waitForAddedLatency();
     try (FileChannel channel = FileChannel.open(temporary, CREATE, WRITE, TRUNCATE_EXISTING)) {
       Channels.newOutputStream(channel).write(contents);
       channel.force(false);
@@ -101,13 +102,16 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
-  public void deleteFile(String name) throws IOException {
+  public void deleteFile(String name) throws IOException { waitForAddedLatency();
     closeFile(name);
     Files.deleteIfExists(resolveFile(name));
     syncDirectory(directory);
   }
 
-  /** Drops unsynced bytes and releases the directory. */
+  /** Adds {@code latencyNanos} to each later sync, replacement and deletion. Thread-safe. */
+public void setAddedLatency(long latencyNanos) { addedLatencyNanos = latencyNanos; }
+
+/** Drops unsynced bytes and releases the directory. */
   @Override
   public void close() throws IOException {
     for (String name : List.copyOf(appendChannels.keySet())) {
@@ -116,7 +120,11 @@ public final class FileStorage implements Storage, Closeable {
     lockChannel.close();
   }
 
-  private FileChannel openForAppend(String name) throws IOException {
+  private void waitForAddedLatency() {
+ long endNanos = System.nanoTime() + addedLatencyNanos;
+ while (System.nanoTime() - endNanos < 0) { LockSupport.parkNanos(endNanos - System.nanoTime()); } }
+
+private FileChannel openForAppend(String name) throws IOException {
     FileChannel channel = appendChannels.get(name);
     if (channel == null) {
       channel = FileChannel.open(resolveFile(name), CREATE, APPEND);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
+import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Frame;
 import io.netty.channel.Channel;
 import java.net.SocketAddress;
@@ -13,12 +14,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the events of one channel into the callbacks that {@link dev.marisol.runtime.Connector}
+ * Turns the events of one channel into the callbacks that {@link Connector}
  * promises, and closes a channel whose handshake does not finish in time. An exception from a
  * callback ends the loop.
  */
 public final class ConnectionLifecycle {
-  private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  
   private static final long ACCEPT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private final NettyEventLoop loop;
@@ -37,7 +38,7 @@ public final class ConnectionLifecycle {
   /** Connects a channel whose pipeline {@code initializer} builds. */
   public void connect(SocketAddress address, Consumer<Channel> initializer) {
     Channel channel = Sockets.connect(loop, address, initializer, cause -> notifyClosed());
-    closeUnlessOpen(channel, CONNECT_TIMEOUT_NANOS);
+    closeUnlessOpen(channel, Connector.CONNECT_TIMEOUT_NANOS);
   }
 
   void accept(Channel channel) {

@@ -1,5 +1,6 @@
 package dev.marisol.runtime.netty;
 
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.Frame;
 import io.netty.buffer.ByteBuf;
@@ -40,8 +41,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   @Override
   public void send(Frame frame) {
-    if (endpoint.faults().isDelaying()) {
-      endpoint.faults().delay(() -> writeFrame(frame));
+    if (endpoint.faults().affects(peerIndex)) { endpoint.faults().send(peerIndex, () -> writeFrame(frame));
     } else {
       writeFrame(frame);
     }
@@ -106,8 +106,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     lifecycle.open(this);
   }
 
-  private void writeHandshake() {
-    if (canWrite()) {
+  private void writeHandshake() { if (channel.isOpen() && !endpoint.faults().isBlocked(peerIndex)) {
       ByteBuf output = batcher.getBuffer();
       int start = beginPacket(output);
       endpoint.handshake().write(peerIndex, output);
@@ -116,7 +115,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   private void writeFrame(Frame frame) {
-    if (canWrite()) {
+    if (channel.isOpen()) {
       ByteBuf output = batcher.getBuffer();
       int start = beginPacket(output);
       endpoint.codec().encode(frame, output);
@@ -124,9 +123,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     }
   }
 
-  private boolean canWrite() {
-    return channel.isOpen() && !endpoint.faults().isBlocked(peerIndex);
-  }
+  
 
   private static int beginPacket(ByteBuf output) {
     return output.writeInt(0).writerIndex();

@@ -4,6 +4,7 @@ import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.runtime.Transport;
+import dev.marisol.runtime.fault.NetworkFaults;
 import io.netty.channel.Channel;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,6 @@
 package dev.marisol.runtime.simulated;
 
+import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Frame;
@@ -12,7 +13,7 @@ final class SimulatedConnection implements Connection {
   private final SimulatedTransport transport;
   private final SimulatedConnection peer;
   private @Nullable ConnectionHandler handler;
-  private long lastArrivalNanos;
+  private Runnable onFailure = () -> {}; private long lastArrivalNanos;
   private boolean closed;
 
   private final class FrameArrival extends Event {
@@ -46,22 +47,21 @@ final class SimulatedConnection implements Connection {
     this.peer = peer;
   }
 
-  SimulatedConnection getPeer() {
-    return peer;
-  }
-
-  /** Gives this end its handler at {@code timeNanos}, before any frame of the peer arrives. */
-  void openAt(long timeNanos, Function<Connection, ConnectionHandler> onOpen) {
-    transport.openConnections.add(this);
-    peer.lastArrivalNanos = timeNanos;
-    transport.loop.schedule(timeNanos - scheduler.nanoTime(), () -> handler = onOpen.apply(this));
-  }
+  /** Exchanges handshakes with the peer. Each end opens when it gets the other's. */
+ void connect(Function<Connection, ConnectionHandler> acceptor, Function<Connection, ConnectionHandler> onOpen, Runnable onConnectFailure) {
+   onFailure = onConnectFailure;
+   transport.openConnections.add(this);
+   peer.transport.openConnections.add(peer);
+   sendHandshake(() -> {
+     if (peer.sendHandshake(() -> handler = onOpen.apply(this))) { peer.handler = acceptor.apply(peer); }
+   });
+   transport.loop.schedule(Connector.CONNECT_TIMEOUT_NANOS, () -> { if (handler == null) { close(); } });
+ }
 
   @Override
   public void send(Frame frame) {
-    if (!closed && !transport.node.dropsFramesTo(peer.transport.node)) {
-      scheduler.add(drawArrivalNanos(), new FrameArrival(frame));
-    }
+    int destination = peer.transport.node.getIndex();
+ if (transport.faults.affects(destination)) { transport.faults.send(destination, () -> transmitFrame(frame)); } else { transmitFrame(frame); }
   }
 
   @Override
@@ -72,7 +72,16 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void onPeerClosed() {
+  /** Returns whether the handshake was sent. */
+ private boolean sendHandshake(Runnable onArrival) {
+  if (transport.faults.isBlocked(peer.transport.node.getIndex())) { return false; }
+  peer.transport.loop.schedule(drawArrivalNanos() - scheduler.nanoTime(), () -> { if (!peer.closed) { onArrival.run(); } });
+  return true;
+ }
+
+ private void transmitFrame(Frame frame) { if (!closed) { scheduler.add(drawArrivalNanos(), new FrameArrival(frame)); } }
+
+ private void onPeerClosed() {
     if (markClosed()) {
       notifyHandler();
     }
@@ -86,7 +95,7 @@ final class SimulatedConnection implements Connection {
   private void notifyHandler() {
     if (handler != null) {
       handler.onClose();
-    }
+    } else { onFailure.run(); }
   }
 
   private long drawArrivalNanos() {

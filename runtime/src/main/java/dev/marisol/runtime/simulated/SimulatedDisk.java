@@ -28,7 +28,7 @@ public final class SimulatedDisk implements Storage {
   private final Map<String, Contents> syncedFiles = new TreeMap<>();
   private final Map<String, Contents> unsyncedBytes = new HashMap<>();
   private final ArrayDeque<Operation> recentOperations = new ArrayDeque<>();
-  private long capacityBytes = Long.MAX_VALUE;
+  private long capacityBytes = Long.MAX_VALUE; private long addedLatencyNanos;
 
   private static final class Contents extends ByteArrayOutputStream {
     static Contents copyOf(byte[] bytes) {
@@ -122,7 +122,10 @@ public final class SimulatedDisk implements Storage {
     capacityBytes = newCapacityBytes;
   }
 
-  public long getUsedBytes() {
+  /** Adds {@code latencyNanos} to each later sync, replacement and deletion. */
+public void setAddedLatency(long latencyNanos) { addedLatencyNanos = latencyNanos; }
+
+public long getUsedBytes() {
     return syncedFiles.values().stream().mapToLong(Contents::size).sum();
   }
 
@@ -151,7 +154,7 @@ public final class SimulatedDisk implements Storage {
   private void beginOperation(String name, int appendedSize) {
     recentOperations.removeIf(operation -> operation.endNanos() <= scheduler.getEventNanos());
     long startNanos = scheduler.nanoTime();
-    scheduler.blockTask(random.nextLong(MIN_SYNC_NANOS, MAX_SYNC_NANOS));
+    scheduler.blockTask(random.nextLong(MIN_SYNC_NANOS, MAX_SYNC_NANOS) + addedLatencyNanos);
     Contents file = syncedFiles.get(name);
     int size = file == null ? 0 : file.size();
     recentOperations.add(

@@ -1,5 +1,7 @@
 package dev.marisol.runtime.simulated;
 
+import java.util.Set;
+import dev.marisol.runtime.fault.LinkConditions;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -26,8 +28,7 @@ public final class SimulatedNode {
   private final int index;
   private final SplittableRandom random;
   private final SimulatedDisk disk;
-  private final BitSet blockedDestinations = new BitSet();
-  private long delayNanos;
+  private LinkConditions links = LinkConditions.HEALTHY;
   private @Nullable Consumer<RuntimeException> crashListener;
   private @Nullable SimulatedTransport queryPort;
   private @Nullable SimulatedTransport replicationPort;
@@ -73,15 +74,17 @@ public final class SimulatedNode {
     ports.forEach(port -> port.loop.resume());
   }
 
-  /** Adds {@code newDelayNanos} to the latency of everything that this node sends. */
+  public void setLinkConditions(LinkConditions newLinks) {
+ links = newLinks; ports.forEach(port -> port.faults.setConditions(links)); }
+
+/** Adds {@code newDelayNanos} to the latency of everything that this node sends. */
   public void setDelay(long newDelayNanos) {
-    delayNanos = newDelayNanos;
+    setLinkConditions(new LinkConditions(newDelayNanos, links.delayNanosByDestination(), links.blockedDestinations()));
   }
 
   /** Silently drops this node's frames to {@code nodeIndexes}, and to no other node. */
   public void setBlockedDestinations(Collection<Integer> nodeIndexes) {
-    blockedDestinations.clear();
-    nodeIndexes.forEach(blockedDestinations::set);
+    setLinkConditions(new LinkConditions(links.delayNanos(), links.delayNanosByDestination(), Set.copyOf(nodeIndexes)));
   }
 
   /**
@@ -96,14 +99,12 @@ public final class SimulatedNode {
     return disk;
   }
 
-  boolean dropsFramesTo(SimulatedNode destination) {
-    return blockedDestinations.get(destination.index);
-  }
+  int getIndex() { return index; }
 
   long drawLatencyNanos() {
     return MIN_LATENCY_NANOS
         + (random.nextLong() >>> (Long.SIZE - LATENCY_JITTER_BITS))
-        + delayNanos;
+        ;
   }
 
   private Environment startProcess(boolean replicated) {
@@ -131,7 +132,7 @@ public final class SimulatedNode {
   private SimulatedTransport openPort(
       long clockOffsetNanos, IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {
     SimulatedLoop loop = new SimulatedLoop(scheduler, clockOffsetNanos, this::handleCrash);
-    return new SimulatedTransport(scheduler, this, loop, portsByNodeIndex);
+    SimulatedTransport port = new SimulatedTransport(scheduler, this, loop, portsByNodeIndex); port.faults.setConditions(links); return port;
   }
 
   private void handleCrash(RuntimeException cause) {

@@ -1,5 +1,6 @@
 package dev.marisol.runtime.simulated;
 
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Transport;
@@ -11,12 +12,12 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One port of a simulated process. As with real processes, the kernel opens and closes connections:
+ * One port of a simulated process. As with real processes, the kernel refuses and closes connections:
  * a pause or a partition does not stop that.
  */
 final class SimulatedTransport implements Transport {
   final SimulatedNode node;
-  final SimulatedLoop loop;
+  final SimulatedLoop loop; final NetworkFaults faults;
   final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
 
   private final Scheduler scheduler;
@@ -30,7 +31,7 @@ final class SimulatedTransport implements Transport {
       IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {
     this.scheduler = scheduler;
     this.node = node;
-    this.loop = loop;
+    this.loop = loop; this.faults = new NetworkFaults(loop);
     this.portsByNodeIndex = portsByNodeIndex;
   }
 
@@ -43,14 +44,12 @@ final class SimulatedTransport implements Transport {
   public void connect(
       int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
     SimulatedTransport server = portsByNodeIndex.apply(nodeIndex);
-    long latencyNanos = node.drawLatencyNanos();
+    
     if (server == null || server.acceptor == null) {
-      loop.schedule(2 * latencyNanos, onFailure);
+      loop.schedule(2 * node.drawLatencyNanos(), onFailure);
       return;
     }
-    SimulatedConnection connection = new SimulatedConnection(scheduler, this, server);
-    connection.getPeer().openAt(scheduler.nanoTime() + latencyNanos, server.acceptor);
-    connection.openAt(scheduler.nanoTime() + 2 * latencyNanos, onOpen);
+    new SimulatedConnection(scheduler, this, server).connect(server.acceptor, onOpen, onFailure);
   }
 
   /** Stops the loop and closes every connection, as the death of the process does. */

@@ -1,5 +1,7 @@
 package dev.marisol.runtime.netty;
 
+import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.runtime.fault.NetworkFaults;
 import static dev.marisol.runtime.netty.TextMessage.createFrame;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.HOURS;
@@ -109,7 +111,7 @@ class NettyTransportTest {
     openConnection();
     loop.runAndWait(
         () -> {
-          clientFaults.setFaults(0, Set.of(1), SHORT_NANOS);
+          clientFaults.setConditions(LinkConditions.ofPartition(Set.of(1)), SHORT_NANOS);
           client.connection.send(createFrame("dropped"));
           server.connection.send(createFrame("inbound"));
           loop.schedule(SHORT_NANOS, () -> client.connection.send(createFrame("healed")));
@@ -120,7 +122,7 @@ class NettyTransportTest {
 
   @Test
   void connectFailsWhileThePeerCannotAnswer() throws Exception {
-    loop.runAndWait(() -> serverFaults.setFaults(0, Set.of(0), LONG_NANOS));
+    loop.runAndWait(() -> serverFaults.setConditions(LinkConditions.ofPartition(Set.of(0)), LONG_NANOS));
     connect(TOKEN, 1);
     client.expectEvents("failed");
   }
@@ -129,7 +131,7 @@ class NettyTransportTest {
   void delayHoldsFramesForItsLatency() throws Exception {
     openConnection();
     long startNanos = System.nanoTime();
-    loop.runAndWait(() -> clientFaults.setFaults(SHORT_NANOS, Set.of(), LONG_NANOS));
+    loop.runAndWait(() -> clientFaults.setConditions(LinkConditions.ofDelay(SHORT_NANOS), LONG_NANOS));
     send(client, "delayed");
     server.expectEvents("delayed");
     assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(SHORT_NANOS);
@@ -138,9 +140,9 @@ class NettyTransportTest {
   @Test
   void removingADelayReleasesItsFramesInOrder() throws Exception {
     openConnection();
-    loop.runAndWait(() -> clientFaults.setFaults(LONG_NANOS, Set.of(), LONG_NANOS));
+    loop.runAndWait(() -> clientFaults.setConditions(LinkConditions.ofDelay(LONG_NANOS), LONG_NANOS));
     send(client, "first", "second");
-    loop.runAndWait(() -> clientFaults.setFaults(0, Set.of(), 0));
+    loop.runAndWait(() -> clientFaults.setConditions(LinkConditions.HEALTHY));
     send(client, "third");
     server.expectEvents("first", "second", "third");
   }

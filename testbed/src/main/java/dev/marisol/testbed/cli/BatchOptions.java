@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import picocli.CommandLine.Mixin;
 import java.util.List;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Model.CommandSpec;
@@ -9,8 +10,7 @@ import picocli.CommandLine.Spec;
 
 /** The options of a command that makes many runs. */
 final class BatchOptions {
-  /** The heap that one collapsed full-scale simulation can fill with queued work. */
-  private static final long HEAP_BYTES_PER_JOB = 1L << 30;
+  
 
   private static final int MAX_COUNT = 1_000;
 
@@ -23,17 +23,7 @@ final class BatchOptions {
       description = "Runs N consecutive seeds, from --seed or the scenario's own. Default: 3.")
   private int seedCount = 3;
 
-  @Option(
-      names = "--jobs",
-      paramLabel = "N",
-      description = "Simulations at a time. Default: one per core, as memory allows.")
-  private int jobCount =
-      (int)
-          Math.max(
-              1,
-              Math.min(
-                  Runtime.getRuntime().availableProcessors(),
-                  Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_JOB));
+  @Mixin private JobsOption jobs = new JobsOption();
 
   List<Long> listSeeds(long firstSeed) {
     return LongStream.range(0, requireInRange("--seeds", seedCount, 1))
@@ -42,15 +32,10 @@ final class BatchOptions {
   }
 
   int getJobCount() {
-    return requireInRange("--jobs", jobCount, 1);
+    return jobs.getJobCount();
   }
 
   int requireInRange(String option, int count, int min) {
-    if (count < min || count > MAX_COUNT) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "%s must be from %d to %d, got %d".formatted(option, min, MAX_COUNT, count));
-    }
-    return count;
+    return OptionRanges.requireInRange(spec, option, count, min, MAX_COUNT);
   }
 }

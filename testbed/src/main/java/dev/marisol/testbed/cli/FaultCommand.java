@@ -38,7 +38,7 @@ final class FaultCommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "TYPE",
-      description = "restart, kill, flush, pause, partition, delay or slowdown.")
+      description = "restart, kill, flush, pause, partition, delay, slowdown, error or slow_disk.")
   void setType(String type) {
     keys.put("type", type);
   }
@@ -67,7 +67,7 @@ final class FaultCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "TARGET",
-      description = "partition: default every other node.")
+      description = "partition, delay: default every other node.")
   void setFrom(String names) {
     keys.put("from", formatList(names));
   }
@@ -80,7 +80,7 @@ final class FaultCommand implements Callable<Integer> {
     keys.put("direction", direction);
   }
 
-  @Option(names = "--latency", paramLabel = "D", description = "delay: the added latency.")
+  @Option(names = "--latency", paramLabel = "D", description = "delay, slow_disk: the added latency.")
   void setLatency(String latency) {
     keys.put("latency", latency);
   }
@@ -93,7 +93,9 @@ final class FaultCommand implements Callable<Integer> {
     keys.put("factor", factor);
   }
 
-  @Override
+  @Option(names = "--share", paramLabel = "F", description = "error: the share of requests that fail.") void setShare(String share) { keys.put("share", share); }
+
+@Override
   public Integer call() throws IOException, InterruptedException {
     spec.commandLine()
         .getOut()

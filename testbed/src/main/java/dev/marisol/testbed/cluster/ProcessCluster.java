@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cluster;
 
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.node.process.JvmCommand;
 import dev.marisol.node.process.NodeCommand;
 import dev.marisol.node.process.NodeEvent;
@@ -13,7 +14,6 @@ import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.DiskImage;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.LatestSamples;
-import dev.marisol.testbed.fault.NodeConditions;
 import dev.marisol.testbed.load.CachePreload;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
@@ -138,7 +138,7 @@ public final class ProcessCluster implements ClusterControl {
 
   @Override
   public void setConditions(int node, NodeConditions conditions, Runnable onApplied) {
-    sendCommand(node, toCommand(conditions), onApplied);
+    sendCommand(node, new NodeCommand.SetConditions(conditions), onApplied);
   }
 
   @Override
@@ -184,7 +184,7 @@ public final class ProcessCluster implements ClusterControl {
             layout.token(),
             disks.getDataDirectory(name).toString(),
             selfWarmUp,
-            List.of(toCommand(conditions)));
+            List.of(new NodeCommand.SetConditions(conditions)));
     process.sendLine(NodeProtocol.LAUNCH.encode(launch), onReady);
     process.readEvents(
         NodeProtocol.EVENTS::decode,
@@ -229,11 +229,5 @@ public final class ProcessCluster implements ClusterControl {
         topology.getTier(node) == Tier.STORE ? disks.getDataDirectory(name).toString() : null);
   }
 
-  private static NodeCommand toCommand(NodeConditions conditions) {
-    return new NodeCommand.SetConditions(
-        conditions.slowdownFactor(),
-        conditions.delayNanos(),
-        conditions.blockedDestinations(),
-        conditions.expiresAfterNanos());
-  }
+  
 }

@@ -1,5 +1,9 @@
 package dev.marisol.testbed.fault;
 
+import java.time.Duration;
+import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.node.assembly.NodeConditions;
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
@@ -33,7 +37,7 @@ public final class FaultInjector {
   private final Consumer<LongFunction<Event>> eventSink;
   private final List<NodeFaultState> nodes;
   private final TargetResolver resolver;
-  private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>();
+  private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>(); private int nextImpairmentId;
 
   /**
    * A fault that has started on {@code targetNodes}.
@@ -76,12 +80,12 @@ public final class FaultInjector {
    * @param faultIndex unique among the faults of this injector, and the same on every host
    */
   public CompletableFuture<ActiveFault> injectFault(int faultIndex, Fault fault) {
-    List<Target> peers = fault instanceof Fault.Partition partition ? partition.from() : List.of();
+    
     return resolver
         .resolveTargets("fault/" + faultIndex + "/target", fault.targets())
         .thenCombine(
-            resolver.resolveTargets("fault/" + faultIndex + "/from", peers),
-            (targetNodes, peerNodes) -> startFault(faultIndex, fault, targetNodes, peerNodes));
+            resolver.resolveTargets("fault/" + faultIndex + "/from", fault.from()),
+            (targetNodes, fromNodes) -> startFault(faultIndex, fault, targetNodes, fromNodes));
   }
 
   /** Completes when every shard has a leader; {@code key} names this wait on every host. */
@@ -104,10 +108,10 @@ public final class FaultInjector {
   }
 
   private ActiveFault startFault(
-      int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> peers) {
+      int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
     activeLabelsByIndex.put(faultIndex, fault.getLabel());
-    eventSink.accept(timeNanos -> describeStart(timeNanos, faultIndex, fault, targets, peers));
-    Effect effect = createEffect(faultIndex, fault, targets, peers);
+    eventSink.accept(timeNanos -> describeStart(timeNanos, faultIndex, fault, targets, fromNodes));
+    Effect effect = createEffect( fault, targets, fromNodes);
     CompletableFuture<Void> applied = Futures.runAll(effect.nodes(), effect.apply());
     CompletableFuture<Void> removed =
         Futures.sleep(loop, fault.duration().toNanos())
@@ -123,93 +127,62 @@ public final class FaultInjector {
     return new ActiveFault(targets, applied, removed);
   }
 
-  private Effect createEffect(
-      int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> peers) {
-    if (fault instanceof Fault.Kill) {
-      return new Effect(
-          targets,
-          node -> nodes.get(node).killNode(DiskImage.CURRENT),
-          state -> Futures.getCompleted());
-    }
-    if (fault instanceof Fault.Flush) {
-      return new Effect(
-          targets,
-          node -> nodes.get(node).sendCommand(done -> cluster.flushCache(node, done)),
-          state -> Futures.getCompleted());
-    }
-    if (fault instanceof Fault.Restart restart) {
-      DiskImage disk = getDiskImage(restart.disk());
-      return new Effect(targets, node -> nodes.get(node).killNode(disk), NodeFaultState::startNode);
-    }
-    if (fault instanceof Fault.Pause) {
-      return new Effect(targets, node -> nodes.get(node).pauseNode(), NodeFaultState::resumeNode);
-    }
-    Map<Integer, Impairment> impairments = listImpairments(fault, targets, peers);
-    return new Effect(
-        impairments.keySet(),
-        node -> nodes.get(node).addImpairment(faultIndex, requireNonNull(impairments.get(node))),
-        state -> state.removeImpairment(faultIndex));
-  }
+  private Effect createEffect( Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
+    return switch (fault.type()) {
+ case KILL -> new Effect(targets, node -> nodes.get(node).killNode(DiskImage.CURRENT), state -> Futures.getCompleted());
+ case FLUSH -> new Effect(targets, node -> nodes.get(node).sendCommand(done -> cluster.flushCache(node, done)), state -> Futures.getCompleted());
+ case RESTART -> { DiskImage disk = getDiskImage(((Fault.Restart) fault).disk());
+   yield new Effect(targets, node -> nodes.get(node).killNode(disk), NodeFaultState::startNode); }
+ case PAUSE -> new Effect(targets, node -> nodes.get(node).pauseNode(), NodeFaultState::resumeNode);
+ case PARTITION -> { Map<Integer, Set<Integer>> blocked = listBlockedDestinations((Fault.Partition) fault, targets, fromNodes);
+   yield impairNodes(blocked.keySet(), fault.duration(), node -> NodeConditions.ofLinks(LinkConditions.ofPartition(requireNonNull(blocked.get(node))))); }
+ case DELAY -> { long delayNanos = fault.latency().toNanos();
+   LinkConditions links = fromNodes.isEmpty() ? LinkConditions.ofDelay(delayNanos) : LinkConditions.ofDelay(delayNanos, fromNodes);
+   yield impairNodes(targets, fault.duration(), node -> NodeConditions.ofLinks(links)); }
+ case SLOWDOWN -> impairNodes(targets, fault.duration(), node -> NodeConditions.ofSlowdown(fault.factor()));
+ case ERROR -> impairNodes(targets, fault.duration(), node -> NodeConditions.ofErrors(((Fault.Errors) fault).share()));
+ case SLOW_DISK -> impairNodes(targets, fault.duration(), node -> NodeConditions.ofDiskLatency(fault.latency().toNanos()));
+ // These act on no node.
+case SURGE, RELEASE, COMMAND -> impairNodes(Set.of(), fault.duration(), node -> NodeConditions.HEALTHY);
+ }; }
 
-  /** Returns the effect on each affected node. A surge has none: the generators apply it. */
-  private Map<Integer, Impairment> listImpairments(
-      Fault fault, Set<Integer> targets, Set<Integer> peers) {
-    long endNanos = loop.nanoTime() + fault.duration().toNanos();
-    Map<Integer, Impairment> impairments = new TreeMap<>();
-    if (fault instanceof Fault.Partition partition) {
-      listBlockedDestinations(partition, targets, peers)
-          .forEach(
-              (node, blocked) -> impairments.put(node, new Impairment(1, 0, blocked, endNanos)));
-    } else {
-      Impairment impairment =
-          new Impairment(getFactor(fault), getLatencyNanos(fault), Set.of(), endNanos);
-      targets.forEach(node -> impairments.put(node, impairment));
-    }
-    return impairments;
-  }
+ private Effect impairNodes(Set<Integer> targets, Duration duration, IntFunction<NodeConditions> conditionsOfNode) {
+  int impairmentId = nextImpairmentId++;
+  long endNanos = loop.nanoTime() + duration.toNanos();
+  return new Effect(targets, node -> nodes.get(node).addImpairment(impairmentId, new Impairment(conditionsOfNode.apply(node), endNanos)), state -> state.removeImpairment(impairmentId));
+ }
 
   /** Returns, for each sender, the nodes to which its traffic is dropped. */
   private Map<Integer, Set<Integer>> listBlockedDestinations(
-      Fault.Partition partition, Set<Integer> targets, Set<Integer> namedPeers) {
-    Set<Integer> peers = new HashSet<>(namedPeers);
+      Fault.Partition partition, Set<Integer> targets, Set<Integer> namedFromNodes) {
+    Set<Integer> fromNodes = new HashSet<>(namedFromNodes);
     if (partition.from().isEmpty()) {
-      IntStream.range(0, nodes.size()).filter(node -> !targets.contains(node)).forEach(peers::add);
+      IntStream.range(0, nodes.size()).filter(node -> !targets.contains(node)).forEach(fromNodes::add);
     }
     Map<Integer, Set<Integer>> blocked = new TreeMap<>();
     if (partition.direction() != Fault.Direction.INBOUND) {
-      targets.forEach(node -> blocked.computeIfAbsent(node, key -> new TreeSet<>()).addAll(peers));
+      targets.forEach(node -> blocked.computeIfAbsent(node, key -> new TreeSet<>()).addAll(fromNodes));
     }
     if (partition.direction() != Fault.Direction.OUTBOUND) {
-      peers.forEach(node -> blocked.computeIfAbsent(node, key -> new TreeSet<>()).addAll(targets));
+      fromNodes.forEach(node -> blocked.computeIfAbsent(node, key -> new TreeSet<>()).addAll(targets));
     }
     blocked.forEach((node, destinations) -> destinations.remove(node));
     return blocked;
   }
 
   private static Event describeStart(
-      long timeNanos, int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> peers) {
+      long timeNanos, int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
     return new Event.FaultStarted(
         timeNanos,
         faultIndex,
-        FaultType.valueOf(fault.type().toUpperCase(Locale.ROOT)),
+        fault.type(),
         Target.joinNames(fault.targets()),
-        List.copyOf(targets),
-        List.copyOf(peers),
-        getFactor(fault),
-        getLatencyNanos(fault),
+        List.copyOf(targets), List.copyOf(fromNodes), fault instanceof Fault.Errors errors ? errors.share() : fault.factor(),
+        fault.latency().toNanos(),
         fault instanceof Fault.Restart restart && restart.disk() != Fault.Disk.KEEP);
   }
 
-  private static double getFactor(Fault fault) {
-    if (fault instanceof Fault.Surge surge) {
-      return surge.factor();
-    }
-    return fault instanceof Fault.Slowdown slowdown ? slowdown.factor() : 1;
-  }
-
-  private static long getLatencyNanos(Fault fault) {
-    return fault instanceof Fault.Delay delay ? delay.latency().toNanos() : 0;
-  }
+  
 
   private static DiskImage getDiskImage(Fault.Disk disk) {
     return switch (disk) {

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.fault;
 
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,14 +19,13 @@ final class NodeFaultState {
   /** How long a delay or partition outlives its scheduled end if its removal never arrives. */
   private static final long EXPIRY_MARGIN_NANOS = 5_000_000_000L;
 
-  /** One slowdown, delay or partition, as it affects this node until {@code endNanos}. */
-  record Impairment(
-      double slowdownFactor, long delayNanos, Set<Integer> blockedDestinations, long endNanos) {}
+  /** One set of conditions, as it affects this node until {@code endNanos}. */
+record Impairment(NodeConditions conditions, long endNanos) {}
 
   private final int node;
   private final EventLoop loop;
   private final ClusterControl cluster;
-  private final Map<Integer, Impairment> impairmentsByFault = new LinkedHashMap<>();
+  private final Map<Integer, Impairment> impairmentsById = new LinkedHashMap<>();
   private CompletableFuture<Void> lastOperation = Futures.getCompleted();
   private DiskImage nextDisk = DiskImage.CURRENT;
   private int downCount;
@@ -75,13 +75,13 @@ final class NodeFaultState {
         () -> callIf(--pauseCount == 0 && downCount == 0, onDone -> cluster.resume(node, onDone)));
   }
 
-  CompletableFuture<Void> addImpairment(int faultIndex, Impairment impairment) {
-    impairmentsByFault.put(faultIndex, impairment);
+  CompletableFuture<Void> addImpairment(int impairmentId, Impairment impairment) {
+    impairmentsById.put(impairmentId, impairment);
     return sendConditions();
   }
 
-  CompletableFuture<Void> removeImpairment(int faultIndex) {
-    impairmentsByFault.remove(faultIndex);
+  CompletableFuture<Void> removeImpairment(int impairmentId) {
+    impairmentsById.remove(impairmentId);
     return sendConditions();
   }
 
@@ -102,18 +102,13 @@ final class NodeFaultState {
   }
 
   private NodeConditions combineImpairments() {
-    double slowdownFactor = 1;
-    long delayNanos = 0;
-    long expiresAfterNanos = 0;
-    Set<Integer> blockedDestinations = new TreeSet<>();
-    for (Impairment impairment : impairmentsByFault.values()) {
-      slowdownFactor *= impairment.slowdownFactor();
-      delayNanos += impairment.delayNanos();
-      blockedDestinations.addAll(impairment.blockedDestinations());
+    NodeConditions combined = NodeConditions.HEALTHY;
+    for (Impairment impairment : impairmentsById.values()) {
+      
       long remainingNanos = Math.max(0, impairment.endNanos() - loop.nanoTime());
-      expiresAfterNanos = Math.max(expiresAfterNanos, remainingNanos + EXPIRY_MARGIN_NANOS);
+      combined = combined.combineWith(impairment.conditions().withExpiry(remainingNanos + EXPIRY_MARGIN_NANOS));
     }
-    return new NodeConditions(slowdownFactor, delayNanos, blockedDestinations, expiresAfterNanos);
+    return combined;
   }
 
   private CompletableFuture<Void> enqueueOperation(Supplier<CompletableFuture<Void>> operation) {

@@ -18,9 +18,9 @@ final class ArrivalStream {
 
   private final Scenario scenario;
   private final OfferedLoad load;
-  private final KeyDistribution keys;
+  
   private final SplittableRandom random;
-  private OfferedLoad.Level level;
+  private OfferedLoad.Level level; private DemandSampler demands;
   private long sliceStartNanos;
   private double sliceOffsetNanos;
   private double remainingIntegral;
@@ -29,9 +29,9 @@ final class ArrivalStream {
   ArrivalStream(Scenario scenario, OfferedLoad load, long seed) {
     this.scenario = scenario;
     this.load = load;
-    keys = scenario.createKeyDistribution();
-    random = new SplittableRandom(seed);
-    level = load.getLevel(SLICE_NANOS / 2);
+    
+    random = new SplittableRandom(seed); 
+    level = load.getLevel(SLICE_NANOS / 2); demands = new DemandSampler(scenario, level.mix());
     remainingIntegral = drawExponential();
   }
 
@@ -51,7 +51,7 @@ final class ArrivalStream {
       remainingIntegral -= sliceIntegral;
       sliceStartNanos += SLICE_NANOS;
       sliceOffsetNanos = 0;
-      level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2);
+      OfferedLoad.Mix previousMix = level.mix(); level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2); if (!level.mix().equals(previousMix)) { demands = new DemandSampler(scenario, level.mix()); }
     }
     return null;
   }
@@ -62,28 +62,16 @@ final class ArrivalStream {
   }
 
   private Arrival drawArrival(long timeNanos) {
-    int key = drawKey();
+    DemandSampler.Demand demand = demands.drawDemand(random);
     int gateway = random.nextInt(scenario.topology().gateways());
-    boolean booking = random.nextDouble() < scenario.workload().bookingShare();
+    boolean booking = random.nextDouble() < demand.bookingShare();
     int rider = booking ? random.nextInt(scenario.workload().riders()) : 0;
     int seat =
         booking && random.nextBoolean()
             ? random.nextInt(scenario.inventory().seats())
             : BookSeat.ANY_SEAT;
-    return new Arrival(nextRequestId++, timeNanos, key, gateway, booking, rider, seat);
+    return new Arrival(nextRequestId++, timeNanos, demand.key(), gateway, booking, rider, seat);
   }
 
-  private int drawKey() {
-    if (!level.hotTrains().isEmpty()) {
-      Inventory inventory = scenario.inventory();
-      double quantile = random.nextDouble();
-      for (Fault.HotTrain hotTrain : level.hotTrains()) {
-        quantile -= hotTrain.share();
-        if (quantile < 0) {
-          return inventory.getKey(hotTrain.train(), 0);
-        }
-      }
-    }
-    return keys.sampleKey(random);
-  }
+  
 }

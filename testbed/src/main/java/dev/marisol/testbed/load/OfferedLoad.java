@@ -1,22 +1,31 @@
 package dev.marisol.testbed.load;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The arrival rate over time: a rate profile and the surges that multiply it. */
-record OfferedLoad(RateProfile profile, List<Fault.Surge> surges) {
+/** The arrival rate over time: a rate profile and the faults that multiply it. */
+record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
   /** The load at one time. {@code rate} is in requests/s. */
-  record Level(double rate, List<Fault.HotTrain> hotTrains) {}
+  record Level(double rate, Mix mix) {}
+
+/**
+ * What decides the keys of the requests.
+ *
+ * @param excludedDays the days whose release has not ended, which get no requests but those of the release
+ */
+record Mix(List<Fault.LoadChange> activeChanges, Set<Integer> excludedDays) {}
 
   static OfferedLoad fromScenario(Scenario scenario) {
     return new OfferedLoad(
         scenario.workload().rateProfile(),
         scenario.faults().stream()
-            .filter(Fault.Surge.class::isInstance)
-            .map(Fault.Surge.class::cast)
+            .filter(Fault.LoadChange.class::isInstance)
+            .map(Fault.LoadChange.class::cast)
             .toList());
   }
 
@@ -26,26 +35,24 @@ record OfferedLoad(RateProfile profile, List<Fault.Surge> surges) {
 
   Level getLevel(long timeNanos) {
     double rate = profile.getRate(timeNanos);
-    List<Fault.HotTrain> hotTrains = new ArrayList<>();
-    for (Fault.Surge surge : surges) {
-      long activeNanos = timeNanos - surge.at().toNanos();
-      if (activeNanos >= 0 && activeNanos < surge.duration().toNanos()) {
-        rate *= surge.factor();
-        if (surge.hotTrain() != null) {
-          hotTrains.add(surge.hotTrain());
-        }
+    List<Fault.LoadChange> activeChanges = new ArrayList<>(); Set<Integer> excludedDays = new HashSet<>();
+    for (Fault.LoadChange change : changes) {
+      long activeNanos = timeNanos - change.at().toNanos();
+      if (change instanceof Fault.Release release && activeNanos < release.duration().toNanos()) { excludedDays.add(release.day()); } if (activeNanos >= 0 && activeNanos < change.duration().toNanos()) {
+        rate *= change.factor();
+        activeChanges.add(change);
       }
     }
-    return new Level(rate, hotTrains);
+    return new Level(rate, new Mix(activeChanges, excludedDays));
   }
 
   /** Returns the highest rate at any time, in requests/s. */
   double getPeakRate() {
     List<Long> timesNanos = new ArrayList<>();
     profile.points().forEach(point -> timesNanos.add(point.at().toNanos()));
-    for (Fault.Surge surge : surges) {
-      long startNanos = surge.at().toNanos();
-      long endNanos = surge.getEnd().toNanos();
+    for (Fault.LoadChange change : changes) {
+      long startNanos = change.at().toNanos();
+      long endNanos = change.getEnd().toNanos();
       timesNanos.addAll(List.of(startNanos - 1, startNanos, endNanos - 1, endNanos));
     }
     return timesNanos.stream().mapToDouble(time -> getLevel(time).rate()).max().orElseThrow();

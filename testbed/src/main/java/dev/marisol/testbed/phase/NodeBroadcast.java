@@ -4,7 +4,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.Futures;
-import dev.marisol.testbed.fault.NodeConditions;
+import dev.marisol.node.assembly.NodeConditions;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -17,7 +17,7 @@ record NodeBroadcast(Topology topology, ClusterControl cluster, IntPredicate isR
   static final double DRAIN_SLOWDOWN_FACTOR = 0.02;
 
   CompletableFuture<Void> setSlowdown(double factor) {
-    NodeConditions conditions = new NodeConditions(factor, 0, Set.of(), 0);
+    NodeConditions conditions = NodeConditions.ofSlowdown(factor);
     return commandNodes(
         IntStream.range(0, topology.countNodes()),
         (node, onDone) -> cluster.setConditions(node, conditions, onDone));

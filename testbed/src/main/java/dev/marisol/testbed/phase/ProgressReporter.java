@@ -67,7 +67,7 @@ final class ProgressReporter {
             answered / (answered + (double) (counts.lostCount() - previousCounts.lostCount())),
             samples.getHitRatio(sampled),
             samples.getUtilization(Tier.STORE, sampled),
-            injector.listActiveFaults()));
+            counts.lostCount(), injector.listActiveFaults()));
     previousCounts = counts;
     samples.discardBefore(sampled.startNanos());
     scheduleReport();

@@ -12,6 +12,7 @@ import java.util.List;
  * @param goodput answered share, in [0, 1], of the requests that finished in the interval
  * @param hitRatio cache hits divided by cache lookups
  * @param storeUtilization busy share of the store's workers, in [0, 1]
+ * @param lostRequests since the start of the measured period
  * @param activeFaults labels of the faults that have started and are not confirmed removed
  */
 public record RunProgress(
@@ -19,5 +20,5 @@ public record RunProgress(
     double offeredRate,
     double goodput,
     double hitRatio,
-    double storeUtilization,
+    double storeUtilization, long lostRequests,
     List<String> activeFaults) {}

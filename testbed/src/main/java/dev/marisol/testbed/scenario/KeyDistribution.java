@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import java.util.Set;
 import dev.marisol.services.settings.Inventory;
 import java.util.random.RandomGenerator;
 
@@ -9,10 +10,13 @@ public final class KeyDistribution {
   private final Zipf trains;
   private final Zipf days;
 
-  public KeyDistribution(Inventory inventory, Workload workload) {
+  
+
+/** Creates a distribution in which the keys of {@code excludedDays} have the probability 0. */
+public KeyDistribution(Inventory inventory, double trainSkew, double daySkew, Set<Integer> excludedDays) {
     this.inventory = inventory;
-    trains = new Zipf(inventory.trains(), workload.trainSkew());
-    days = new Zipf(inventory.days(), workload.daySkew());
+    trains = new Zipf(inventory.trains(), trainSkew, Set.of());
+    days = new Zipf(inventory.days(), daySkew, excludedDays);
   }
 
   /** Returns a random key, consuming exactly two doubles of {@code random}. */
@@ -27,7 +31,9 @@ public final class KeyDistribution {
         * days.getProbability(inventory.getDay(key));
   }
 
-  /** Inverse-transform sampling in constant expected time, with Chen and Asau's guide table. */
+  
+
+/** Inverse-transform sampling in constant expected time, with Chen and Asau's guide table. */
   private static final class Zipf {
     /** Element {@code rank} is the probability of all lower ranks; the last element is 1. */
     private final double[] cumulative;
@@ -35,10 +41,10 @@ public final class KeyDistribution {
     /** Element {@code i} is the rank at the quantile {@code i / guide.length}. */
     private final int[] guide;
 
-    Zipf(int count, double exponent) {
+    Zipf(int count, double exponent, Set<Integer> excludedRanks) {
       cumulative = new double[count + 1];
       for (int rank = 1; rank <= count; rank++) {
-        cumulative[rank] = cumulative[rank - 1] + StrictMath.pow(rank, -exponent);
+        cumulative[rank] = cumulative[rank - 1] + (excludedRanks.contains(rank - 1) ? 0 : StrictMath.pow(rank, -exponent));
       }
       for (int rank = 1; rank <= count; rank++) {
         cumulative[rank] /= cumulative[count];

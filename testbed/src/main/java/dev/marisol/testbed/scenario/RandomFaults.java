@@ -1,5 +1,7 @@
 package dev.marisol.testbed.scenario;
 
+import java.util.Locale;
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.time.Duration;
@@ -23,7 +25,7 @@ final class RandomFaults {
   private static final long SEED_SALT = 0x6661756c7473L;
   private static final int MAX_DRAWS_PER_FAULT = 100_000;
   private static final List<String> TYPES =
-      FaultReader.TYPES.stream().filter(type -> !type.equals("kill")).toList();
+      FaultReader.TYPES.stream().filter(type -> type != FaultType.KILL && type != FaultType.RELEASE).map(Fault::formatType).toList();
 
   private final Scenario scenario;
   private final SplittableRandom random;
@@ -64,7 +66,7 @@ final class RandomFaults {
             .get("count")
             .createError("must be a number of faults that fit the topology, the types and 24h");
       }
-      String type = pickElement(types);
+      FaultType type = FaultType.valueOf(pickElement(types).toUpperCase(Locale.ROOT));
       Duration duration = drawDuration(minDuration, maxDuration);
       List<Target> groups = listEligibleGroups(type, at, at.plus(duration));
       if (!groups.isEmpty()) {
@@ -80,7 +82,7 @@ final class RandomFaults {
     return entries;
   }
 
-  private List<Target> listEligibleGroups(String type, Duration start, Duration end) {
+  private List<Target> listEligibleGroups(FaultType type, Duration start, Duration end) {
     Topology topology = scenario.topology();
     List<String> names = new ArrayList<>(List.of("gateway", "booking", "cache"));
     IntStream.range(0, topology.storeShards()).forEach(shard -> names.add("store-" + shard));
@@ -89,16 +91,15 @@ final class RandomFaults {
         .filter(
             group ->
                 switch (type) {
-                  case "surge" -> true;
-                  case "flush" -> group.tier() == Tier.CACHE;
-                  case "slowdown" -> scenario.getCapacity(group.tier()) > 0;
-                  default -> group.nodeIndexes().size() > 1 && isUnaffected(group, start, end);
+                  case SURGE, RELEASE, COMMAND -> true;
+                  case FLUSH -> group.tier() == Tier.CACHE;
+                  case SLOWDOWN -> scenario.getCapacity(group.tier()) > 0;
+                  case SLOW_DISK -> group.tier() == Tier.STORE && hasSpareNode(group, start, end); case RESTART, KILL, PAUSE, PARTITION, DELAY, ERROR -> hasSpareNode(group, start, end);
                 })
         .toList();
   }
 
-  private boolean isUnaffected(Target group, Duration start, Duration end) {
-    return scheduled.stream()
+  private boolean hasSpareNode(Target group, Duration start, Duration end) { return group.nodeIndexes().size() > 1 && scheduled.stream()
         .filter(fault -> !(fault instanceof Fault.Slowdown || fault instanceof Fault.Flush))
         .filter(fault -> fault.at().compareTo(end.plus(CATCH_UP_TIME)) <= 0)
         .filter(
@@ -110,7 +111,7 @@ final class RandomFaults {
         .noneMatch(group.nodeIndexes()::contains);
   }
 
-  private Map<String, String> drawFault(String type, Duration at, Duration duration, Target group) {
+  private Map<String, String> drawFault(FaultType type, Duration at, Duration duration, Target group) {
     boolean isShard = group.tier() == Tier.STORE;
     String member =
         isShard
@@ -118,15 +119,15 @@ final class RandomFaults {
             : Integer.toString(random.nextInt(group.nodeIndexes().size()));
     Map<String, String> keys = new LinkedHashMap<>();
     keys.put("at", Durations.format(at));
-    keys.put("type", type);
-    keys.put("target", type.equals("slowdown") ? group.name() : group.name() + "-" + member);
+    keys.put("type", Fault.formatType(type));
+    keys.put("target", type == FaultType.SLOWDOWN ? group.name() : group.name() + "-" + member);
     keys.put("duration", Durations.format(duration));
     keys.put("disk", isShard ? pickElement(List.of("keep", "empty", "old", "power_loss")) : "keep");
     keys.put("direction", pickElement(List.of("both", "inbound", "outbound")));
     keys.put("latency", random.nextInt(1, 201) + "ms");
     keys.put(
-        "factor", Field.formatNumber(random.nextInt(12, type.equals("surge") ? 31 : 51) / 10.0));
-    keys.keySet().retainAll(FaultReader.listKeys(type));
+        "factor", Field.formatNumber(random.nextInt(12, type == FaultType.SURGE ? 31 : 51) / 10.0));
+    if (type == FaultType.ERROR) { keys.put("share", Field.formatNumber(random.nextInt(1, 11) / 10.0)); } keys.keySet().retainAll(FaultReader.listKeys(type));
     return keys;
   }
 

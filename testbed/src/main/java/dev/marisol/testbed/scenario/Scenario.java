@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +95,10 @@ public record Scenario(
   /** {@code capacity} is the queries/s of all shards together. */
   public record Store(double capacity, Duration serviceTime, Duration queueTimeout) {}
 
-  public KeyDistribution createKeyDistribution() {
-    return new KeyDistribution(inventory, workload);
-  }
+  /** Returns the popularity of the keys before any day is released. */
+public KeyDistribution createKeyDistribution() {
+ Set<Integer> unreleasedDays = Fault.Release.collectDays(faults.stream());
+ return new KeyDistribution(inventory, workload.trainSkew(), workload.daySkew(), unreleasedDays); }
 
   /** Returns the scheduled start of the trigger. */
   public Duration getTriggerStart() {

@@ -12,7 +12,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.DiskImage;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
-import dev.marisol.testbed.fault.NodeConditions;
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.testbed.load.CachePreload;
 import java.util.HashMap;
 import java.util.Map;
@@ -91,9 +91,9 @@ final class SimulatedCluster implements ClusterControl {
   /** The conditions need no expiry here, since their removal cannot get lost. */
   @Override
   public void setConditions(int node, NodeConditions conditions, Runnable onApplied) {
-    world.getNode(node).setDelay(conditions.delayNanos());
-    world.getNode(node).setBlockedDestinations(conditions.blockedDestinations());
-    runCommand(node, running -> running.setSlowdown(conditions.slowdownFactor()), onApplied);
+    world.getNode(node).setLinkConditions(conditions.links());
+world.getNode(node).getDisk().setAddedLatency(conditions.diskLatencyNanos());
+runCommand(node, running -> running.setConditions(conditions), onApplied);
   }
 
   /** Only the HTTP adapter refuses shadow trains, and simulated riders do not go through it. */

@@ -82,22 +82,19 @@ public final class SimulatedRunner implements ChainRunner {
   }
 
   private static void runToCompletion(
-      SimulatedWorld world, CompletableFuture<Void> completion, ProgressListener listener)
-      throws IOException, InterruptedException {
-    while (!completion.isDone()) {
+      SimulatedWorld world, CompletableFuture<Void> completion, ProgressListener listener) throws InterruptedException { while (!completion.isDone()) {
       if (listener.isStopRequested()) {
         return;
       }
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      world.runFor(STEP_NANOS);
+      try { world.runFor(STEP_NANOS); } catch (IllegalStateException crash) { throw new SimulationException(world.getSeed(), crash); }
     }
     try {
       completion.get();
     } catch (ExecutionException e) {
-      throw new IOException(
-          "the simulation with seed " + world.getSeed() + " failed: " + e.getCause(), e);
+      throw new SimulationException(world.getSeed(), e);
     }
   }
 }

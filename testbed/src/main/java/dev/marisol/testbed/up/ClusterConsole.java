@@ -48,9 +48,7 @@ final class ClusterConsole {
   }
 
   private CompletableFuture<String> injectFault(ControlRequest.InjectFault request) {
-    if ("surge".equals(request.keys().get("type"))) {
-      throw new BadRequestException("surge needs the load of marisol run; up generates none");
-    }
+    String type = request.keys().get("type"); if ("surge".equals(type) || "release".equals(type)) { throw new BadRequestException(type + " needs the load of marisol run; up generates none"); }
     Fault fault = ScenarioDocument.parseFault(request.keys(), scenario);
     boolean damagesDisk =
         fault instanceof Fault.Restart restart && restart.disk() != Fault.Disk.KEEP;
@@ -76,7 +74,7 @@ final class ClusterConsole {
             (done, active) ->
                 "%s %s %s%n"
                     .formatted(
-                        fault.type(),
+                        Fault.formatType(fault.type()),
                         request.waitsForRemoval() ? "ended on" : "applied to",
                         active.targetNodes().stream()
                             .map(scenario.topology()::getNodeName)

@@ -3,7 +3,7 @@ package dev.marisol.testbed.up;
 import dev.marisol.checker.events.Event;
 import dev.marisol.node.http.HttpServer;
 import dev.marisol.node.process.ClassArchive;
-import dev.marisol.runtime.netty.NetworkFaults;
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.cluster.ClusterFile;

@@ -111,7 +111,7 @@ class PlantedBugsTest {
         faults:
           - {at: 2s, type: partition, target: store-0-2, duration: 3s}
           - {at: 4s, type: restart, target: store-0-1, disk: empty, duration: 100ms}
-          - {at: 4s, type: partition, target: store-0-0, duration: 4s}
+          - {at: 4s, type: delay, target: store-0-0, latency: 1h, duration: 4s}
           - {at: 7s, type: restart, target: store-0-0, duration: 2s}
         """;
     assertCaught(

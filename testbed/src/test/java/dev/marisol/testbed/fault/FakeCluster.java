@@ -1,5 +1,6 @@
 package dev.marisol.testbed.fault;
 
+import dev.marisol.node.assembly.NodeConditions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.EventLoop;

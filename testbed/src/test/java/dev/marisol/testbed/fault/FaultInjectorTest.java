@@ -1,5 +1,7 @@
 package dev.marisol.testbed.fault;
 
+import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.node.assembly.NodeConditions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,9 +53,9 @@ class FaultInjectorTest {
     Fixture fixture = new Fixture();
     fixture.injectAt(0, "partition", "store", 1000);
 
-    assertThat(fixture.getConditionsAt(500, FIRST_REPLICA).blockedDestinations())
+    assertThat(fixture.getConditionsAt(500, FIRST_REPLICA).links().blockedDestinations())
         .containsExactlyInAnyOrder(GATEWAY, BOOKING, CACHE);
-    assertThat(fixture.getConditionsAt(500, CACHE).blockedDestinations())
+    assertThat(fixture.getConditionsAt(500, CACHE).links().blockedDestinations())
         .containsExactlyInAnyOrder(3, 4, 5);
     assertThat(fixture.getConditionsAt(500, CACHE).expiresAfterNanos())
         .isGreaterThan(MILLISECONDS.toNanos(1000));
@@ -65,10 +67,10 @@ class FaultInjectorTest {
     fixture.injectAt(0, "partition", "cache", 1000, "from", "booking", "direction", "inbound");
     fixture.injectAt(2000, "partition", "cache", 1000, "from", "booking", "direction", "outbound");
 
-    assertThat(fixture.getConditionsAt(500, BOOKING).blockedDestinations()).containsExactly(CACHE);
-    assertThat(fixture.getConditionsAt(500, CACHE).blockedDestinations()).isEmpty();
-    assertThat(fixture.getConditionsAt(2500, BOOKING).blockedDestinations()).isEmpty();
-    assertThat(fixture.getConditionsAt(2500, CACHE).blockedDestinations()).containsExactly(BOOKING);
+    assertThat(fixture.getConditionsAt(500, BOOKING).links().blockedDestinations()).containsExactly(CACHE);
+    assertThat(fixture.getConditionsAt(500, CACHE).links().blockedDestinations()).isEmpty();
+    assertThat(fixture.getConditionsAt(2500, BOOKING).links().blockedDestinations()).isEmpty();
+    assertThat(fixture.getConditionsAt(2500, CACHE).links().blockedDestinations()).containsExactly(BOOKING);
   }
 
   @Test
@@ -81,8 +83,8 @@ class FaultInjectorTest {
     NodeConditions conditions = fixture.getConditionsAt(3100, FIRST_REPLICA);
 
     assertThat(fixture.cluster.operations).containsExactly("kill 3", "start 3 SAVED");
-    assertThat(conditions.blockedDestinations()).containsExactly(CACHE);
-    assertThat(conditions.delayNanos()).isEqualTo(MILLISECONDS.toNanos(7));
+    assertThat(conditions.links().blockedDestinations()).containsExactly(CACHE);
+    assertThat(conditions.links().delayNanos()).isEqualTo(MILLISECONDS.toNanos(7));
   }
 
   @Test
@@ -148,13 +150,22 @@ class FaultInjectorTest {
     assertThat(fixture.cluster.pausedNodes).containsExactlyInAnyOrder(3, 5);
   }
 
-  record DrawnFault(int atMillis, String type, String target, int durationMillis) {}
+  @Test void delayWithFromAffectsOnlyThoseLinks() {
+ Fixture fixture = new Fixture();
+ fixture.injectAt(0, "delay", "cache", 1000, "latency", "5us", "from", "booking");
+ fixture.injectAt(0, "delay", "cache", 1000, "latency", "2us", "from", "[booking, gateway]");
+
+ assertThat(fixture.getConditionsAt(500, CACHE).links()).isEqualTo(new LinkConditions(0, Map.of(BOOKING, 7000L, GATEWAY, 2000L), Set.of()));
+ assertThat(fixture.getConditionsAt(500, BOOKING)).isEqualTo(NodeConditions.HEALTHY);
+}
+
+record DrawnFault(int atMillis, String type, String target, int durationMillis) {}
 
   @Provide
   Arbitrary<List<DrawnFault>> schedules() {
     return Combinators.combine(
             Arbitraries.integers().between(0, 4000),
-            Arbitraries.of("restart", "pause", "partition", "slowdown", "delay"),
+            Arbitraries.of("restart", "pause", "partition", "slowdown", "delay", "error", "slow_disk"),
             Arbitraries.of("store", "store-0-0", "store-0-1"),
             Arbitraries.integers().between(1, 3000))
         .as(DrawnFault::new)
@@ -167,7 +178,7 @@ class FaultInjectorTest {
   void leavesEveryNodeHealthyAfterAnyOverlap(@ForAll("schedules") List<DrawnFault> schedule) {
     Fixture fixture = new Fixture();
     Map<String, String[]> extraKeys =
-        Map.of("slowdown", new String[] {"factor", "3"}, "delay", new String[] {"latency", "1ms"});
+        Map.of("slowdown", new String[] {"factor", "3"}, "delay", new String[] {"latency", "1ms"}, "error", new String[] {"share", "0.3"}, "slow_disk", new String[] {"latency", "1s"});
     for (DrawnFault fault : schedule) {
       fixture.injectAt(
           fault.atMillis(),
@@ -184,7 +195,7 @@ class FaultInjectorTest {
     assertThat(fixture.cluster.downNodes).isEmpty();
     assertThat(fixture.cluster.pausedNodes).isEmpty();
     assertThat(IntStream.range(0, 6).mapToObj(fixture.cluster::getConditions))
-        .containsOnly(new NodeConditions(1, 0, Set.of(), 0));
+        .containsOnly(NodeConditions.HEALTHY);
   }
 
   private static final class Fixture {

@@ -105,7 +105,7 @@ class ScenarioDocumentTest {
           faults: [{at: 9s, type: kill, target: []}] | faults.0.target must not be empty
           faults: [{at: 9s, type: kill, target: store-1-boss}] | role (leader, follower) or replica index
           faults: [{at: 9s, type: flush, target: cache, duration: 1s}] | unknown key faults.0.duration
-          faults: [{at: 9s, type: flush, target: store}] | faults.0.target must name cache nodes
+          faults: [{at: 9s, type: flush, target: store}] | faults.0.target must name cache, booking or gateway nodes
           faults: [{at: 9s, type: pause, target: cache}] | faults.0.duration must be a duration
           faults: [{at: 9s, type: slowdown, target: cache, factor: 2, duration: 1s}] | must be in a tier with a capacity
           faults: [{at: 9s, type: restart, target: cache, disk: old, duration: 1s}] | must name store replicas

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,8 +51,7 @@ class ScenarioSchemaTest {
           variant.at("/propertyNames/enum").valueStream().map(JsonNode::asText).toList());
     }
 
-    assertThat(keysByType).containsOnlyKeys(FaultReader.TYPES);
-    keysByType.forEach((type, keys) -> assertThat(keys).isEqualTo(FaultReader.listKeys(type)));
+    assertThat(keysByType).isEqualTo(FaultReader.TYPES.stream().collect(Collectors.toMap(Fault::formatType, FaultReader::listKeys)));
   }
 
   @Test

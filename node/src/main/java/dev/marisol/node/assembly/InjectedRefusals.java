@@ -1,0 +1,48 @@
+package dev.marisol.node.assembly;
+
+import org.jspecify.annotations.Nullable;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.protocol.CacheMessage;
+import dev.marisol.services.protocol.RiderRequest;
+import java.util.random.RandomGenerator;
+import dev.marisol.services.tier.Metric;
+import dev.marisol.services.tier.Metrics;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.StoreMessage;
+import dev.marisol.runtime.Message;
+/**
+ * Refuses the shares of requests that an {@code error} fault and a throttle select, before the
+ * service sees them. Health checks are still answered, as by a process whose handler is broken.
+ */
+final class InjectedRefusals {
+  private final Tier tier;
+  private final RandomGenerator random;
+  private final Metrics metrics;
+
+  InjectedRefusals(Tier tier, RandomGenerator random, Metrics metrics) {
+    this.tier = tier;
+    this.random = random;
+    this.metrics = metrics;
+  }
+
+  /** Returns the reply to {@code request}, or null if the service is to handle it. */
+  @Nullable Refusal drawRefusal(Message request, boolean isRetry, NodeConditions conditions) {
+    if (conditions.admittedShare() < 1 && request instanceof RiderRequest && random.nextDouble() >= conditions.admittedShare()) {
+      metrics.increment(Metric.SHED);
+      return Refusal.SHED;
+    }
+    if (conditions.errorShare() > 0 && canFail(request) && random.nextDouble() < conditions.errorShare()) {
+      if (tier == Tier.STORE && request instanceof RiderRequest) {
+        // A failed query still counts toward the bound on amplification.
+        metrics.increment(Metric.STORE_ARRIVALS);
+        metrics.add(Metric.STORE_FIRST_ARRIVALS, isRetry ? 0 : 1);
+      }
+      return Refusal.UNAVAILABLE;
+    }
+    return null;
+  }
+
+  private static boolean canFail(Message request) {
+    return request instanceof RiderRequest || request instanceof CacheMessage || request instanceof StoreMessage.PollChanges;
+  }
+}

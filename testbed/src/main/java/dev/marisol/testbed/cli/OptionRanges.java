@@ -1,0 +1,13 @@
+package dev.marisol.testbed.cli;
+
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Model.CommandSpec;
+/** Checks the values of numeric options. */
+final class OptionRanges {
+  private OptionRanges() {}
+
+  static int requireInRange(CommandSpec spec, String option, int value, int min, int max) {
+    if (value < min || value > max) { throw new ParameterException(spec.commandLine(), "%s must be from %d to %d, got %d".formatted(option, min, max, value)); }
+    return value;
+  }
+}

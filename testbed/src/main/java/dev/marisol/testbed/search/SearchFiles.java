@@ -1,0 +1,32 @@
+package dev.marisol.testbed.search;
+
+import dev.marisol.testbed.cluster.JsonFiles;
+import java.nio.file.Path;
+import java.util.Set;
+import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.MinimalYaml;
+import dev.marisol.testbed.run.OutputDirectory;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Files;
+/** Writes the output directory of a search. The files of an earlier search there are archived. */
+final class SearchFiles {
+  private static final String SUMMARY_FILE = "search.json";
+  private static final String INCIDENT_DIRECTORY = "search-incidents";
+
+  private final Path directory;
+
+  SearchFiles(Path directory) throws IOException {
+    this.directory = directory;
+    OutputDirectory.archiveEntries(directory, List.of(SUMMARY_FILE, INCIDENT_DIRECTORY));
+    Files.createDirectory(directory.resolve(INCIDENT_DIRECTORY));
+  }
+
+  void writeSummary(SearchSummary summary) throws IOException { JsonFiles.replaceFile(directory.resolve(SUMMARY_FILE), summary); }
+
+  /** Returns the new file, whose name is the scenario's followed by {@code suffix}. */
+  Path writeScenario(Scenario scenario, String suffix) throws IOException {
+    Path file = directory.resolve(INCIDENT_DIRECTORY).resolve(scenario.name() + suffix + ".yaml");
+    return Files.writeString(file, MinimalYaml.formatScenario(scenario, Set.of()));
+  }
+}
