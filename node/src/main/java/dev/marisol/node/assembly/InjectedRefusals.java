@@ -1,15 +1,16 @@
 package dev.marisol.node.assembly;
 
-import org.jspecify.annotations.Nullable;
-import dev.marisol.services.settings.Tier;
+import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.CacheMessage;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
-import java.util.random.RandomGenerator;
+import dev.marisol.services.protocol.StoreMessage;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
-import dev.marisol.services.protocol.Refusal;
-import dev.marisol.services.protocol.StoreMessage;
-import dev.marisol.runtime.Message;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Refuses the shares of requests that an {@code error} fault and a throttle select, before the
  * service sees them. Health checks are still answered, as by a process whose handler is broken.
@@ -27,11 +28,15 @@ final class InjectedRefusals {
 
   /** Returns the reply to {@code request}, or null if the service is to handle it. */
   @Nullable Refusal drawRefusal(Message request, boolean isRetry, NodeConditions conditions) {
-    if (conditions.admittedShare() < 1 && request instanceof RiderRequest && random.nextDouble() >= conditions.admittedShare()) {
+    if (conditions.admittedShare() < 1
+        && request instanceof RiderRequest
+        && random.nextDouble() >= conditions.admittedShare()) {
       metrics.increment(Metric.SHED);
       return Refusal.SHED;
     }
-    if (conditions.errorShare() > 0 && canFail(request) && random.nextDouble() < conditions.errorShare()) {
+    if (conditions.errorShare() > 0
+        && canFail(request)
+        && random.nextDouble() < conditions.errorShare()) {
       if (tier == Tier.STORE && request instanceof RiderRequest) {
         // A failed query still counts toward the bound on amplification.
         metrics.increment(Metric.STORE_ARRIVALS);
@@ -43,6 +48,8 @@ final class InjectedRefusals {
   }
 
   private static boolean canFail(Message request) {
-    return request instanceof RiderRequest || request instanceof CacheMessage || request instanceof StoreMessage.PollChanges;
+    return request instanceof RiderRequest
+        || request instanceof CacheMessage
+        || request instanceof StoreMessage.PollChanges;
   }
 }

@@ -114,7 +114,13 @@ public final class NodeAssembly {
           case STORE -> new StoreService(settings, nodeIndex, environment, stage, metrics);
         };
     LoadMeter loadMeter = new LoadMeter(loop, metrics);
-    RunningNode node = new RunningNode(service, stage, loadMeter, metrics, new InjectedRefusals(tier, environment.random(), metrics));
+    RunningNode node =
+        new RunningNode(
+            service,
+            stage,
+            loadMeter,
+            metrics,
+            new InjectedRefusals(tier, environment.random(), metrics));
     loadMeter.start();
     service.start();
     new RpcServer(loop, node, measured.backlogNanos()).listen(environment.transport());

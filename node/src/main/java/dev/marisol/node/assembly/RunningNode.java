@@ -1,11 +1,11 @@
 package dev.marisol.node.assembly;
 
-import dev.marisol.services.protocol.Refusal;
-import dev.marisol.runtime.Message;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.cache.CacheService;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.tier.LoadMeter;
@@ -18,9 +18,17 @@ public final class RunningNode implements RequestHandler {
   private final Service service;
   private final NodeStage stage;
   private final LoadMeter loadMeter;
-  private final Metrics metrics; private final InjectedRefusals refusals; private NodeConditions conditions = NodeConditions.HEALTHY;
+  private final Metrics metrics;
+  private final InjectedRefusals refusals;
+  private NodeConditions conditions = NodeConditions.HEALTHY;
 
-  RunningNode(Service service, NodeStage stage, LoadMeter loadMeter, Metrics metrics, InjectedRefusals refusals) { this.refusals = refusals;
+  RunningNode(
+      Service service,
+      NodeStage stage,
+      LoadMeter loadMeter,
+      Metrics metrics,
+      InjectedRefusals refusals) {
+    this.refusals = refusals;
     this.service = service;
     this.stage = stage;
     this.loadMeter = loadMeter;
@@ -29,7 +37,10 @@ public final class RunningNode implements RequestHandler {
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
-    Refusal refusal = refusals.drawRefusal(request, context.isRetry(), conditions); if (refusal != null) { responder.reply(refusal); } else if (request instanceof Ping) {
+    Refusal refusal = refusals.drawRefusal(request, context.isRetry(), conditions);
+    if (refusal != null) {
+      responder.reply(refusal);
+    } else if (request instanceof Ping) {
       responder.reply(request);
     } else if (request instanceof ReadLoad) {
       responder.reply(loadMeter.getReport());
@@ -42,8 +53,13 @@ public final class RunningNode implements RequestHandler {
     return metrics;
   }
 
-  /** Applies {@code newConditions}, except those of the links and the disk, which its runtime does. */
-public void setConditions(NodeConditions newConditions) { conditions = newConditions; stage.setSlowdown(conditions.slowdownFactor()); }
+  /**
+   * Applies {@code newConditions}, except those of the links and the disk, which its runtime does.
+   */
+  public void setConditions(NodeConditions newConditions) {
+    conditions = newConditions;
+    stage.setSlowdown(conditions.slowdownFactor());
+  }
 
   /** Empties a cache node. Has no effect on other tiers. */
   public void flushCache() {

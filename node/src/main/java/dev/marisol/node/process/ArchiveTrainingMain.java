@@ -6,7 +6,6 @@ import dev.marisol.services.settings.ControlSet;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 
 /** Starts an isolated node of each tier and exits, so that the JVM archives a node's classes. */

@@ -2,7 +2,6 @@ package dev.marisol.node.process;
 
 import dev.marisol.node.assembly.NodeConditions;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A line from the runner to a node. Each sets absolute state and is idempotent. The node answers
@@ -10,28 +9,48 @@ import java.util.Set;
  */
 public sealed interface NodeCommand {
   /** Calls the method of {@code handler} for this command. */
-void applyTo(Handler handler);
+  void applyTo(Handler handler);
 
-/** Has one method for each command, so that a command without a handler does not compile. */
-interface Handler {
- void setConditions(SetConditions command);
+  /** Has one method for each command, so that a command without a handler does not compile. */
+  interface Handler {
+    void setConditions(SetConditions command);
 
- void setWarmUp(SetWarmUp command);
+    void setWarmUp(SetWarmUp command);
 
- void flushCache();
+    void flushCache();
 
- void preloadCache(PreloadCache command);
-}
+    void preloadCache(PreloadCache command);
+  }
 
-/** Replaces the node's conditions. */
-record SetConditions(NodeConditions conditions) implements NodeCommand { @Override public void applyTo(Handler handler) { handler.setConditions(this); } }
+  /** Replaces the node's conditions. */
+  record SetConditions(NodeConditions conditions) implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.setConditions(this);
+    }
+  }
 
   /** Makes a gateway accept or refuse shadow trains. Other tiers only confirm it. */
-  record SetWarmUp(boolean enabled) implements NodeCommand { @Override public void applyTo(Handler handler) { handler.setWarmUp(this); } }
+  record SetWarmUp(boolean enabled) implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.setWarmUp(this);
+    }
+  }
 
   /** Empties a cache node. */
-  record FlushCache() implements NodeCommand { @Override public void applyTo(Handler handler) { handler.flushCache(); } }
+  record FlushCache() implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.flushCache();
+    }
+  }
 
   /** Fills a cache node with {@code keys}, each with the remaining TTL at the same index. */
-  record PreloadCache(List<Integer> keys, List<Long> remainingTtlNanos) implements NodeCommand { @Override public void applyTo(Handler handler) { handler.preloadCache(this); } }
+  record PreloadCache(List<Integer> keys, List<Long> remainingTtlNanos) implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.preloadCache(this);
+    }
+  }
 }

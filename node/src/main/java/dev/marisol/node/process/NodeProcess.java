@@ -10,8 +10,8 @@ import dev.marisol.node.http.Request;
 import dev.marisol.node.http.Response;
 import dev.marisol.node.http.RiderApi;
 import dev.marisol.runtime.Environment;
-import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.fault.NetworkFaults;
+import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -56,7 +56,8 @@ final class NodeProcess implements NodeCommand.Handler {
     runtime = new NodeRuntime(launch);
     loop = runtime.getLoop();
     for (NodeCommand command : launch.initialCommands()) {
-      if (command instanceof NodeCommand.SetConditions initial) { runtime.setConditions(initial.conditions());
+      if (command instanceof NodeCommand.SetConditions initial) {
+        runtime.setConditions(initial.conditions());
       }
     }
     Environment environment = runtime.getEnvironment();
@@ -86,16 +87,33 @@ final class NodeProcess implements NodeCommand.Handler {
     publishEvent(new NodeEvent.Confirmed());
   }
 
-  @Override public void setConditions(NodeCommand.SetConditions command) { runtime.setConditions(command.conditions()); loop.runAndWait(() -> node.setConditions(command.conditions())); }
+  @Override
+  public void setConditions(NodeCommand.SetConditions command) {
+    runtime.setConditions(command.conditions());
+    loop.runAndWait(() -> node.setConditions(command.conditions()));
+  }
 
-@Override public void setWarmUp(NodeCommand.SetWarmUp command) { loop.runAndWait(() -> riderApi.setShadowTrainsEnabled(command.enabled())); }
+  @Override
+  public void setWarmUp(NodeCommand.SetWarmUp command) {
+    loop.runAndWait(() -> riderApi.setShadowTrainsEnabled(command.enabled()));
+  }
 
-@Override public void flushCache() { loop.runAndWait(node::flushCache); }
+  @Override
+  public void flushCache() {
+    loop.runAndWait(node::flushCache);
+  }
 
-@Override public void preloadCache(NodeCommand.PreloadCache preload) {
-int[] keys = preload.keys().stream().mapToInt(Integer::intValue).toArray(); long[] ttlNanos = preload.remainingTtlNanos().stream().mapToLong(Long::longValue).toArray(); loop.runAndWait(() -> node.preloadCache(keys, ttlNanos)); if (keys.length >= MIN_COLLECTED_PRELOAD_SIZE) { System.gc(); } }
+  @Override
+  public void preloadCache(NodeCommand.PreloadCache preload) {
+    int[] keys = preload.keys().stream().mapToInt(Integer::intValue).toArray();
+    long[] ttlNanos = preload.remainingTtlNanos().stream().mapToLong(Long::longValue).toArray();
+    loop.runAndWait(() -> node.preloadCache(keys, ttlNanos));
+    if (keys.length >= MIN_COLLECTED_PRELOAD_SIZE) {
+      System.gc();
+    }
+  }
 
-private void listen() {
+  private void listen() {
     NodeAddress address = launch.addresses().get(launch.nodeIndex());
     new HttpServer(reportingLoop, new NetworkFaults(reportingLoop), this::serveMetrics)
         .listen(new InetSocketAddress(launch.bindHost(), address.metricsPort()))
@@ -107,8 +125,6 @@ private void listen() {
           .join();
     }
   }
-
-  
 
   private void publishSamples() {
     publishEvent(takeSample());

@@ -1,13 +1,12 @@
 package dev.marisol.node.process;
 
 import dev.marisol.node.assembly.NodeConditions;
-import org.jspecify.annotations.Nullable;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.MessageCodec;
+import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.file.FileStorage;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.NettyTransport;
-import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.services.protocol.ProtocolCodec;
@@ -22,12 +21,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The event loops, transports and storage of one node process. */
 final class NodeRuntime {
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Endpoint requests;
-  private final Environment environment; private @Nullable FileStorage storage;
+  private final Environment environment;
+  private @Nullable FileStorage storage;
 
   private record Endpoint(NettyEventLoop loop, NetworkFaults faults, NettyTransport transport) {}
 
@@ -42,7 +43,7 @@ final class NodeRuntime {
     endpoints.add(requests);
     Environment.Replication replication = null;
     if (tier == Tier.STORE) {
-      storage =  FileStorage.open(Path.of(launch.dataDirectory()));
+      storage = FileStorage.open(Path.of(launch.dataDirectory()));
       Endpoint raft =
           createEndpoint(
               launch,
@@ -71,9 +72,19 @@ final class NodeRuntime {
   }
 
   /** Blocks until the disk and every loop's links are under {@code conditions}. */
-void setConditions(NodeConditions conditions) {
-if (storage != null) { storage.setAddedLatency(conditions.diskLatencyNanos()); }
-for (Endpoint endpoint : endpoints) { endpoint.loop().runAndWait(() -> endpoint.faults().setConditions(conditions.links(), conditions.expiresAfterNanos())); }
+  void setConditions(NodeConditions conditions) {
+    if (storage != null) {
+      storage.setAddedLatency(conditions.diskLatencyNanos());
+    }
+    for (Endpoint endpoint : endpoints) {
+      endpoint
+          .loop()
+          .runAndWait(
+              () ->
+                  endpoint
+                      .faults()
+                      .setConditions(conditions.links(), conditions.expiresAfterNanos()));
+    }
   }
 
   void waitUntilListening() {

@@ -13,10 +13,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,7 +62,10 @@ class NodeMainIT {
     assertThat(booking).contains("\"seat\":5");
 
     Process store = processes.get(STORE);
-    var partition = new NodeCommand.SetConditions(NodeConditions.ofLinks(LinkConditions.ofPartition(Set.of(1))).withExpiry(HOURS.toNanos(1)));
+    var partition =
+        new NodeCommand.SetConditions(
+            NodeConditions.ofLinks(LinkConditions.ofPartition(Set.of(1)))
+                .withExpiry(HOURS.toNanos(1)));
     writeLine(store, NodeProtocol.COMMANDS.encode(partition));
     waitForEvent(store, new NodeEvent.Confirmed());
     assertThat(sendRequest(addresses.get(GATEWAY).tierPort(), "GET", BOOKING_PATH).statusCode())

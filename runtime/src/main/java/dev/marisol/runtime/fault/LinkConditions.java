@@ -1,10 +1,11 @@
 package dev.marisol.runtime.fault;
 
 import java.util.HashMap;
-import java.util.Map;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+
 /**
  * The delays and partitions on the links from one node.
  *
@@ -12,7 +13,8 @@ import java.util.stream.Collectors;
  * @param delayNanosByDestination latency added to that, by the receiver's node index
  * @param blockedDestinations nodes to which this node's messages are silently dropped
  */
-public record LinkConditions(long delayNanos, Map<Integer, Long> delayNanosByDestination, Set<Integer> blockedDestinations) {
+public record LinkConditions(
+    long delayNanos, Map<Integer, Long> delayNanosByDestination, Set<Integer> blockedDestinations) {
   public static final LinkConditions HEALTHY = ofDelay(0);
 
   public LinkConditions {
@@ -25,7 +27,10 @@ public record LinkConditions(long delayNanos, Map<Integer, Long> delayNanosByDes
   }
 
   public static LinkConditions ofDelay(long delayNanos, Set<Integer> destinations) {
-    return new LinkConditions(0, destinations.stream().collect(Collectors.toMap(node -> node, node -> delayNanos)), Set.of());
+    return new LinkConditions(
+        0,
+        destinations.stream().collect(Collectors.toMap(node -> node, node -> delayNanos)),
+        Set.of());
   }
 
   public static LinkConditions ofPartition(Set<Integer> destinations) {

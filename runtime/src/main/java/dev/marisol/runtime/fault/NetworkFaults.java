@@ -1,12 +1,13 @@
 package dev.marisol.runtime.fault;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.marisol.controls.Timer;
+import dev.marisol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
-import dev.marisol.runtime.EventLoop;
-import dev.marisol.controls.Timer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Applies {@link LinkConditions} to what one event loop sends, on real and on simulated links.
  * Confined to that loop.
@@ -25,7 +26,8 @@ public final class NetworkFaults {
 
   private LinkConditions conditions = LinkConditions.HEALTHY;
   private boolean healthy = true;
-  private int delayedCount; private @Nullable Timer expiryTimer;
+  private int delayedCount;
+  private @Nullable Timer expiryTimer;
 
   private record DelayedSend(long submittedAtNanos, Runnable transmission) {}
 
@@ -33,11 +35,18 @@ public final class NetworkFaults {
     this.loop = loop;
   }
 
-  /** Replaces the conditions with ones that end by themselves, should their removal never arrive. */
-public void setConditions(LinkConditions newConditions, long expiresAfterNanos) { setConditions(newConditions);
-expiryTimer = loop.schedule(expiresAfterNanos, () -> setConditions(LinkConditions.HEALTHY)); }
+  /**
+   * Replaces the conditions with ones that end by themselves, should their removal never arrive.
+   */
+  public void setConditions(LinkConditions newConditions, long expiresAfterNanos) {
+    setConditions(newConditions);
+    expiryTimer = loop.schedule(expiresAfterNanos, () -> setConditions(LinkConditions.HEALTHY));
+  }
 
-public void setConditions(LinkConditions newConditions) { if (expiryTimer != null) { expiryTimer.cancel(); }
+  public void setConditions(LinkConditions newConditions) {
+    if (expiryTimer != null) {
+      expiryTimer.cancel();
+    }
     conditions = newConditions;
     healthy = conditions.equals(LinkConditions.HEALTHY);
     links.forEach(Link::applyConditions);
@@ -103,7 +112,8 @@ public void setConditions(LinkConditions newConditions) { if (expiryTimer != nul
       if (releaseTimer != null) {
         releaseTimer.cancel();
       }
-      releaseTimer = delayedSends.isEmpty() ? null : loop.schedule(getRemainingNanos(), this::releaseDueSends);
+      releaseTimer =
+          delayedSends.isEmpty() ? null : loop.schedule(getRemainingNanos(), this::releaseDueSends);
     }
 
     private void releaseDueSends() {
@@ -115,7 +125,8 @@ public void setConditions(LinkConditions newConditions) { if (expiryTimer != nul
     }
 
     private long getRemainingNanos() {
-      return Math.max(0, delayNanos - (loop.nanoTime() - delayedSends.element().submittedAtNanos()));
+      return Math.max(
+          0, delayNanos - (loop.nanoTime() - delayedSends.element().submittedAtNanos()));
     }
 
     private void transmitUnlessBlocked(Runnable transmission) {

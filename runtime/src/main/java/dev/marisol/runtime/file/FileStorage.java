@@ -1,6 +1,5 @@
 package dev.marisol.runtime.file;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -34,7 +34,8 @@ public final class FileStorage implements Storage, Closeable {
   private final Path directory;
   private final FileChannel lockChannel;
   private final Map<String, ByteArrayOutputStream> unsyncedBytes = new HashMap<>();
-  private final Map<String, FileChannel> appendChannels = new HashMap<>(); private volatile long addedLatencyNanos;
+  private final Map<String, FileChannel> appendChannels = new HashMap<>();
+  private volatile long addedLatencyNanos;
 
   private FileStorage(Path directory, FileChannel lockChannel) {
     this.directory = directory;
@@ -82,7 +83,8 @@ public final class FileStorage implements Storage, Closeable {
   public void sync(String name) throws IOException {
     FileChannel channel = openForAppend(name);
     ByteArrayOutputStream bytes = unsyncedBytes.remove(name);
-    if (bytes != null) { waitForAddedLatency();
+    if (bytes != null) {
+      waitForAddedLatency();
       bytes.writeTo(Channels.newOutputStream(channel));
     }
     channel.force(false);
@@ -91,7 +93,8 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public void replaceFile(String name, byte[] contents) throws IOException {
     Path target = resolveFile(name);
-    Path temporary = directory.resolve(TEMPORARY_FILE); waitForAddedLatency();
+    Path temporary = directory.resolve(TEMPORARY_FILE);
+    waitForAddedLatency();
     try (FileChannel channel = FileChannel.open(temporary, CREATE, WRITE, TRUNCATE_EXISTING)) {
       Channels.newOutputStream(channel).write(contents);
       channel.force(false);
@@ -102,16 +105,19 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
-  public void deleteFile(String name) throws IOException { waitForAddedLatency();
+  public void deleteFile(String name) throws IOException {
+    waitForAddedLatency();
     closeFile(name);
     Files.deleteIfExists(resolveFile(name));
     syncDirectory(directory);
   }
 
   /** Adds {@code latencyNanos} to each later sync, replacement and deletion. Thread-safe. */
-public void setAddedLatency(long latencyNanos) { addedLatencyNanos = latencyNanos; }
+  public void setAddedLatency(long latencyNanos) {
+    addedLatencyNanos = latencyNanos;
+  }
 
-/** Drops unsynced bytes and releases the directory. */
+  /** Drops unsynced bytes and releases the directory. */
   @Override
   public void close() throws IOException {
     for (String name : List.copyOf(appendChannels.keySet())) {
@@ -121,10 +127,13 @@ public void setAddedLatency(long latencyNanos) { addedLatencyNanos = latencyNano
   }
 
   private void waitForAddedLatency() {
- long endNanos = System.nanoTime() + addedLatencyNanos;
- while (System.nanoTime() - endNanos < 0) { LockSupport.parkNanos(endNanos - System.nanoTime()); } }
+    long endNanos = System.nanoTime() + addedLatencyNanos;
+    while (System.nanoTime() - endNanos < 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+    }
+  }
 
-private FileChannel openForAppend(String name) throws IOException {
+  private FileChannel openForAppend(String name) throws IOException {
     FileChannel channel = appendChannels.get(name);
     if (channel == null) {
       channel = FileChannel.open(resolveFile(name), CREATE, APPEND);

@@ -14,12 +14,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the events of one channel into the callbacks that {@link Connector}
- * promises, and closes a channel whose handshake does not finish in time. An exception from a
- * callback ends the loop.
+ * Turns the events of one channel into the callbacks that {@link Connector} promises, and closes a
+ * channel whose handshake does not finish in time. An exception from a callback ends the loop.
  */
 public final class ConnectionLifecycle {
-  
+
   private static final long ACCEPT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private final NettyEventLoop loop;

@@ -1,8 +1,8 @@
 package dev.marisol.runtime.netty;
 
-import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.Frame;
+import dev.marisol.runtime.fault.NetworkFaults;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -41,7 +41,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   @Override
   public void send(Frame frame) {
-    if (endpoint.faults().affects(peerIndex)) { endpoint.faults().send(peerIndex, () -> writeFrame(frame));
+    if (endpoint.faults().affects(peerIndex)) {
+      endpoint.faults().send(peerIndex, () -> writeFrame(frame));
     } else {
       writeFrame(frame);
     }
@@ -106,7 +107,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     lifecycle.open(this);
   }
 
-  private void writeHandshake() { if (channel.isOpen() && !endpoint.faults().isBlocked(peerIndex)) {
+  private void writeHandshake() {
+    if (channel.isOpen() && !endpoint.faults().isBlocked(peerIndex)) {
       ByteBuf output = batcher.getBuffer();
       int start = beginPacket(output);
       endpoint.handshake().write(peerIndex, output);
@@ -122,8 +124,6 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       endPacket(output, start);
     }
   }
-
-  
 
   private static int beginPacket(ByteBuf output) {
     return output.writeInt(0).writerIndex();

@@ -1,8 +1,8 @@
 package dev.marisol.runtime.simulated;
 
-import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
+import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Frame;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,8 @@ final class SimulatedConnection implements Connection {
   private final SimulatedTransport transport;
   private final SimulatedConnection peer;
   private @Nullable ConnectionHandler handler;
-  private Runnable onFailure = () -> {}; private long lastArrivalNanos;
+  private Runnable onFailure = () -> {};
+  private long lastArrivalNanos;
   private boolean closed;
 
   private final class FrameArrival extends Event {
@@ -48,20 +49,36 @@ final class SimulatedConnection implements Connection {
   }
 
   /** Exchanges handshakes with the peer. Each end opens when it gets the other's. */
- void connect(Function<Connection, ConnectionHandler> acceptor, Function<Connection, ConnectionHandler> onOpen, Runnable onConnectFailure) {
-   onFailure = onConnectFailure;
-   transport.openConnections.add(this);
-   peer.transport.openConnections.add(peer);
-   sendHandshake(() -> {
-     if (peer.sendHandshake(() -> handler = onOpen.apply(this))) { peer.handler = acceptor.apply(peer); }
-   });
-   transport.loop.schedule(Connector.CONNECT_TIMEOUT_NANOS, () -> { if (handler == null) { close(); } });
- }
+  void connect(
+      Function<Connection, ConnectionHandler> acceptor,
+      Function<Connection, ConnectionHandler> onOpen,
+      Runnable onConnectFailure) {
+    onFailure = onConnectFailure;
+    transport.openConnections.add(this);
+    peer.transport.openConnections.add(peer);
+    sendHandshake(
+        () -> {
+          if (peer.sendHandshake(() -> handler = onOpen.apply(this))) {
+            peer.handler = acceptor.apply(peer);
+          }
+        });
+    transport.loop.schedule(
+        Connector.CONNECT_TIMEOUT_NANOS,
+        () -> {
+          if (handler == null) {
+            close();
+          }
+        });
+  }
 
   @Override
   public void send(Frame frame) {
     int destination = peer.transport.node.getIndex();
- if (transport.faults.affects(destination)) { transport.faults.send(destination, () -> transmitFrame(frame)); } else { transmitFrame(frame); }
+    if (transport.faults.affects(destination)) {
+      transport.faults.send(destination, () -> transmitFrame(frame));
+    } else {
+      transmitFrame(frame);
+    }
   }
 
   @Override
@@ -73,15 +90,27 @@ final class SimulatedConnection implements Connection {
   }
 
   /** Returns whether the handshake was sent. */
- private boolean sendHandshake(Runnable onArrival) {
-  if (transport.faults.isBlocked(peer.transport.node.getIndex())) { return false; }
-  peer.transport.loop.schedule(drawArrivalNanos() - scheduler.nanoTime(), () -> { if (!peer.closed) { onArrival.run(); } });
-  return true;
- }
+  private boolean sendHandshake(Runnable onArrival) {
+    if (transport.faults.isBlocked(peer.transport.node.getIndex())) {
+      return false;
+    }
+    peer.transport.loop.schedule(
+        drawArrivalNanos() - scheduler.nanoTime(),
+        () -> {
+          if (!peer.closed) {
+            onArrival.run();
+          }
+        });
+    return true;
+  }
 
- private void transmitFrame(Frame frame) { if (!closed) { scheduler.add(drawArrivalNanos(), new FrameArrival(frame)); } }
+  private void transmitFrame(Frame frame) {
+    if (!closed) {
+      scheduler.add(drawArrivalNanos(), new FrameArrival(frame));
+    }
+  }
 
- private void onPeerClosed() {
+  private void onPeerClosed() {
     if (markClosed()) {
       notifyHandler();
     }
@@ -95,7 +124,9 @@ final class SimulatedConnection implements Connection {
   private void notifyHandler() {
     if (handler != null) {
       handler.onClose();
-    } else { onFailure.run(); }
+    } else {
+      onFailure.run();
+    }
   }
 
   private long drawArrivalNanos() {

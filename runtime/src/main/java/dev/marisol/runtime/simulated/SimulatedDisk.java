@@ -28,7 +28,8 @@ public final class SimulatedDisk implements Storage {
   private final Map<String, Contents> syncedFiles = new TreeMap<>();
   private final Map<String, Contents> unsyncedBytes = new HashMap<>();
   private final ArrayDeque<Operation> recentOperations = new ArrayDeque<>();
-  private long capacityBytes = Long.MAX_VALUE; private long addedLatencyNanos;
+  private long capacityBytes = Long.MAX_VALUE;
+  private long addedLatencyNanos;
 
   private static final class Contents extends ByteArrayOutputStream {
     static Contents copyOf(byte[] bytes) {
@@ -123,9 +124,11 @@ public final class SimulatedDisk implements Storage {
   }
 
   /** Adds {@code latencyNanos} to each later sync, replacement and deletion. */
-public void setAddedLatency(long latencyNanos) { addedLatencyNanos = latencyNanos; }
+  public void setAddedLatency(long latencyNanos) {
+    addedLatencyNanos = latencyNanos;
+  }
 
-public long getUsedBytes() {
+  public long getUsedBytes() {
     return syncedFiles.values().stream().mapToLong(Contents::size).sum();
   }
 

@@ -1,14 +1,13 @@
 package dev.marisol.runtime.simulated;
 
-import java.util.Set;
-import dev.marisol.runtime.fault.LinkConditions;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.marisol.runtime.Environment;
-import java.util.BitSet;
+import dev.marisol.runtime.fault.LinkConditions;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -75,16 +74,22 @@ public final class SimulatedNode {
   }
 
   public void setLinkConditions(LinkConditions newLinks) {
- links = newLinks; ports.forEach(port -> port.faults.setConditions(links)); }
+    links = newLinks;
+    ports.forEach(port -> port.faults.setConditions(links));
+  }
 
-/** Adds {@code newDelayNanos} to the latency of everything that this node sends. */
+  /** Adds {@code newDelayNanos} to the latency of everything that this node sends. */
   public void setDelay(long newDelayNanos) {
-    setLinkConditions(new LinkConditions(newDelayNanos, links.delayNanosByDestination(), links.blockedDestinations()));
+    setLinkConditions(
+        new LinkConditions(
+            newDelayNanos, links.delayNanosByDestination(), links.blockedDestinations()));
   }
 
   /** Silently drops this node's frames to {@code nodeIndexes}, and to no other node. */
   public void setBlockedDestinations(Collection<Integer> nodeIndexes) {
-    setLinkConditions(new LinkConditions(links.delayNanos(), links.delayNanosByDestination(), Set.copyOf(nodeIndexes)));
+    setLinkConditions(
+        new LinkConditions(
+            links.delayNanos(), links.delayNanosByDestination(), Set.copyOf(nodeIndexes)));
   }
 
   /**
@@ -99,12 +104,12 @@ public final class SimulatedNode {
     return disk;
   }
 
-  int getIndex() { return index; }
+  int getIndex() {
+    return index;
+  }
 
   long drawLatencyNanos() {
-    return MIN_LATENCY_NANOS
-        + (random.nextLong() >>> (Long.SIZE - LATENCY_JITTER_BITS))
-        ;
+    return MIN_LATENCY_NANOS + (random.nextLong() >>> (Long.SIZE - LATENCY_JITTER_BITS));
   }
 
   private Environment startProcess(boolean replicated) {
@@ -132,7 +137,9 @@ public final class SimulatedNode {
   private SimulatedTransport openPort(
       long clockOffsetNanos, IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {
     SimulatedLoop loop = new SimulatedLoop(scheduler, clockOffsetNanos, this::handleCrash);
-    SimulatedTransport port = new SimulatedTransport(scheduler, this, loop, portsByNodeIndex); port.faults.setConditions(links); return port;
+    SimulatedTransport port = new SimulatedTransport(scheduler, this, loop, portsByNodeIndex);
+    port.faults.setConditions(links);
+    return port;
   }
 
   private void handleCrash(RuntimeException cause) {

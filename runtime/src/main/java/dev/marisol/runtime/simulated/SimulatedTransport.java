@@ -1,9 +1,9 @@
 package dev.marisol.runtime.simulated;
 
-import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Transport;
+import dev.marisol.runtime.fault.NetworkFaults;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,12 +12,13 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One port of a simulated process. As with real processes, the kernel refuses and closes connections:
- * a pause or a partition does not stop that.
+ * One port of a simulated process. As with real processes, the kernel refuses and closes
+ * connections: a pause or a partition does not stop that.
  */
 final class SimulatedTransport implements Transport {
   final SimulatedNode node;
-  final SimulatedLoop loop; final NetworkFaults faults;
+  final SimulatedLoop loop;
+  final NetworkFaults faults;
   final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
 
   private final Scheduler scheduler;
@@ -31,7 +32,8 @@ final class SimulatedTransport implements Transport {
       IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {
     this.scheduler = scheduler;
     this.node = node;
-    this.loop = loop; this.faults = new NetworkFaults(loop);
+    this.loop = loop;
+    this.faults = new NetworkFaults(loop);
     this.portsByNodeIndex = portsByNodeIndex;
   }
 
@@ -44,7 +46,7 @@ final class SimulatedTransport implements Transport {
   public void connect(
       int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
     SimulatedTransport server = portsByNodeIndex.apply(nodeIndex);
-    
+
     if (server == null || server.acceptor == null) {
       loop.schedule(2 * node.drawLatencyNanos(), onFailure);
       return;

@@ -1,7 +1,5 @@
 package dev.marisol.runtime.netty;
 
-import dev.marisol.runtime.fault.LinkConditions;
-import dev.marisol.runtime.fault.NetworkFaults;
 import static dev.marisol.runtime.netty.TextMessage.createFrame;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.HOURS;
@@ -11,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Frame;
+import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.runtime.fault.NetworkFaults;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -122,7 +122,8 @@ class NettyTransportTest {
 
   @Test
   void connectFailsWhileThePeerCannotAnswer() throws Exception {
-    loop.runAndWait(() -> serverFaults.setConditions(LinkConditions.ofPartition(Set.of(0)), LONG_NANOS));
+    loop.runAndWait(
+        () -> serverFaults.setConditions(LinkConditions.ofPartition(Set.of(0)), LONG_NANOS));
     connect(TOKEN, 1);
     client.expectEvents("failed");
   }
@@ -131,7 +132,8 @@ class NettyTransportTest {
   void delayHoldsFramesForItsLatency() throws Exception {
     openConnection();
     long startNanos = System.nanoTime();
-    loop.runAndWait(() -> clientFaults.setConditions(LinkConditions.ofDelay(SHORT_NANOS), LONG_NANOS));
+    loop.runAndWait(
+        () -> clientFaults.setConditions(LinkConditions.ofDelay(SHORT_NANOS), LONG_NANOS));
     send(client, "delayed");
     server.expectEvents("delayed");
     assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(SHORT_NANOS);
@@ -140,7 +142,8 @@ class NettyTransportTest {
   @Test
   void removingADelayReleasesItsFramesInOrder() throws Exception {
     openConnection();
-    loop.runAndWait(() -> clientFaults.setConditions(LinkConditions.ofDelay(LONG_NANOS), LONG_NANOS));
+    loop.runAndWait(
+        () -> clientFaults.setConditions(LinkConditions.ofDelay(LONG_NANOS), LONG_NANOS));
     send(client, "first", "second");
     loop.runAndWait(() -> clientFaults.setConditions(LinkConditions.HEALTHY));
     send(client, "third");

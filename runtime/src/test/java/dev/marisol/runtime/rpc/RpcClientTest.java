@@ -40,7 +40,9 @@ class RpcClientTest {
 
   @Test
   void timesOutCallsInExpiryOrder() {
-    startServer(); client.connectIfIdle(); world.runFor(SECOND);
+    startServer();
+    client.connectIfIdle();
+    world.runFor(SECOND);
     world.getNode(1).pause();
     sendCall(1, 3 * SECOND);
     sendCall(2, SECOND);

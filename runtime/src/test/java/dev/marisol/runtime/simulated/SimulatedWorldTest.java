@@ -159,9 +159,14 @@ class SimulatedWorldTest {
   }
 
   @Test
-  void removingDelayReleasesFramesInOrder() { world.getNode(0).setDelay(100 * MILLISECOND); link.client().send(1); world.runFor(50 * MILLISECOND); assertThat(link.server().callIds).isEmpty();
+  void removingDelayReleasesFramesInOrder() {
+    world.getNode(0).setDelay(100 * MILLISECOND);
+    link.client().send(1);
+    world.runFor(50 * MILLISECOND);
+    assertThat(link.server().callIds).isEmpty();
 
-world.getNode(0).setDelay(0); link.client().send(2);
+    world.getNode(0).setDelay(0);
+    link.client().send(2);
     world.runFor(MILLISECOND);
     assertThat(link.server().callIds).containsExactly(1L, 2L);
   }

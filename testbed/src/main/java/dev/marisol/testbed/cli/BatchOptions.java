@@ -1,16 +1,14 @@
 package dev.marisol.testbed.cli;
 
-import picocli.CommandLine.Mixin;
 import java.util.List;
 import java.util.stream.LongStream;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The options of a command that makes many runs. */
 final class BatchOptions {
-  
 
   private static final int MAX_COUNT = 1_000;
 

@@ -80,7 +80,10 @@ final class FaultCommand implements Callable<Integer> {
     keys.put("direction", direction);
   }
 
-  @Option(names = "--latency", paramLabel = "D", description = "delay, slow_disk: the added latency.")
+  @Option(
+      names = "--latency",
+      paramLabel = "D",
+      description = "delay, slow_disk: the added latency.")
   void setLatency(String latency) {
     keys.put("latency", latency);
   }
@@ -93,9 +96,15 @@ final class FaultCommand implements Callable<Integer> {
     keys.put("factor", factor);
   }
 
-  @Option(names = "--share", paramLabel = "F", description = "error: the share of requests that fail.") void setShare(String share) { keys.put("share", share); }
+  @Option(
+      names = "--share",
+      paramLabel = "F",
+      description = "error: the share of requests that fail.")
+  void setShare(String share) {
+    keys.put("share", share);
+  }
 
-@Override
+  @Override
   public Integer call() throws IOException, InterruptedException {
     spec.commandLine()
         .getOut()

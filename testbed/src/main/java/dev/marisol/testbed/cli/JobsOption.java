@@ -1,8 +1,9 @@
 package dev.marisol.testbed.cli;
 
-import picocli.CommandLine.Spec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
 /** The {@code --jobs} option. */
 final class JobsOption {
   /** The heap that one collapsed full-scale simulation can fill with queued work. */
@@ -10,10 +11,22 @@ final class JobsOption {
 
   private static final int MAX_JOB_COUNT = 1_000;
 
-  @Spec(Spec.Target.MIXEE) private CommandSpec spec;
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
 
-  @Option(names = "--jobs", paramLabel = "N", description = "Simulations at a time. Default: one per core, as memory allows.")
-  private int jobCount = (int) Math.max(1, Math.min(Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_JOB));
+  @Option(
+      names = "--jobs",
+      paramLabel = "N",
+      description = "Simulations at a time. Default: one per core, as memory allows.")
+  private int jobCount =
+      (int)
+          Math.max(
+              1,
+              Math.min(
+                  Runtime.getRuntime().availableProcessors(),
+                  Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_JOB));
 
-  int getJobCount() { return OptionRanges.requireInRange(spec, "--jobs", jobCount, 1, MAX_JOB_COUNT); }
+  int getJobCount() {
+    return OptionRanges.requireInRange(spec, "--jobs", jobCount, 1, MAX_JOB_COUNT);
+  }
 }

@@ -11,12 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Objects;
 import picocli.AutoComplete;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
-import picocli.CommandLine;
 
 /** The entry point of the command line. */
 @Command(
@@ -37,7 +37,8 @@ import picocli.CommandLine;
       StatusCommand.class,
       CheckCommand.class,
       CompareCommand.class,
-      SweepCommand.class, SearchCommand.class,
+      SweepCommand.class,
+      SearchCommand.class,
       BenchmarkCommand.class,
       AutoComplete.GenerateCompletion.class,
       CommandLine.HelpCommand.class
@@ -53,7 +54,8 @@ import picocli.CommandLine;
     footer = {
       "  marisol run                             collapse with controls off, recover with them on",
       "  marisol run surge --simulate            the same on a virtual clock",
-      "  marisol sweep store-slowdown            find the safe load", "  marisol search                          find the worst incidents",
+      "  marisol sweep store-slowdown            find the safe load",
+      "  marisol search                          find the worst incidents",
       "  source <(marisol generate-completion)   shell completion for bash and zsh"
     })
 public final class MarisolCommand {

@@ -1,35 +1,42 @@
 package dev.marisol.testbed.cli;
 
-import java.util.EnumSet;
-import dev.marisol.services.settings.ControlSet;
-import picocli.CommandLine.Mixin;
-import java.util.stream.Stream;
-import java.util.concurrent.Callable;
 import dev.marisol.checker.events.FaultType;
-import java.io.IOException;
-import dev.marisol.testbed.search.Search;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Command;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
-import picocli.CommandLine.Model.CommandSpec;
-import java.util.stream.Collectors;
-import dev.marisol.testbed.search.Variation;
-import picocli.CommandLine.Spec;
-import java.util.Set;
-import java.util.function.Function;
+import dev.marisol.testbed.search.IncidentGenerator;
 import dev.marisol.testbed.search.IncidentRunner;
+import dev.marisol.testbed.search.Search;
+import dev.marisol.testbed.search.Severity;
+import dev.marisol.testbed.search.Variation;
+import dev.marisol.testbed.simulation.SimulatedRunner;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import dev.marisol.testbed.search.IncidentGenerator;
-import dev.marisol.testbed.simulation.SimulatedRunner;
-import dev.marisol.testbed.search.Severity;
+import java.util.EnumSet;
 import java.util.List;
-import dev.marisol.testbed.scenario.Fault;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
 /** {@code marisol search}. */
-@Command(name = "search", description = "Simulates random incidents on a scenario's chain, and writes the worst as minimal scenario files.",
-  footerHeading = "%nExamples:%n",
-  footer = {"  marisol search tonight.yaml", "  marisol search --vary all --seed 1001 --incidents 500", "  marisol search --faults partition,delay --baseline netflix"})
+@Command(
+    name = "search",
+    description =
+        "Simulates random incidents on a scenario's chain, and writes the worst as minimal scenario files.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  marisol search tonight.yaml",
+      "  marisol search --vary all --seed 1001 --incidents 500",
+      "  marisol search --faults partition,delay --baseline netflix"
+    })
 final class SearchCommand implements Callable<Integer> {
   private static final int MAX_INCIDENT_COUNT = 100_000;
   private static final String ALL = "all";
@@ -37,25 +44,51 @@ final class SearchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ScenarioOptions scenarioOptions = new ScenarioOptions();
 
-  @Option(names = "--incidents", paramLabel = "N", description = "Runs N consecutive seeds, from --seed or the scenario's own. Default: 200.")
+  @Option(
+      names = "--incidents",
+      paramLabel = "N",
+      description = "Runs N consecutive seeds, from --seed or the scenario's own. Default: 200.")
   private int incidentCount = 200;
 
-  @Option(names = "--vary", paramLabel = "LIST", split = ",", hideParamSyntax = true, description = "Also draws these for each incident: rate, topology, timeouts, service-times, skews, capacities, or all.")
+  @Option(
+      names = "--vary",
+      paramLabel = "LIST",
+      split = ",",
+      hideParamSyntax = true,
+      description =
+          "Also draws these for each incident: rate, topology, timeouts, service-times, skews, capacities, or all.")
   private List<String> variationNames = List.of();
 
-  @Option(names = "--faults", paramLabel = "LIST", split = ",", hideParamSyntax = true, description = "The fault types to draw. Default: all.")
+  @Option(
+      names = "--faults",
+      paramLabel = "LIST",
+      split = ",",
+      hideParamSyntax = true,
+      description = "The fault types to draw. Default: all.")
   private List<String> faultTypeNames = List.of(ALL);
 
-  @Option(names = "--controls", paramLabel = "SET", description = "The control set under test. Default: on.")
+  @Option(
+      names = "--controls",
+      paramLabel = "SET",
+      description = "The control set under test. Default: on.")
   private ControlSet controls = ControlSet.ON;
 
-  @Option(names = "--baseline", paramLabel = "SET", description = "The control set that it must not do worse than. Default: off.")
+  @Option(
+      names = "--baseline",
+      paramLabel = "SET",
+      description = "The control set that it must not do worse than. Default: off.")
   private ControlSet baseline = ControlSet.OFF;
 
-  @Option(names = "--top", paramLabel = "N", description = "Prints the worst N incidents. Default: 10.")
+  @Option(
+      names = "--top",
+      paramLabel = "N",
+      description = "Prints the worst N incidents. Default: 10.")
   private int listedCount = 10;
 
-  @Option(names = "--shrink", paramLabel = "N", description = "Shrinks the worst N incidents. Default: 3.")
+  @Option(
+      names = "--shrink",
+      paramLabel = "N",
+      description = "Shrinks the worst N incidents. Default: 3.")
   private int shrunkCount = 3;
 
   @Mixin private JobsOption jobs = new JobsOption();
@@ -66,25 +99,53 @@ final class SearchCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Scenario scenario = scenarioOptions.loadDocument().resolve();
     ControlLists.validateSets(spec.commandLine(), List.of(baseline, controls), scenario, true);
-    IncidentGenerator generator = new IncidentGenerator(scenario, parseNames("--vary", variationNames, EnumSet.allOf(Variation.class), Variation::getName), parseNames("--faults", faultTypeNames, EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)), Fault::formatType));
-    Search.Options options = new Search.Options(scenario.seed(), requireCount("--incidents", incidentCount, 1), requireCount("--top", listedCount, 0), requireCount("--shrink", shrunkCount, 0), jobs.getJobCount());
+    IncidentGenerator generator =
+        new IncidentGenerator(
+            scenario,
+            parseNames(
+                "--vary", variationNames, EnumSet.allOf(Variation.class), Variation::getName),
+            parseNames(
+                "--faults",
+                faultTypeNames,
+                EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)),
+                Fault::formatType));
+    Search.Options options =
+        new Search.Options(
+            scenario.seed(),
+            requireCount("--incidents", incidentCount, 1),
+            requireCount("--top", listedCount, 0),
+            requireCount("--shrink", shrunkCount, 0),
+            jobs.getJobCount());
     Path directory = output.createDirectory("search");
-    out.printf("%,d incidents from seed %d, %d at a time. Output: %s%n", incidentCount, scenario.seed(), options.jobCount(), directory);
-    IncidentRunner runner = new IncidentRunner(generator, new SimulatedRunner(), controls, baseline, directory);
+    out.printf(
+        "%,d incidents from seed %d, %d at a time. Output: %s%n",
+        incidentCount, scenario.seed(), options.jobCount(), directory);
+    IncidentRunner runner =
+        new IncidentRunner(generator, new SimulatedRunner(), controls, baseline, directory);
     Severity worst = new Search(runner, options, out).run(directory).get(0).severity();
-    if (worst.isViolation()) { return ExitStatus.VIOLATED; }
+    if (worst.isViolation()) {
+      return ExitStatus.VIOLATED;
+    }
     return worst == Severity.INCONCLUSIVE ? ExitStatus.INVALID : ExitStatus.EXPECTED;
   }
 
-  private int requireCount(String option, int count, int min) { return OptionRanges.requireInRange(spec, option, count, min, MAX_INCIDENT_COUNT); }
+  private int requireCount(String option, int count, int min) {
+    return OptionRanges.requireInRange(spec, option, count, min, MAX_INCIDENT_COUNT);
+  }
 
-  private <T> Set<T> parseNames(String option, List<String> names, Set<T> values, Function<T, String> nameOfValue) {
+  private <T> Set<T> parseNames(
+      String option, List<String> names, Set<T> values, Function<T, String> nameOfValue) {
     List<String> knownNames = values.stream().map(nameOfValue).toList();
     for (String name : names) {
       if (!name.equals(ALL) && !knownNames.contains(name)) {
-        throw new ParameterException(spec.commandLine(), "%s must list %s or %s, got '%s'".formatted(option, String.join(", ", knownNames), ALL, name));
+        throw new ParameterException(
+            spec.commandLine(),
+            "%s must list %s or %s, got '%s'"
+                .formatted(option, String.join(", ", knownNames), ALL, name));
       }
     }
-    return values.stream().filter(value -> names.contains(ALL) || names.contains(nameOfValue.apply(value))).collect(Collectors.toSet());
+    return values.stream()
+        .filter(value -> names.contains(ALL) || names.contains(nameOfValue.apply(value)))
+        .collect(Collectors.toSet());
   }
 }

@@ -228,6 +228,4 @@ public final class ProcessCluster implements ClusterControl {
         ClusterFile.formatMetricsUrl(layout.addresses().get(node)),
         topology.getTier(node) == Tier.STORE ? disks.getDataDirectory(name).toString() : null);
   }
-
-  
 }

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.fault;
 
 import dev.marisol.node.assembly.NodeConditions;
+
 /**
  * The operations that a runner offers on its nodes, by node index. Methods do not block. They are
  * called on the runner's event loop, and each runs its callback there exactly once, possibly before

@@ -1,21 +1,18 @@
 package dev.marisol.testbed.fault;
 
-import java.time.Duration;
-import dev.marisol.runtime.fault.LinkConditions;
-import dev.marisol.node.assembly.NodeConditions;
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
-import dev.marisol.checker.events.FaultType;
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.fault.NodeFaultState.Impairment;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Target;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -37,7 +35,8 @@ public final class FaultInjector {
   private final Consumer<LongFunction<Event>> eventSink;
   private final List<NodeFaultState> nodes;
   private final TargetResolver resolver;
-  private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>(); private int nextImpairmentId;
+  private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>();
+  private int nextImpairmentId;
 
   /**
    * A fault that has started on {@code targetNodes}.
@@ -80,7 +79,7 @@ public final class FaultInjector {
    * @param faultIndex unique among the faults of this injector, and the same on every host
    */
   public CompletableFuture<ActiveFault> injectFault(int faultIndex, Fault fault) {
-    
+
     return resolver
         .resolveTargets("fault/" + faultIndex + "/target", fault.targets())
         .thenCombine(
@@ -111,7 +110,7 @@ public final class FaultInjector {
       int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
     activeLabelsByIndex.put(faultIndex, fault.getLabel());
     eventSink.accept(timeNanos -> describeStart(timeNanos, faultIndex, fault, targets, fromNodes));
-    Effect effect = createEffect( fault, targets, fromNodes);
+    Effect effect = createEffect(fault, targets, fromNodes);
     CompletableFuture<Void> applied = Futures.runAll(effect.nodes(), effect.apply());
     CompletableFuture<Void> removed =
         Futures.sleep(loop, fault.duration().toNanos())
@@ -127,44 +126,92 @@ public final class FaultInjector {
     return new ActiveFault(targets, applied, removed);
   }
 
-  private Effect createEffect( Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
+  private Effect createEffect(Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
     return switch (fault.type()) {
- case KILL -> new Effect(targets, node -> nodes.get(node).killNode(DiskImage.CURRENT), state -> Futures.getCompleted());
- case FLUSH -> new Effect(targets, node -> nodes.get(node).sendCommand(done -> cluster.flushCache(node, done)), state -> Futures.getCompleted());
- case RESTART -> { DiskImage disk = getDiskImage(((Fault.Restart) fault).disk());
-   yield new Effect(targets, node -> nodes.get(node).killNode(disk), NodeFaultState::startNode); }
- case PAUSE -> new Effect(targets, node -> nodes.get(node).pauseNode(), NodeFaultState::resumeNode);
- case PARTITION -> { Map<Integer, Set<Integer>> blocked = listBlockedDestinations((Fault.Partition) fault, targets, fromNodes);
-   yield impairNodes(blocked.keySet(), fault.duration(), node -> NodeConditions.ofLinks(LinkConditions.ofPartition(requireNonNull(blocked.get(node))))); }
- case DELAY -> { long delayNanos = fault.latency().toNanos();
-   LinkConditions links = fromNodes.isEmpty() ? LinkConditions.ofDelay(delayNanos) : LinkConditions.ofDelay(delayNanos, fromNodes);
-   yield impairNodes(targets, fault.duration(), node -> NodeConditions.ofLinks(links)); }
- case SLOWDOWN -> impairNodes(targets, fault.duration(), node -> NodeConditions.ofSlowdown(fault.factor()));
- case ERROR -> impairNodes(targets, fault.duration(), node -> NodeConditions.ofErrors(((Fault.Errors) fault).share()));
- case SLOW_DISK -> impairNodes(targets, fault.duration(), node -> NodeConditions.ofDiskLatency(fault.latency().toNanos()));
- // These act on no node.
-case SURGE, RELEASE, COMMAND -> impairNodes(Set.of(), fault.duration(), node -> NodeConditions.HEALTHY);
- }; }
+      case KILL ->
+          new Effect(
+              targets,
+              node -> nodes.get(node).killNode(DiskImage.CURRENT),
+              state -> Futures.getCompleted());
+      case FLUSH ->
+          new Effect(
+              targets,
+              node -> nodes.get(node).sendCommand(done -> cluster.flushCache(node, done)),
+              state -> Futures.getCompleted());
+      case RESTART -> {
+        DiskImage disk = getDiskImage(((Fault.Restart) fault).disk());
+        yield new Effect(
+            targets, node -> nodes.get(node).killNode(disk), NodeFaultState::startNode);
+      }
+      case PAUSE ->
+          new Effect(targets, node -> nodes.get(node).pauseNode(), NodeFaultState::resumeNode);
+      case PARTITION -> {
+        Map<Integer, Set<Integer>> blocked =
+            listBlockedDestinations((Fault.Partition) fault, targets, fromNodes);
+        yield impairNodes(
+            blocked.keySet(),
+            fault.duration(),
+            node ->
+                NodeConditions.ofLinks(
+                    LinkConditions.ofPartition(requireNonNull(blocked.get(node)))));
+      }
+      case DELAY -> {
+        long delayNanos = fault.latency().toNanos();
+        LinkConditions links =
+            fromNodes.isEmpty()
+                ? LinkConditions.ofDelay(delayNanos)
+                : LinkConditions.ofDelay(delayNanos, fromNodes);
+        yield impairNodes(targets, fault.duration(), node -> NodeConditions.ofLinks(links));
+      }
+      case SLOWDOWN ->
+          impairNodes(targets, fault.duration(), node -> NodeConditions.ofSlowdown(fault.factor()));
+      case ERROR ->
+          impairNodes(
+              targets,
+              fault.duration(),
+              node -> NodeConditions.ofErrors(((Fault.Errors) fault).share()));
+      case SLOW_DISK ->
+          impairNodes(
+              targets,
+              fault.duration(),
+              node -> NodeConditions.ofDiskLatency(fault.latency().toNanos()));
+      // These act on no node.
+      case SURGE, RELEASE, COMMAND ->
+          impairNodes(Set.of(), fault.duration(), node -> NodeConditions.HEALTHY);
+    };
+  }
 
- private Effect impairNodes(Set<Integer> targets, Duration duration, IntFunction<NodeConditions> conditionsOfNode) {
-  int impairmentId = nextImpairmentId++;
-  long endNanos = loop.nanoTime() + duration.toNanos();
-  return new Effect(targets, node -> nodes.get(node).addImpairment(impairmentId, new Impairment(conditionsOfNode.apply(node), endNanos)), state -> state.removeImpairment(impairmentId));
- }
+  private Effect impairNodes(
+      Set<Integer> targets, Duration duration, IntFunction<NodeConditions> conditionsOfNode) {
+    int impairmentId = nextImpairmentId++;
+    long endNanos = loop.nanoTime() + duration.toNanos();
+    return new Effect(
+        targets,
+        node ->
+            nodes
+                .get(node)
+                .addImpairment(
+                    impairmentId, new Impairment(conditionsOfNode.apply(node), endNanos)),
+        state -> state.removeImpairment(impairmentId));
+  }
 
   /** Returns, for each sender, the nodes to which its traffic is dropped. */
   private Map<Integer, Set<Integer>> listBlockedDestinations(
       Fault.Partition partition, Set<Integer> targets, Set<Integer> namedFromNodes) {
     Set<Integer> fromNodes = new HashSet<>(namedFromNodes);
     if (partition.from().isEmpty()) {
-      IntStream.range(0, nodes.size()).filter(node -> !targets.contains(node)).forEach(fromNodes::add);
+      IntStream.range(0, nodes.size())
+          .filter(node -> !targets.contains(node))
+          .forEach(fromNodes::add);
     }
     Map<Integer, Set<Integer>> blocked = new TreeMap<>();
     if (partition.direction() != Fault.Direction.INBOUND) {
-      targets.forEach(node -> blocked.computeIfAbsent(node, key -> new TreeSet<>()).addAll(fromNodes));
+      targets.forEach(
+          node -> blocked.computeIfAbsent(node, key -> new TreeSet<>()).addAll(fromNodes));
     }
     if (partition.direction() != Fault.Direction.OUTBOUND) {
-      fromNodes.forEach(node -> blocked.computeIfAbsent(node, key -> new TreeSet<>()).addAll(targets));
+      fromNodes.forEach(
+          node -> blocked.computeIfAbsent(node, key -> new TreeSet<>()).addAll(targets));
     }
     blocked.forEach((node, destinations) -> destinations.remove(node));
     return blocked;
@@ -177,12 +224,12 @@ case SURGE, RELEASE, COMMAND -> impairNodes(Set.of(), fault.duration(), node -> 
         faultIndex,
         fault.type(),
         Target.joinNames(fault.targets()),
-        List.copyOf(targets), List.copyOf(fromNodes), fault instanceof Fault.Errors errors ? errors.share() : fault.factor(),
+        List.copyOf(targets),
+        List.copyOf(fromNodes),
+        fault instanceof Fault.Errors errors ? errors.share() : fault.factor(),
         fault.latency().toNanos(),
         fault instanceof Fault.Restart restart && restart.disk() != Fault.Disk.KEEP);
   }
-
-  
 
   private static DiskImage getDiskImage(Fault.Disk disk) {
     return switch (disk) {

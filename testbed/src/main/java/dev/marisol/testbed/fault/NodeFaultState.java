@@ -4,8 +4,6 @@ import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,7 +18,7 @@ final class NodeFaultState {
   private static final long EXPIRY_MARGIN_NANOS = 5_000_000_000L;
 
   /** One set of conditions, as it affects this node until {@code endNanos}. */
-record Impairment(NodeConditions conditions, long endNanos) {}
+  record Impairment(NodeConditions conditions, long endNanos) {}
 
   private final int node;
   private final EventLoop loop;
@@ -104,9 +102,11 @@ record Impairment(NodeConditions conditions, long endNanos) {}
   private NodeConditions combineImpairments() {
     NodeConditions combined = NodeConditions.HEALTHY;
     for (Impairment impairment : impairmentsById.values()) {
-      
+
       long remainingNanos = Math.max(0, impairment.endNanos() - loop.nanoTime());
-      combined = combined.combineWith(impairment.conditions().withExpiry(remainingNanos + EXPIRY_MARGIN_NANOS));
+      combined =
+          combined.combineWith(
+              impairment.conditions().withExpiry(remainingNanos + EXPIRY_MARGIN_NANOS));
     }
     return combined;
   }

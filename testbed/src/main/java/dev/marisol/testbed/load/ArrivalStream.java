@@ -1,9 +1,6 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
-import dev.marisol.services.settings.Inventory;
-import dev.marisol.testbed.scenario.Fault;
-import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +15,10 @@ final class ArrivalStream {
 
   private final Scenario scenario;
   private final OfferedLoad load;
-  
+
   private final SplittableRandom random;
-  private OfferedLoad.Level level; private DemandSampler demands;
+  private OfferedLoad.Level level;
+  private DemandSampler demands;
   private long sliceStartNanos;
   private double sliceOffsetNanos;
   private double remainingIntegral;
@@ -29,9 +27,10 @@ final class ArrivalStream {
   ArrivalStream(Scenario scenario, OfferedLoad load, long seed) {
     this.scenario = scenario;
     this.load = load;
-    
-    random = new SplittableRandom(seed); 
-    level = load.getLevel(SLICE_NANOS / 2); demands = new DemandSampler(scenario, level.mix());
+
+    random = new SplittableRandom(seed);
+    level = load.getLevel(SLICE_NANOS / 2);
+    demands = new DemandSampler(scenario, level.mix());
     remainingIntegral = drawExponential();
   }
 
@@ -51,7 +50,11 @@ final class ArrivalStream {
       remainingIntegral -= sliceIntegral;
       sliceStartNanos += SLICE_NANOS;
       sliceOffsetNanos = 0;
-      OfferedLoad.Mix previousMix = level.mix(); level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2); if (!level.mix().equals(previousMix)) { demands = new DemandSampler(scenario, level.mix()); }
+      OfferedLoad.Mix previousMix = level.mix();
+      level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2);
+      if (!level.mix().equals(previousMix)) {
+        demands = new DemandSampler(scenario, level.mix());
+      }
     }
     return null;
   }
@@ -72,6 +75,4 @@ final class ArrivalStream {
             : BookSeat.ANY_SEAT;
     return new Arrival(nextRequestId++, timeNanos, demand.key(), gateway, booking, rider, seat);
   }
-
-  
 }

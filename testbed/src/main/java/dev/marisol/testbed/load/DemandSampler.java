@@ -1,14 +1,15 @@
 package dev.marisol.testbed.load;
 
-import java.util.List;
-import java.util.ArrayList;
-import dev.marisol.testbed.scenario.Workload;
 import dev.marisol.services.settings.Inventory;
-import dev.marisol.testbed.scenario.Scenario;
-import dev.marisol.testbed.scenario.KeyDistribution;
-import java.util.random.RandomGenerator;
-import java.util.function.ToIntFunction;
 import dev.marisol.testbed.scenario.Fault;
+import dev.marisol.testbed.scenario.KeyDistribution;
+import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
+
 /** Draws what an arrival asks for, while one set of load changes is active. */
 final class DemandSampler {
   private final Inventory inventory;
@@ -23,24 +24,34 @@ final class DemandSampler {
   /** A key, and the probability that the request for it is a booking. */
   record Demand(int key, double bookingShare) {}
 
-  private record Component(double share, ToIntFunction<RandomGenerator> keys, double bookingShare) {}
+  private record Component(
+      double share, ToIntFunction<RandomGenerator> keys, double bookingShare) {}
 
   DemandSampler(Scenario scenario, OfferedLoad.Mix mix) {
     Workload workload = scenario.workload();
     inventory = scenario.inventory();
     bookingShare = workload.bookingShare();
-    workloadKeys = new KeyDistribution(inventory, workload.trainSkew(), workload.daySkew(), mix.excludedDays());
+    workloadKeys =
+        new KeyDistribution(
+            inventory, workload.trainSkew(), workload.daySkew(), mix.excludedDays());
     for (Fault.LoadChange change : mix.activeChanges()) {
       if (change instanceof Fault.Release release) {
-        addComponent(release.share(), random -> inventory.getKey(inventory.getTrain(workloadKeys.sampleKey(random)), release.day()), release.bookingShare());
-      } else if (change instanceof Fault.Surge surge && surge.hotTrain() != null && !mix.excludedDays().contains(0)) {
+        addComponent(
+            release.share(),
+            random ->
+                inventory.getKey(inventory.getTrain(workloadKeys.sampleKey(random)), release.day()),
+            release.bookingShare());
+      } else if (change instanceof Fault.Surge surge
+          && surge.hotTrain() != null
+          && !mix.excludedDays().contains(0)) {
         int hotKey = inventory.getKey(surge.hotTrain().train(), 0);
         addComponent(surge.hotTrain().share(), random -> hotKey, bookingShare);
       }
     }
     for (Fault.LoadChange change : mix.activeChanges()) {
       if (change instanceof Fault.Surge surge && surge.skew() != null) {
-        KeyDistribution addedKeys = new KeyDistribution(inventory, surge.skew(), surge.skew(), mix.excludedDays());
+        KeyDistribution addedKeys =
+            new KeyDistribution(inventory, surge.skew(), surge.skew(), mix.excludedDays());
         addComponent(remainingShare * (1 - 1 / surge.factor()), addedKeys::sampleKey, bookingShare);
       }
     }
@@ -51,13 +62,16 @@ final class DemandSampler {
       double quantile = random.nextDouble();
       for (Component component : components) {
         quantile -= component.share();
-        if (quantile < 0) { return new Demand(component.keys().applyAsInt(random), component.bookingShare()); }
+        if (quantile < 0) {
+          return new Demand(component.keys().applyAsInt(random), component.bookingShare());
+        }
       }
     }
     return new Demand(workloadKeys.sampleKey(random), bookingShare);
   }
 
-  private void addComponent(double share, ToIntFunction<RandomGenerator> keys, double componentBookingShare) {
+  private void addComponent(
+      double share, ToIntFunction<RandomGenerator> keys, double componentBookingShare) {
     components.add(new Component(share, keys, componentBookingShare));
     remainingShare = Math.max(0, remainingShare - share);
   }

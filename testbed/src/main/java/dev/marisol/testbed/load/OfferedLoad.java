@@ -1,24 +1,25 @@
 package dev.marisol.testbed.load;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The arrival rate over time: a rate profile and the faults that multiply it. */
 record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
   /** The load at one time. {@code rate} is in requests/s. */
   record Level(double rate, Mix mix) {}
 
-/**
- * What decides the keys of the requests.
- *
- * @param excludedDays the days whose release has not ended, which get no requests but those of the release
- */
-record Mix(List<Fault.LoadChange> activeChanges, Set<Integer> excludedDays) {}
+  /**
+   * What decides the keys of the requests.
+   *
+   * @param excludedDays the days whose release has not ended, which get no requests but those of
+   *     the release
+   */
+  record Mix(List<Fault.LoadChange> activeChanges, Set<Integer> excludedDays) {}
 
   static OfferedLoad fromScenario(Scenario scenario) {
     return new OfferedLoad(
@@ -35,10 +36,14 @@ record Mix(List<Fault.LoadChange> activeChanges, Set<Integer> excludedDays) {}
 
   Level getLevel(long timeNanos) {
     double rate = profile.getRate(timeNanos);
-    List<Fault.LoadChange> activeChanges = new ArrayList<>(); Set<Integer> excludedDays = new HashSet<>();
+    List<Fault.LoadChange> activeChanges = new ArrayList<>();
+    Set<Integer> excludedDays = new HashSet<>();
     for (Fault.LoadChange change : changes) {
       long activeNanos = timeNanos - change.at().toNanos();
-      if (change instanceof Fault.Release release && activeNanos < release.duration().toNanos()) { excludedDays.add(release.day()); } if (activeNanos >= 0 && activeNanos < change.duration().toNanos()) {
+      if (change instanceof Fault.Release release && activeNanos < release.duration().toNanos()) {
+        excludedDays.add(release.day());
+      }
+      if (activeNanos >= 0 && activeNanos < change.duration().toNanos()) {
         rate *= change.factor();
         activeChanges.add(change);
       }

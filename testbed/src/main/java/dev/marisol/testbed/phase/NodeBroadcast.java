@@ -1,11 +1,10 @@
 package dev.marisol.testbed.phase;
 
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.Futures;
-import dev.marisol.node.assembly.NodeConditions;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;

@@ -67,7 +67,8 @@ final class ProgressReporter {
             answered / (answered + (double) (counts.lostCount() - previousCounts.lostCount())),
             samples.getHitRatio(sampled),
             samples.getUtilization(Tier.STORE, sampled),
-            counts.lostCount(), injector.listActiveFaults()));
+            counts.lostCount(),
+            injector.listActiveFaults()));
     previousCounts = counts;
     samples.discardBefore(sampled.startNanos());
     scheduleReport();

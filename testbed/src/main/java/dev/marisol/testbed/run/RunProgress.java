@@ -20,5 +20,6 @@ public record RunProgress(
     double offeredRate,
     double goodput,
     double hitRatio,
-    double storeUtilization, long lostRequests,
+    double storeUtilization,
+    long lostRequests,
     List<String> activeFaults) {}

@@ -1,17 +1,17 @@
 package dev.marisol.testbed.scenario;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.Locale;
 import dev.marisol.checker.events.FaultType;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of a scenario's fault schedule. Times count from the start of the measured period. */
 public sealed interface Fault {
-  
+
   FaultType type();
 
   /** Returns the scheduled start. */
@@ -28,28 +28,37 @@ public sealed interface Fault {
   }
 
   /** Returns the other ends of the affected links. An empty list is all of them. */
-default List<Target> from() { return List.of(); }
+  default List<Target> from() {
+    return List.of();
+  }
 
-/** Returns the multiplier of the service time or of the arrival rate. */
-default double factor() { return 1; }
+  /** Returns the multiplier of the service time or of the arrival rate. */
+  default double factor() {
+    return 1;
+  }
 
-/** Returns the time added to each message or sync. */
-default Duration latency() { return Duration.ZERO; }
+  /** Returns the time added to each message or sync. */
+  default Duration latency() {
+    return Duration.ZERO;
+  }
 
-/** Returns the scheduled end. The confirmed end of a run can be later. */
+  /** Returns the scheduled end. The confirmed end of a run can be later. */
   default Duration getEnd() {
     return at().plus(duration());
   }
 
   /** Returns a short label, such as {@code restart cache-3}. */
   default String getLabel() {
-    return (formatType(type()) + " " + Target.joinNames(targets())).strip(); }
+    return (formatType(type()) + " " + Target.joinNames(targets())).strip();
+  }
 
-/** Returns the value of the {@code type} key. */
-static String formatType(FaultType type) { return type.name().toLowerCase(Locale.ROOT); }
+  /** Returns the value of the {@code type} key. */
+  static String formatType(FaultType type) {
+    return type.name().toLowerCase(Locale.ROOT);
+  }
 
-/** A fault that the load generators apply. It multiplies the arrival rate by its factor. */
-sealed interface LoadChange extends Fault {}
+  /** A fault that the load generators apply. It multiplies the arrival rate by its factor. */
+  sealed interface LoadChange extends Fault {}
 
   /** State of a store replica's data directory when it restarts. */
   enum Disk {
@@ -109,7 +118,8 @@ sealed interface LoadChange extends Fault {}
   }
 
   /** Adds {@code latency} to what the targets send to {@code from}; an empty list is everyone. */
-  record Delay(Duration at, Duration duration, List<Target> targets, List<Target> from, Duration latency)
+  record Delay(
+      Duration at, Duration duration, List<Target> targets, List<Target> from, Duration latency)
       implements Fault {
     @Override
     public FaultType type() {
@@ -127,27 +137,58 @@ sealed interface LoadChange extends Fault {}
   }
 
   /** The targets refuse {@code share} of their requests at once, and still answer health checks. */
-record Errors(Duration at, Duration duration, List<Target> targets, double share) implements Fault { @Override public FaultType type() { return FaultType.ERROR; } }
+  record Errors(Duration at, Duration duration, List<Target> targets, double share)
+      implements Fault {
+    @Override
+    public FaultType type() {
+      return FaultType.ERROR;
+    }
+  }
 
-/** Adds {@code latency} to each sync of the target replicas. */
-record SlowDisk(Duration at, Duration duration, List<Target> targets, Duration latency) implements Fault { @Override public FaultType type() { return FaultType.SLOW_DISK; } }
+  /** Adds {@code latency} to each sync of the target replicas. */
+  record SlowDisk(Duration at, Duration duration, List<Target> targets, Duration latency)
+      implements Fault {
+    @Override
+    public FaultType type() {
+      return FaultType.SLOW_DISK;
+    }
+  }
 
-/**
- * Puts {@code day} on sale. It has no requests before, {@code share} of all requests for {@code duration}, and its usual share afterwards.
- *
- * @param bookingShare the share of that day's requests that are bookings, for {@code duration}
- */
-record Release(Duration at, Duration duration, int day, double factor, double share, double bookingShare) implements LoadChange { @Override public FaultType type() { return FaultType.RELEASE; }
+  /**
+   * Puts {@code day} on sale. It has no requests before, {@code share} of all requests for {@code
+   * duration}, and its usual share afterwards.
+   *
+   * @param bookingShare the share of that day's requests that are bookings, for {@code duration}
+   */
+  record Release(
+      Duration at, Duration duration, int day, double factor, double share, double bookingShare)
+      implements LoadChange {
+    @Override
+    public FaultType type() {
+      return FaultType.RELEASE;
+    }
 
-/** Returns the days of the releases among {@code faults}. */
-public static Set<Integer> collectDays(Stream<? extends Fault> faults) { return faults.filter(Release.class::isInstance).map(fault -> ((Release) fault).day()).collect(Collectors.toSet()); } }
+    /** Returns the days of the releases among {@code faults}. */
+    public static Set<Integer> collectDays(Stream<? extends Fault> faults) {
+      return faults
+          .filter(Release.class::isInstance)
+          .map(fault -> ((Release) fault).day())
+          .collect(Collectors.toSet());
+    }
+  }
 
-/**
- * Multiplies the arrival rate by {@code factor}, and optionally concentrates it on one train.
- *
- * @param skew the Zipf exponent of the added requests over trains and days, if not the workload's
- */
-record Surge(Duration at, Duration duration, double factor, @Nullable HotTrain hotTrain, @Nullable Double skew) implements LoadChange {
+  /**
+   * Multiplies the arrival rate by {@code factor}, and optionally concentrates it on one train.
+   *
+   * @param skew the Zipf exponent of the added requests over trains and days, if not the workload's
+   */
+  record Surge(
+      Duration at,
+      Duration duration,
+      double factor,
+      @Nullable HotTrain hotTrain,
+      @Nullable Double skew)
+      implements LoadChange {
     @Override
     public FaultType type() {
       return FaultType.SURGE;

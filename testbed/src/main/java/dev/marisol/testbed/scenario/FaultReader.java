@@ -1,19 +1,19 @@
 package dev.marisol.testbed.scenario;
 
-import java.util.EnumSet;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.Tier;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads one fault and checks it against the chain that it applies to. */
 final class FaultReader {
-  
 
-  static final List<FaultType> TYPES = List.copyOf(EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)));
-static final Duration MIN_DURATION = Duration.ofMillis(1);
+  static final List<FaultType> TYPES =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)));
+  static final Duration MIN_DURATION = Duration.ofMillis(1);
 
   private static final double MIN_FACTOR = 0.001;
   private static final double MAX_FACTOR = 10_000;
@@ -33,8 +33,12 @@ static final Duration MIN_DURATION = Duration.ofMillis(1);
           case PAUSE -> List.of("duration", "target");
           case PARTITION -> List.of("duration", "target", "from", "direction");
           case DELAY -> List.of("duration", "target", "from", "latency");
-case SLOWDOWN -> List.of("duration", "target", "factor"); case ERROR -> List.of("duration", "target", "share"); case SLOW_DISK -> List.of("duration", "target", "latency");
-case SURGE -> List.of("duration", "factor", "train", "share", "skew"); case COMMAND -> List.of("duration", "start", "stop"); case RELEASE -> List.of("duration", "day", "factor", "share", "booking_share");
+          case SLOWDOWN -> List.of("duration", "target", "factor");
+          case ERROR -> List.of("duration", "target", "share");
+          case SLOW_DISK -> List.of("duration", "target", "latency");
+          case SURGE -> List.of("duration", "factor", "train", "share", "skew");
+          case COMMAND -> List.of("duration", "start", "stop");
+          case RELEASE -> List.of("duration", "day", "factor", "share", "booking_share");
         };
     return Stream.concat(Stream.of("at", "type"), specificKeys.stream()).toList();
   }
@@ -52,16 +56,15 @@ case SURGE -> List.of("duration", "factor", "train", "share", "skew"); case COMM
       case KILL -> new Fault.Kill(at, readTargets(target));
       case FLUSH ->
           new Fault.Flush(
-              at, readTargets(target, tier -> tier != Tier.STORE, "must name cache, booking or gateway nodes"));
+              at,
+              readTargets(
+                  target, tier -> tier != Tier.STORE, "must name cache, booking or gateway nodes"));
       case RESTART -> readRestart(entry, at);
       case PAUSE -> new Fault.Pause(at, readDuration(entry), readTargets(target));
       case PARTITION -> readPartition(entry, at);
       case DELAY ->
           new Fault.Delay(
-              at,
-              readDuration(entry),
-              readTargets(target),
-              readFrom(entry), readLatency(entry));
+              at, readDuration(entry), readTargets(target), readFrom(entry), readLatency(entry));
       case SLOWDOWN ->
           new Fault.Slowdown(
               at,
@@ -69,9 +72,21 @@ case SURGE -> List.of("duration", "factor", "train", "share", "skew"); case COMM
               readTargets(
                   target, tier -> chain.getCapacity(tier) > 0, "must be in a tier with a capacity"),
               readFactor(entry));
-      case ERROR -> new Fault.Errors(at, readDuration(entry), readTargets(target), entry.get("share").isAbsent() ? 1 : readShare(entry));
-case SLOW_DISK -> new Fault.SlowDisk(at, readDuration(entry), readTargets(target, tier -> tier == Tier.STORE, "must name store replicas"), readLatency(entry));
-case SURGE -> readSurge(entry, at); case RELEASE -> readRelease(entry, at); case COMMAND -> throw entry.get("type").createError("must not be command without a service");
+      case ERROR ->
+          new Fault.Errors(
+              at,
+              readDuration(entry),
+              readTargets(target),
+              entry.get("share").isAbsent() ? 1 : readShare(entry));
+      case SLOW_DISK ->
+          new Fault.SlowDisk(
+              at,
+              readDuration(entry),
+              readTargets(target, tier -> tier == Tier.STORE, "must name store replicas"),
+              readLatency(entry));
+      case SURGE -> readSurge(entry, at);
+      case RELEASE -> readRelease(entry, at);
+      case COMMAND -> throw entry.get("type").createError("must not be command without a service");
     };
   }
 
@@ -87,7 +102,7 @@ case SURGE -> readSurge(entry, at); case RELEASE -> readRelease(entry, at); case
   }
 
   private Fault readPartition(Field entry, Duration at) {
-    
+
     Field direction = entry.get("direction");
     return new Fault.Partition(
         at,
@@ -99,27 +114,49 @@ case SURGE -> readSurge(entry, at); case RELEASE -> readRelease(entry, at); case
 
   private Fault readSurge(Field entry, Duration at) {
     Field skew = entry.get("skew");
-if (!entry.get("train").isAbsent() || !entry.get("share").isAbsent()) {
- if (!skew.isAbsent()) { throw skew.createError("must not be set together with train and share"); }
- Fault.HotTrain hotTrain = new Fault.HotTrain(entry.get("train").readInt(0, chain.inventory().trains() - 1), readShare(entry));
- return new Fault.Surge(at, readDuration(entry), readOptionalFactor(entry), hotTrain, null);
-}
-double factor = readFactor(entry);
-if (!skew.isAbsent() && factor <= 1) { throw entry.get("factor").createError("must be above 1 when skew is set"); }
-return new Fault.Surge(at, readDuration(entry), factor, null, skew.isAbsent() ? null : skew.readDouble(0, 5)); }
+    if (!entry.get("train").isAbsent() || !entry.get("share").isAbsent()) {
+      if (!skew.isAbsent()) {
+        throw skew.createError("must not be set together with train and share");
+      }
+      Fault.HotTrain hotTrain =
+          new Fault.HotTrain(
+              entry.get("train").readInt(0, chain.inventory().trains() - 1), readShare(entry));
+      return new Fault.Surge(at, readDuration(entry), readOptionalFactor(entry), hotTrain, null);
+    }
+    double factor = readFactor(entry);
+    if (!skew.isAbsent() && factor <= 1) {
+      throw entry.get("factor").createError("must be above 1 when skew is set");
+    }
+    return new Fault.Surge(
+        at, readDuration(entry), factor, null, skew.isAbsent() ? null : skew.readDouble(0, 5));
+  }
 
-private Fault readRelease(Field entry, Duration at) {
- Field bookingShare = entry.get("booking_share");
- return new Fault.Release(at, readDuration(entry), entry.get("day").readInt(0, chain.inventory().days() - 1), readOptionalFactor(entry), readShare(entry),
-  bookingShare.isAbsent() ? chain.workload().bookingShare() : bookingShare.readDouble(0, 1)); }
+  private Fault readRelease(Field entry, Duration at) {
+    Field bookingShare = entry.get("booking_share");
+    return new Fault.Release(
+        at,
+        readDuration(entry),
+        entry.get("day").readInt(0, chain.inventory().days() - 1),
+        readOptionalFactor(entry),
+        readShare(entry),
+        bookingShare.isAbsent() ? chain.workload().bookingShare() : bookingShare.readDouble(0, 1));
+  }
 
-private List<Target> readFrom(Field entry) { return entry.get("from").isAbsent() ? List.of() : readTargets(entry.get("from")); }
+  private List<Target> readFrom(Field entry) {
+    return entry.get("from").isAbsent() ? List.of() : readTargets(entry.get("from"));
+  }
 
-private static Duration readLatency(Field entry) { return entry.get("latency").readDuration(Duration.ofNanos(1000)); }
+  private static Duration readLatency(Field entry) {
+    return entry.get("latency").readDuration(Duration.ofNanos(1000));
+  }
 
-private static double readShare(Field entry) { return entry.get("share").readDouble(0, 1); }
+  private static double readShare(Field entry) {
+    return entry.get("share").readDouble(0, 1);
+  }
 
-private static double readOptionalFactor(Field entry) { return entry.get("factor").isAbsent() ? 1 : readFactor(entry); }
+  private static double readOptionalFactor(Field entry) {
+    return entry.get("factor").isAbsent() ? 1 : readFactor(entry);
+  }
 
   private static Duration readDuration(Field entry) {
     return entry.get("duration").readDuration(MIN_DURATION);

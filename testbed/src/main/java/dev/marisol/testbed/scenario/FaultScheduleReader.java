@@ -14,9 +14,7 @@ final class FaultScheduleReader {
   /** A verdict compares with the goodput before the first fault, so there must be some. */
   static final Duration MIN_START = Duration.ofSeconds(1);
 
-  
-
-private FaultScheduleReader() {}
+  private FaultScheduleReader() {}
 
   /** Returns the faults in ascending order of start time. */
   static List<Fault> readFaults(Field list, Scenario chain) {
@@ -33,7 +31,11 @@ private FaultScheduleReader() {}
       if (damagesDisk(fault)) {
         rejectDamagedMajority(entry, listActiveFaults(faults, fault.at()), chain.topology());
       }
-      if (fault instanceof Fault.Release release) { rejectInvalidDay(entry.get("day"), release, faults.subList(0, index), chain); } if (fault instanceof Fault.LoadChange && chain.workload().rateProfile().getMaxRate() * getSurgeFactor(faults, fault.at())
+      if (fault instanceof Fault.Release release) {
+        rejectInvalidDay(entry.get("day"), release, faults.subList(0, index), chain);
+      }
+      if (fault instanceof Fault.LoadChange
+          && chain.workload().rateProfile().getMaxRate() * getSurgeFactor(faults, fault.at())
               > ScenarioReader.MAX_RATE) {
         throw entry
             .get("factor")
@@ -52,13 +54,18 @@ private FaultScheduleReader() {}
         .reduce(1, (product, factor) -> product * factor);
   }
 
-  private static void rejectInvalidDay(Field day, Fault.Release release, List<Fault> previousFaults, Scenario chain) {
- Set<Integer> previousDays = Fault.Release.collectDays(previousFaults.stream());
-if (previousDays.contains(release.day())) { throw day.createError("must differ from the day of every other release"); }
-if (previousDays.size() + 1 == chain.inventory().days()) { throw day.createError("must leave at least one day on sale from the start"); }
-}
+  private static void rejectInvalidDay(
+      Field day, Fault.Release release, List<Fault> previousFaults, Scenario chain) {
+    Set<Integer> previousDays = Fault.Release.collectDays(previousFaults.stream());
+    if (previousDays.contains(release.day())) {
+      throw day.createError("must differ from the day of every other release");
+    }
+    if (previousDays.size() + 1 == chain.inventory().days()) {
+      throw day.createError("must leave at least one day on sale from the start");
+    }
+  }
 
-/** Includes a fault that ends at {@code time}, since its replica has not caught up by then. */
+  /** Includes a fault that ends at {@code time}, since its replica has not caught up by then. */
   private static List<Fault> listActiveFaults(List<Fault> faults, Duration time) {
     return faults.stream()
         .filter(fault -> fault.at().compareTo(time) <= 0 && time.compareTo(fault.getEnd()) <= 0)

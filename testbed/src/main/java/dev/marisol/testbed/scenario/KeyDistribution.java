@@ -1,7 +1,7 @@
 package dev.marisol.testbed.scenario;
 
-import java.util.Set;
 import dev.marisol.services.settings.Inventory;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** Key popularity: independent Zipf distributions over trains and days. Immutable. */
@@ -10,10 +10,9 @@ public final class KeyDistribution {
   private final Zipf trains;
   private final Zipf days;
 
-  
-
-/** Creates a distribution in which the keys of {@code excludedDays} have the probability 0. */
-public KeyDistribution(Inventory inventory, double trainSkew, double daySkew, Set<Integer> excludedDays) {
+  /** Creates a distribution in which the keys of {@code excludedDays} have the probability 0. */
+  public KeyDistribution(
+      Inventory inventory, double trainSkew, double daySkew, Set<Integer> excludedDays) {
     this.inventory = inventory;
     trains = new Zipf(inventory.trains(), trainSkew, Set.of());
     days = new Zipf(inventory.days(), daySkew, excludedDays);
@@ -31,9 +30,7 @@ public KeyDistribution(Inventory inventory, double trainSkew, double daySkew, Se
         * days.getProbability(inventory.getDay(key));
   }
 
-  
-
-/** Inverse-transform sampling in constant expected time, with Chen and Asau's guide table. */
+  /** Inverse-transform sampling in constant expected time, with Chen and Asau's guide table. */
   private static final class Zipf {
     /** Element {@code rank} is the probability of all lower ranks; the last element is 1. */
     private final double[] cumulative;
@@ -44,7 +41,9 @@ public KeyDistribution(Inventory inventory, double trainSkew, double daySkew, Se
     Zipf(int count, double exponent, Set<Integer> excludedRanks) {
       cumulative = new double[count + 1];
       for (int rank = 1; rank <= count; rank++) {
-        cumulative[rank] = cumulative[rank - 1] + (excludedRanks.contains(rank - 1) ? 0 : StrictMath.pow(rank, -exponent));
+        cumulative[rank] =
+            cumulative[rank - 1]
+                + (excludedRanks.contains(rank - 1) ? 0 : StrictMath.pow(rank, -exponent));
       }
       for (int rank = 1; rank <= count; rank++) {
         cumulative[rank] /= cumulative[count];

@@ -1,6 +1,5 @@
 package dev.marisol.testbed.scenario;
 
-import java.util.Locale;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -25,7 +25,10 @@ final class RandomFaults {
   private static final long SEED_SALT = 0x6661756c7473L;
   private static final int MAX_DRAWS_PER_FAULT = 100_000;
   private static final List<String> TYPES =
-      FaultReader.TYPES.stream().filter(type -> type != FaultType.KILL && type != FaultType.RELEASE).map(Fault::formatType).toList();
+      FaultReader.TYPES.stream()
+          .filter(type -> type != FaultType.KILL && type != FaultType.RELEASE)
+          .map(Fault::formatType)
+          .toList();
 
   private final Scenario scenario;
   private final SplittableRandom random;
@@ -94,24 +97,29 @@ final class RandomFaults {
                   case SURGE, RELEASE, COMMAND -> true;
                   case FLUSH -> group.tier() == Tier.CACHE;
                   case SLOWDOWN -> scenario.getCapacity(group.tier()) > 0;
-                  case SLOW_DISK -> group.tier() == Tier.STORE && hasSpareNode(group, start, end); case RESTART, KILL, PAUSE, PARTITION, DELAY, ERROR -> hasSpareNode(group, start, end);
+                  case SLOW_DISK -> group.tier() == Tier.STORE && hasSpareNode(group, start, end);
+                  case RESTART, KILL, PAUSE, PARTITION, DELAY, ERROR ->
+                      hasSpareNode(group, start, end);
                 })
         .toList();
   }
 
-  private boolean hasSpareNode(Target group, Duration start, Duration end) { return group.nodeIndexes().size() > 1 && scheduled.stream()
-        .filter(fault -> !(fault instanceof Fault.Slowdown || fault instanceof Fault.Flush))
-        .filter(fault -> fault.at().compareTo(end.plus(CATCH_UP_TIME)) <= 0)
-        .filter(
-            fault ->
-                fault instanceof Fault.Kill
-                    || start.compareTo(fault.getEnd().plus(CATCH_UP_TIME)) <= 0)
-        .flatMap(fault -> fault.targets().stream())
-        .flatMap(target -> target.nodeIndexes().stream())
-        .noneMatch(group.nodeIndexes()::contains);
+  private boolean hasSpareNode(Target group, Duration start, Duration end) {
+    return group.nodeIndexes().size() > 1
+        && scheduled.stream()
+            .filter(fault -> !(fault instanceof Fault.Slowdown || fault instanceof Fault.Flush))
+            .filter(fault -> fault.at().compareTo(end.plus(CATCH_UP_TIME)) <= 0)
+            .filter(
+                fault ->
+                    fault instanceof Fault.Kill
+                        || start.compareTo(fault.getEnd().plus(CATCH_UP_TIME)) <= 0)
+            .flatMap(fault -> fault.targets().stream())
+            .flatMap(target -> target.nodeIndexes().stream())
+            .noneMatch(group.nodeIndexes()::contains);
   }
 
-  private Map<String, String> drawFault(FaultType type, Duration at, Duration duration, Target group) {
+  private Map<String, String> drawFault(
+      FaultType type, Duration at, Duration duration, Target group) {
     boolean isShard = group.tier() == Tier.STORE;
     String member =
         isShard
@@ -127,7 +135,10 @@ final class RandomFaults {
     keys.put("latency", random.nextInt(1, 201) + "ms");
     keys.put(
         "factor", Field.formatNumber(random.nextInt(12, type == FaultType.SURGE ? 31 : 51) / 10.0));
-    if (type == FaultType.ERROR) { keys.put("share", Field.formatNumber(random.nextInt(1, 11) / 10.0)); } keys.keySet().retainAll(FaultReader.listKeys(type));
+    if (type == FaultType.ERROR) {
+      keys.put("share", Field.formatNumber(random.nextInt(1, 11) / 10.0));
+    }
+    keys.keySet().retainAll(FaultReader.listKeys(type));
     return keys;
   }
 

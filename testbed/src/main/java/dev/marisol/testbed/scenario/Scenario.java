@@ -96,9 +96,10 @@ public record Scenario(
   public record Store(double capacity, Duration serviceTime, Duration queueTimeout) {}
 
   /** Returns the popularity of the keys before any day is released. */
-public KeyDistribution createKeyDistribution() {
- Set<Integer> unreleasedDays = Fault.Release.collectDays(faults.stream());
- return new KeyDistribution(inventory, workload.trainSkew(), workload.daySkew(), unreleasedDays); }
+  public KeyDistribution createKeyDistribution() {
+    Set<Integer> unreleasedDays = Fault.Release.collectDays(faults.stream());
+    return new KeyDistribution(inventory, workload.trainSkew(), workload.daySkew(), unreleasedDays);
+  }
 
   /** Returns the scheduled start of the trigger. */
   public Duration getTriggerStart() {

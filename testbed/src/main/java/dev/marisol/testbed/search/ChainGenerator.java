@@ -1,14 +1,15 @@
 package dev.marisol.testbed.search;
 
-import java.util.function.Consumer;
-import java.util.Set;
-import dev.marisol.testbed.scenario.ScenarioDocument;
-import dev.marisol.testbed.scenario.Scenario;
-import java.util.EnumSet;
-import java.time.Duration;
-import dev.marisol.testbed.scenario.Prediction;
-import java.util.List;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.testbed.scenario.Prediction;
+import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /**
  * Draws a variant of a chain that is healthy before its first fault. Each variation has its own
  * random stream, so that leaving one out does not change the draws of the others.
@@ -43,14 +44,15 @@ final class ChainGenerator {
     busiestShardUtilization = Prediction.of(base).maxShardUtilization();
     // A later variation reads the values of the earlier ones.
     for (Variation variation : EnumSet.copyOf(variations)) {
-      Consumer<RandomStream> step = switch (variation) {
-        case RATE -> this::varyRate;
-        case TOPOLOGY -> this::varyTopology;
-        case TIMEOUTS -> this::varyTimeouts;
-        case SERVICE_TIMES -> this::varyServiceTime;
-        case SKEWS -> this::varySkews;
-        case CAPACITIES -> this::varyCapacities;
-      };
+      Consumer<RandomStream> step =
+          switch (variation) {
+            case RATE -> this::varyRate;
+            case TOPOLOGY -> this::varyTopology;
+            case TIMEOUTS -> this::varyTimeouts;
+            case SERVICE_TIMES -> this::varyServiceTime;
+            case SKEWS -> this::varySkews;
+            case CAPACITIES -> this::varyCapacities;
+          };
       step.accept(new RandomStream(seed, variation.getName()));
     }
     sizeStore();
@@ -75,7 +77,8 @@ final class ChainGenerator {
     setValue("topology.booking_nodes", random.drawInteger(2, 10));
     setValue("topology.store_shards", random.drawInteger(1, 8));
     setValue("topology.replicas", random.drawElement(List.of(1, 3, 3, 3, 3, 3, 3, 5)));
-    double tierEntries = (double) document.resolve().cache().maxEntries() * base.topology().cacheNodes();
+    double tierEntries =
+        (double) document.resolve().cache().maxEntries() * base.topology().cacheNodes();
     setScaledValue("cache.max_entries", tierEntries / cacheNodes);
   }
 
@@ -89,8 +92,11 @@ final class ChainGenerator {
   }
 
   private void varyServiceTime(RandomStream random) {
-    long maxMillis = document.resolve().booking().calls().timeout().toMillis() / MIN_SERVICE_TIMES_PER_TIMEOUT;
-    setValue("store.service_time", random.drawDuration(1, Math.max(1, Math.min(MAX_SERVICE_MILLIS, maxMillis))));
+    long maxMillis =
+        document.resolve().booking().calls().timeout().toMillis() / MIN_SERVICE_TIMES_PER_TIMEOUT;
+    setValue(
+        "store.service_time",
+        random.drawDuration(1, Math.max(1, Math.min(MAX_SERVICE_MILLIS, maxMillis))));
   }
 
   private void varySkews(RandomStream random) {
@@ -107,7 +113,8 @@ final class ChainGenerator {
     for (Tier tier : List.of(Tier.GATEWAY, Tier.BOOKING, Tier.CACHE)) {
       if (random.drawBoolean(0.2)) {
         int nodeCount = chain.topology().countNodes(tier);
-        double busiestNodeRate = rate * (1.0 / nodeCount + (tier == Tier.GATEWAY ? 0 : busiestKeyShare));
+        double busiestNodeRate =
+            rate * (1.0 / nodeCount + (tier == Tier.GATEWAY ? 0 : busiestKeyShare));
         double utilization = random.drawUniform(MIN_UTILIZATION, MAX_UTILIZATION);
         setCapacity(tier, nodeCount, busiestNodeRate / utilization, Scenario.TIER_SERVICE_TIME);
       }
@@ -124,12 +131,18 @@ final class ChainGenerator {
     Scenario chain = document.resolve();
     int shardCount = chain.topology().storeShards();
     double factor = Prediction.of(chain).maxShardUtilization() / busiestShardUtilization;
-    setCapacity(Tier.STORE, shardCount, factor * chain.store().capacity() / shardCount, chain.store().serviceTime());
+    setCapacity(
+        Tier.STORE,
+        shardCount,
+        factor * chain.store().capacity() / shardCount,
+        chain.store().serviceTime());
   }
 
   /** A node has at least one worker, so a lower capacity would lengthen its service time. */
   private void setCapacity(Tier tier, int nodeCount, double nodeCapacity, Duration serviceTime) {
-    setScaledValue(tier.getName() + ".capacity", nodeCount * Math.max(nodeCapacity, 1e9 / serviceTime.toNanos()));
+    setScaledValue(
+        tier.getName() + ".capacity",
+        nodeCount * Math.max(nodeCapacity, 1e9 / serviceTime.toNanos()));
   }
 
   /** Sets a key that {@code scale} multiplies, so that its effective value is {@code value}. */
@@ -137,7 +150,9 @@ final class ChainGenerator {
     setValue(path, Math.min(Integer.MAX_VALUE, Math.max(1, Math.round(value / base.scale()))));
   }
 
-  private void setValue(String path, Object value) { document = YamlValues.setValue(document, path, value); }
+  private void setValue(String path, Object value) {
+    document = YamlValues.setValue(document, path, value);
+  }
 
   private static Duration multiplyDuration(Duration duration, double factor) {
     return Duration.ofMillis(Math.max(1, Math.round(duration.toMillis() * factor)));

@@ -1,12 +1,13 @@
 package dev.marisol.testbed.search;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /**
  * One entry of an incident's {@code faults}.
  *
@@ -16,7 +17,9 @@ record FaultEntry(Map<String, Object> values) {
   private static final Duration MIN_HALVED_DURATION = Duration.ofMillis(100);
   private static final double MIN_HALVED_FACTOR = 1.4;
 
-  FaultEntry { values = Collections.unmodifiableMap(new LinkedHashMap<>(values)); }
+  FaultEntry {
+    values = Collections.unmodifiableMap(new LinkedHashMap<>(values));
+  }
 
   FaultEntry withValue(String key, Object value) {
     Map<String, Object> changed = new LinkedHashMap<>(values);
@@ -25,7 +28,9 @@ record FaultEntry(Map<String, Object> values) {
   }
 
   String formatYaml() {
-    return values.entrySet().stream().map(entry -> entry.getKey() + ": " + YamlValues.formatValue(entry.getValue())).collect(Collectors.joining(", ", "{", "}"));
+    return values.entrySet().stream()
+        .map(entry -> entry.getKey() + ": " + YamlValues.formatValue(entry.getValue()))
+        .collect(Collectors.joining(", ", "{", "}"));
   }
 
   /** Returns the milder faults that have half of this one's targets, duration or severity. */
@@ -36,7 +41,8 @@ record FaultEntry(Map<String, Object> values) {
       reductions.add(withValue("target", names.subList(names.size() / 2, names.size())));
     }
     for (String key : List.of("duration", "latency")) {
-      if (values.get(key) instanceof Duration duration && duration.compareTo(MIN_HALVED_DURATION) >= 0) {
+      if (values.get(key) instanceof Duration duration
+          && duration.compareTo(MIN_HALVED_DURATION) >= 0) {
         reductions.add(withValue(key, Duration.ofMillis(duration.toMillis() / 2)));
       }
     }

@@ -1,19 +1,20 @@
 package dev.marisol.testbed.search;
 
-import java.util.stream.Stream;
 import dev.marisol.checker.events.FaultType;
-import java.util.stream.IntStream;
-import java.util.Map;
-import dev.marisol.testbed.scenario.Scenario;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.EnumSet;
-import java.util.function.Predicate;
-import dev.marisol.services.settings.Topology;
-import java.time.Duration;
-import java.util.List;
-import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.scenario.Fault;
+import dev.marisol.testbed.scenario.Scenario;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Draws the one to three faults of an incident. They may overlap, and may take a whole tier away.
  * At most one kills a node or damages a disk, so no incident destroys a shard's majority.
@@ -39,22 +40,34 @@ final class FaultGenerator {
     List<FaultType> candidates = new ArrayList<>(EnumSet.copyOf(types));
     candidates.removeIf(type -> !isPossible(type));
     Duration at = FIRST_START;
-    for (int count = random.drawInteger(1, MAX_FAULT_COUNT); count > 0 && !candidates.isEmpty(); count--) {
+    for (int count = random.drawInteger(1, MAX_FAULT_COUNT);
+        count > 0 && !candidates.isEmpty();
+        count--) {
       FaultType type = random.drawElement(candidates);
-      faults.add(drawKeys(type, new FaultEntry(Map.of("at", at)).withValue("type", Fault.formatType(type))));
-      candidates.removeIf(other -> !isPossible(other) || (other == type && type == FaultType.RELEASE));
+      faults.add(
+          drawKeys(
+              type, new FaultEntry(Map.of("at", at)).withValue("type", Fault.formatType(type))));
+      candidates.removeIf(
+          other -> !isPossible(other) || (other == type && type == FaultType.RELEASE));
       at = random.drawBoolean(0.4) ? at : at.plus(random.drawDuration(100, 4_000));
     }
     return faults;
   }
 
   private boolean isPossible(FaultType type) {
-     if (type == FaultType.KILL) { return !hasDestructiveFault && !listRedundantTiers().isEmpty(); }
+    if (type == FaultType.KILL) {
+      return !hasDestructiveFault && !listRedundantTiers().isEmpty();
+    }
     return type != FaultType.RELEASE || chain.inventory().days() > 1;
   }
 
   private FaultEntry drawKeys(FaultType type, FaultEntry instant) {
-    FaultEntry fault = instant.withValue("duration", random.drawBoolean(0.15) ? random.drawDuration(20, 1_000) : random.drawDuration(1_000, 10_000));
+    FaultEntry fault =
+        instant.withValue(
+            "duration",
+            random.drawBoolean(0.15)
+                ? random.drawDuration(20, 1_000)
+                : random.drawDuration(1_000, 10_000));
     return switch (type) {
       case KILL -> {
         hasDestructiveFault = true;
@@ -63,67 +76,114 @@ final class FaultGenerator {
       case FLUSH -> instant.withValue("target", drawNodeOrGroup(Tier.CACHE, 0.5));
       case RESTART -> drawRestart(fault);
       case PAUSE -> fault.withValue("target", drawTarget());
-      case PARTITION -> drawLinks(fault).withValue("direction", random.drawElement(List.of("both", "both", "inbound", "outbound")));
+      case PARTITION ->
+          drawLinks(fault)
+              .withValue(
+                  "direction", random.drawElement(List.of("both", "both", "inbound", "outbound")));
       case DELAY -> drawLinks(fault).withValue("latency", random.drawDuration(2, 2_000));
       case SLOWDOWN -> {
         Tier tier = random.drawElement(listTiers(candidate -> chain.getCapacity(candidate) > 0));
-        yield fault.withValue("target", drawNodeOrGroup(tier, 0.7)).withValue("factor", random.drawLogUniform(1.5, 30));
+        yield fault
+            .withValue("target", drawNodeOrGroup(tier, 0.7))
+            .withValue("factor", random.drawLogUniform(1.5, 30));
       }
-      case ERROR -> fault.withValue("target", drawTarget()).withValue("share", random.drawBoolean(0.3) ? 1.0 : random.drawLogUniform(0.02, 1));
-      case SLOW_DISK -> fault.withValue("target", drawNodeOrGroup(Tier.STORE, 0.3)).withValue("latency", random.drawDuration(5, 1_000));
-      case COMMAND -> throw new IllegalArgumentException("a command cannot be simulated"); case SURGE -> drawSurge(fault);
-      case RELEASE -> fault.withValue("day", chain.inventory().days() - 1).withValue("factor", random.drawLogUniform(1, 3)).withValue("share", random.drawUniform(0.1, 0.7)).withValue("booking_share", random.drawLogUniform(0.01, 0.1));
+      case ERROR ->
+          fault
+              .withValue("target", drawTarget())
+              .withValue("share", random.drawBoolean(0.3) ? 1.0 : random.drawLogUniform(0.02, 1));
+      case SLOW_DISK ->
+          fault
+              .withValue("target", drawNodeOrGroup(Tier.STORE, 0.3))
+              .withValue("latency", random.drawDuration(5, 1_000));
+      case COMMAND -> throw new IllegalArgumentException("a command cannot be simulated");
+      case SURGE -> drawSurge(fault);
+      case RELEASE ->
+          fault
+              .withValue("day", chain.inventory().days() - 1)
+              .withValue("factor", random.drawLogUniform(1, 3))
+              .withValue("share", random.drawUniform(0.1, 0.7))
+              .withValue("booking_share", random.drawLogUniform(0.01, 0.1));
     };
   }
 
   private FaultEntry drawRestart(FaultEntry fault) {
-    if (hasDestructiveFault || topology.replicas() == 1 || random.drawBoolean(0.8)) { return fault.withValue("target", drawTarget()); }
+    if (hasDestructiveFault || topology.replicas() == 1 || random.drawBoolean(0.8)) {
+      return fault.withValue("target", drawTarget());
+    }
     hasDestructiveFault = true;
-    return fault.withValue("target", drawNode(Tier.STORE)).withValue("disk", random.drawElement(List.of("empty", "old")));
+    return fault
+        .withValue("target", drawNode(Tier.STORE))
+        .withValue("disk", random.drawElement(List.of("empty", "old")));
   }
 
   private FaultEntry drawSurge(FaultEntry fault) {
     FaultEntry surge = fault.withValue("factor", random.drawLogUniform(1.1, 3));
-    if (random.drawBoolean(0.5)) { return surge; }
-    return random.drawBoolean(0.5) ? surge.withValue("skew", 0) : surge.withValue("train", random.drawInteger(0, chain.inventory().trains() - 1)).withValue("share", random.drawUniform(0.1, 0.6));
+    if (random.drawBoolean(0.5)) {
+      return surge;
+    }
+    return random.drawBoolean(0.5)
+        ? surge.withValue("skew", 0)
+        : surge
+            .withValue("train", random.drawInteger(0, chain.inventory().trains() - 1))
+            .withValue("share", random.drawUniform(0.1, 0.6));
   }
 
   /** Draws all links of a target, or only those to one of the tiers that it talks to. */
   private FaultEntry drawLinks(FaultEntry fault) {
-    if (random.drawBoolean(0.5)) { return fault.withValue("target", drawTarget()); }
+    if (random.drawBoolean(0.5)) {
+      return fault.withValue("target", drawTarget());
+    }
     Tier tier = random.drawElement(List.of(Tier.values()));
-    List<Tier> adjacentTiers = switch (tier) {
-      case GATEWAY -> List.of(Tier.BOOKING);
-      case BOOKING -> List.of(Tier.GATEWAY, Tier.CACHE, Tier.STORE);
-      case CACHE -> List.of(Tier.BOOKING, Tier.STORE);
-      case STORE -> List.of(Tier.BOOKING, Tier.CACHE, Tier.STORE);
-    };
+    List<Tier> adjacentTiers =
+        switch (tier) {
+          case GATEWAY -> List.of(Tier.BOOKING);
+          case BOOKING -> List.of(Tier.GATEWAY, Tier.CACHE, Tier.STORE);
+          case CACHE -> List.of(Tier.BOOKING, Tier.STORE);
+          case STORE -> List.of(Tier.BOOKING, Tier.CACHE, Tier.STORE);
+        };
     Tier otherTier = random.drawElement(adjacentTiers);
-    return fault.withValue("target", drawNodeOrGroup(tier, 0.2)).withValue("from", drawNodeOrGroup(otherTier, otherTier == tier ? 1 : 0.6));
+    return fault
+        .withValue("target", drawNodeOrGroup(tier, 0.2))
+        .withValue("from", drawNodeOrGroup(otherTier, otherTier == tier ? 1 : 0.6));
   }
 
   /** Returns one name, or the list of the nodes of one machine. */
   private Object drawTarget() {
-    if (random.drawBoolean(0.85)) { return drawNodeOrGroup(random.drawElement(List.of(Tier.values())), 0.15); }
+    if (random.drawBoolean(0.85)) {
+      return drawNodeOrGroup(random.drawElement(List.of(Tier.values())), 0.15);
+    }
     int machine = random.drawInteger(0, MACHINE_COUNT - 1);
-    return IntStream.range(0, topology.countNodes()).filter(node -> node % MACHINE_COUNT == machine).mapToObj(topology::getNodeName).toList();
+    return IntStream.range(0, topology.countNodes())
+        .filter(node -> node % MACHINE_COUNT == machine)
+        .mapToObj(topology::getNodeName)
+        .toList();
   }
 
   private String drawNodeOrGroup(Tier tier, double groupProbability) {
-    if (!random.drawBoolean(groupProbability)) { return drawNode(tier); }
+    if (!random.drawBoolean(groupProbability)) {
+      return drawNode(tier);
+    }
     return tier == Tier.STORE && random.drawBoolean(0.5) ? drawShard() : tier.getName();
   }
 
   private String drawNode(Tier tier) {
-    if (tier != Tier.STORE) { return tier.getName() + "-" + random.drawInteger(0, topology.countNodes(tier) - 1); }
-    return drawShard() + (topology.replicas() > 1 && random.drawBoolean(0.25) ? "-follower" : "-leader");
+    if (tier != Tier.STORE) {
+      return tier.getName() + "-" + random.drawInteger(0, topology.countNodes(tier) - 1);
+    }
+    return drawShard()
+        + (topology.replicas() > 1 && random.drawBoolean(0.25) ? "-follower" : "-leader");
   }
 
-  private String drawShard() { return "store-" + random.drawInteger(0, topology.storeShards() - 1); }
+  private String drawShard() {
+    return "store-" + random.drawInteger(0, topology.storeShards() - 1);
+  }
 
   private List<Tier> listRedundantTiers() {
-    return listTiers(tier -> (tier == Tier.STORE ? topology.replicas() : topology.countNodes(tier)) > 1);
+    return listTiers(
+        tier -> (tier == Tier.STORE ? topology.replicas() : topology.countNodes(tier)) > 1);
   }
 
-  private static List<Tier> listTiers(Predicate<Tier> filter) { return Stream.of(Tier.values()).filter(filter).toList(); }
+  private static List<Tier> listTiers(Predicate<Tier> filter) {
+    return Stream.of(Tier.values()).filter(filter).toList();
+  }
 }

@@ -1,29 +1,38 @@
 package dev.marisol.testbed.search;
 
-import java.util.Set;
-import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.checker.events.FaultType;
-import dev.marisol.testbed.scenario.Scenario;
-import java.time.Duration;
 import dev.marisol.testbed.scenario.MinimalYaml;
+import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+
 /** Draws incidents on one scenario's chain. An incident depends on its seed and on nothing else. */
 public final class IncidentGenerator {
   /** The keys that describe one particular incident instead of the chain. */
-  private static final Set<String> INCIDENT_KEYS = Set.of("description", "faults", "random_faults", "trigger", "actions", "variants", "expect");
+  private static final Set<String> INCIDENT_KEYS =
+      Set.of("description", "faults", "random_faults", "trigger", "actions", "variants", "expect");
 
   private final ScenarioDocument base;
   private final Set<Variation> variations;
   private final Set<FaultType> faultTypes;
 
   /** Takes the chain of {@code scenario}, at the constant peak rate of its profile. */
-  public IncidentGenerator(Scenario scenario, Set<Variation> variations, Set<FaultType> faultTypes) {
+  public IncidentGenerator(
+      Scenario scenario, Set<Variation> variations, Set<FaultType> faultTypes) {
     this.variations = Set.copyOf(variations);
     this.faultTypes = Set.copyOf(faultTypes);
-    ScenarioDocument chain = ScenarioDocument.parse(MinimalYaml.formatScenario(scenario, INCIDENT_KEYS), scenario.name());
+    ScenarioDocument chain =
+        ScenarioDocument.parse(
+            MinimalYaml.formatScenario(scenario, INCIDENT_KEYS), scenario.name());
     chain = YamlValues.setValue(chain, "workload.rate_profile", List.of());
     chain = YamlValues.setValue(chain, "workload.rate_factor", 1);
-    chain = YamlValues.setValue(chain, "workload.rate", scenario.workload().rateProfile().getMaxRate() / scenario.scale());
+    chain =
+        YamlValues.setValue(
+            chain,
+            "workload.rate",
+            scenario.workload().rateProfile().getMaxRate() / scenario.scale());
     // A run is extended to the end of its recovery window.
     base = YamlValues.setValue(chain, "duration", Duration.ofSeconds(1));
   }
@@ -34,7 +43,8 @@ public final class IncidentGenerator {
   }
 
   ScenarioDocument createDocument(Incident incident) {
-    ScenarioDocument document = ChainGenerator.drawChain(base, incident.seed(), incident.variations());
+    ScenarioDocument document =
+        ChainGenerator.drawChain(base, incident.seed(), incident.variations());
     document = YamlValues.setValue(document, "name", "incident-" + incident.seed());
     document = YamlValues.setValue(document, "seed", incident.seed());
     return YamlValues.setValue(document, "faults", incident.formatFaults());

@@ -1,29 +1,35 @@
 package dev.marisol.testbed.search;
 
+import dev.marisol.checker.RunChecker;
+import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.PromiseStatus;
+import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.ControlSet;
-import org.apache.commons.io.file.PathUtils;
-import java.io.IOException;
-import java.nio.file.Files;
+import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
 import dev.marisol.testbed.scenario.Scenario;
-import dev.marisol.testbed.simulation.SimulationException;
-import dev.marisol.checker.result.RunResult;
-import dev.marisol.checker.result.PromiseStatus;
-import dev.marisol.testbed.run.ChainRunner;
-import java.nio.file.Path;
 import dev.marisol.testbed.scenario.ScenarioDocument;
-import dev.marisol.checker.RunChecker;
+import dev.marisol.testbed.simulation.SimulationException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.List;
-import dev.marisol.checker.result.Promise;
+import java.util.Optional;
+import org.apache.commons.io.file.PathUtils;
+
 /**
  * Simulates and checks incidents, with no more virtual time than their ranking needs. Thread-safe.
  *
  * @param scratchDirectory holds the record of each run until it is checked
  */
-public record IncidentRunner(IncidentGenerator generator, ChainRunner runner, ControlSet controls, ControlSet baseline, Path scratchDirectory) {
+public record IncidentRunner(
+    IncidentGenerator generator,
+    ChainRunner runner,
+    ControlSet controls,
+    ControlSet baseline,
+    Path scratchDirectory) {
   /** Only an incident that has not recovered by then is repeated with the scenario's window. */
   private static final Duration FIRST_RECOVERY_WINDOW = Duration.ofSeconds(3);
 
@@ -32,7 +38,10 @@ public record IncidentRunner(IncidentGenerator generator, ChainRunner runner, Co
     ScenarioDocument document = generator.createDocument(incident);
     Scenario complete = document.resolve();
     boolean isShortened = complete.recoveryWindow().compareTo(FIRST_RECOVERY_WINDOW) > 0;
-    Scenario scenario = isShortened ? YamlValues.setValue(document, "recovery_window", FIRST_RECOVERY_WINDOW).resolve() : complete;
+    Scenario scenario =
+        isShortened
+            ? YamlValues.setValue(document, "recovery_window", FIRST_RECOVERY_WINDOW).resolve()
+            : complete;
     try {
       RunResult run = checkScenario(scenario, controls, ProgressListener.SILENT).orElseThrow();
       if (isShortened && run.getPromise(Promise.RECOVERY).status() == PromiseStatus.FAIL) {
@@ -42,23 +51,35 @@ public record IncidentRunner(IncidentGenerator generator, ChainRunner runner, Co
       long baselineLoss = measureBaselineLoss(scenario, run.loss().lostRequests());
       return new Trial(incident, scenario, IncidentResult.fromRun(incident, run, baselineLoss));
     } catch (SimulationException e) {
-      return new Trial(incident, scenario, IncidentResult.fromCrash(incident, String.valueOf(e.getMessage())));
+      return new Trial(
+          incident, scenario, IncidentResult.fromCrash(incident, String.valueOf(e.getMessage())));
     }
   }
 
-  /** Stops at {@code sufficientLoss}, since a collapse takes far longer to simulate than the rest. */
-  private long measureBaselineLoss(Scenario scenario, long sufficientLoss) throws IOException, InterruptedException {
-    if (sufficientLoss == 0) { return 0; }
+  /**
+   * Stops at {@code sufficientLoss}, since a collapse takes far longer to simulate than the rest.
+   */
+  private long measureBaselineLoss(Scenario scenario, long sufficientLoss)
+      throws IOException, InterruptedException {
+    if (sufficientLoss == 0) {
+      return 0;
+    }
     LossLimit limit = new LossLimit(sufficientLoss);
-    return checkScenario(scenario, baseline, limit).map(run -> run.loss().lostRequests()).orElse(limit.lostRequests);
+    return checkScenario(scenario, baseline, limit)
+        .map(run -> run.loss().lostRequests())
+        .orElse(limit.lostRequests);
   }
 
   /** Returns empty if {@code listener} stopped the run. */
-  private Optional<RunResult> checkScenario(Scenario scenario, ControlSet controlSet, ProgressListener listener) throws IOException, InterruptedException {
+  private Optional<RunResult> checkScenario(
+      Scenario scenario, ControlSet controlSet, ProgressListener listener)
+      throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory(scratchDirectory, "run");
     try {
       runner.run(scenario, controlSet, directory, listener);
-      return listener.isStopRequested() ? Optional.empty() : Optional.of(RunChecker.checkRun(List.of(directory)));
+      return listener.isStopRequested()
+          ? Optional.empty()
+          : Optional.of(RunChecker.checkRun(List.of(directory)));
     } finally {
       PathUtils.deleteDirectory(directory);
     }
@@ -68,10 +89,18 @@ public record IncidentRunner(IncidentGenerator generator, ChainRunner runner, Co
     private final long maxLostRequests;
     private long lostRequests;
 
-    LossLimit(long maxLostRequests) { this.maxLostRequests = maxLostRequests; }
+    LossLimit(long maxLostRequests) {
+      this.maxLostRequests = maxLostRequests;
+    }
 
-    @Override public void onProgress(RunProgress progress) { lostRequests = progress.lostRequests(); }
+    @Override
+    public void onProgress(RunProgress progress) {
+      lostRequests = progress.lostRequests();
+    }
 
-    @Override public boolean isStopRequested() { return lostRequests >= maxLostRequests; }
+    @Override
+    public boolean isStopRequested() {
+      return lostRequests >= maxLostRequests;
+    }
   }
 }

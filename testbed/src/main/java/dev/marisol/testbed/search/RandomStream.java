@@ -1,10 +1,11 @@
 package dev.marisol.testbed.search;
 
-import java.util.SplittableRandom;
-import java.time.Duration;
 import java.math.BigDecimal;
-import java.util.List;
 import java.math.MathContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+
 /** One of an incident's independent streams of random values. Numbers have few digits. */
 final class RandomStream {
   private static final MathContext PRECISION = new MathContext(2);
@@ -15,21 +16,33 @@ final class RandomStream {
     random = new SplittableRandom(new SplittableRandom(seed).nextLong() + streamName.hashCode());
   }
 
-  static double roundNumber(double value) { return BigDecimal.valueOf(value).round(PRECISION).doubleValue(); }
+  static double roundNumber(double value) {
+    return BigDecimal.valueOf(value).round(PRECISION).doubleValue();
+  }
 
-  boolean drawBoolean(double probability) { return random.nextDouble() < probability; }
+  boolean drawBoolean(double probability) {
+    return random.nextDouble() < probability;
+  }
 
   /** Both bounds are inclusive. */
-  int drawInteger(int min, int max) { return random.nextInt(min, max + 1); }
+  int drawInteger(int min, int max) {
+    return random.nextInt(min, max + 1);
+  }
 
-  double drawUniform(double min, double max) { return roundNumber(min + (max - min) * random.nextDouble()); }
+  double drawUniform(double min, double max) {
+    return roundNumber(min + (max - min) * random.nextDouble());
+  }
 
-  double drawLogUniform(double min, double max) { return roundNumber(min * StrictMath.pow(max / min, random.nextDouble())); }
+  double drawLogUniform(double min, double max) {
+    return roundNumber(min * StrictMath.pow(max / min, random.nextDouble()));
+  }
 
   /** Draws log-uniformly. */
   Duration drawDuration(long minMillis, long maxMillis) {
     return Duration.ofMillis(Math.round(drawLogUniform((double) minMillis, (double) maxMillis)));
   }
 
-  <T> T drawElement(List<T> choices) { return choices.get(random.nextInt(choices.size())); }
+  <T> T drawElement(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
 }

@@ -1,13 +1,14 @@
 package dev.marisol.testbed.search;
 
-import java.util.stream.IntStream;
+import dev.marisol.testbed.run.JobPool;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Comparator;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import dev.marisol.testbed.run.JobPool;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
 /** Runs incidents, ranks them, and writes the worst as scenario files. */
 public final class Search {
   private static final int INCIDENTS_PER_PROGRESS_LINE = 10;
@@ -25,7 +26,8 @@ public final class Search {
    * @param listedCount the worst incidents to print
    * @param shrunkCount the worst incidents to shrink
    */
-  public record Options(long firstSeed, int incidentCount, int listedCount, int shrunkCount, int jobCount) {}
+  public record Options(
+      long firstSeed, int incidentCount, int listedCount, int shrunkCount, int jobCount) {}
 
   public Search(IncidentRunner runner, Options options, PrintWriter out) {
     this.runner = runner;
@@ -40,7 +42,8 @@ public final class Search {
     try (JobPool jobs = new JobPool(options.jobCount())) {
       List<Trial> trials = runIncidents(jobs);
       List<IncidentResult> results = trials.stream().map(Trial::result).toList();
-      SearchSummary summary = SearchSummary.fromResults(runner.controls().name(), runner.baseline().name(), results);
+      SearchSummary summary =
+          SearchSummary.fromResults(runner.controls().name(), runner.baseline().name(), results);
       files.writeSummary(summary);
       printer.printTotals(summary);
       for (int index = 0; index < trials.size(); index++) {
@@ -51,7 +54,11 @@ public final class Search {
           files.writeScenario(trial.scenario(), "");
         }
       }
-      List<Trial> worst = trials.stream().limit(options.shrunkCount()).filter(trial -> trial.result().severity() != Severity.NO_LOSS).toList();
+      List<Trial> worst =
+          trials.stream()
+              .limit(options.shrunkCount())
+              .filter(trial -> trial.result().severity() != Severity.NO_LOSS)
+              .toList();
       List<CompletableFuture<Trial>> shrunk = startShrinking(worst, jobs);
       for (int index = 0; index < shrunk.size(); index++) {
         Trial minimal = jobs.awaitResult(shrunk.get(index));
@@ -62,8 +69,13 @@ public final class Search {
   }
 
   private List<Trial> runIncidents(JobPool jobs) throws IOException, InterruptedException {
-    List<CompletableFuture<Trial>> trials = IntStream.range(0, options.incidentCount()).mapToObj(index -> jobs.submitJob(() -> runSeed(options.firstSeed() + index))).toList();
-    return jobs.awaitResult(JobPool.collectAll(trials)).stream().sorted(Comparator.comparing(Trial::result, IncidentResult.WORST_FIRST)).toList();
+    List<CompletableFuture<Trial>> trials =
+        IntStream.range(0, options.incidentCount())
+            .mapToObj(index -> jobs.submitJob(() -> runSeed(options.firstSeed() + index)))
+            .toList();
+    return jobs.awaitResult(JobPool.collectAll(trials)).stream()
+        .sorted(Comparator.comparing(Trial::result, IncidentResult.WORST_FIRST))
+        .toList();
   }
 
   private Trial runSeed(long seed) throws IOException, InterruptedException {
@@ -73,18 +85,28 @@ public final class Search {
   }
 
   private List<CompletableFuture<Trial>> startShrinking(List<Trial> worst, JobPool jobs) {
-    if (worst.isEmpty()) { return List.of(); }
+    if (worst.isEmpty()) {
+      return List.of();
+    }
     out.printf("%nShrinking the worst %d%n", worst.size());
     int parallelism = Math.max(1, options.jobCount() / worst.size());
-    return worst.stream().map(trial -> new IncidentShrinker(runner, jobs, parallelism, trial.result()).shrinkIncident(trial)).toList();
+    return worst.stream()
+        .map(
+            trial ->
+                new IncidentShrinker(runner, jobs, parallelism, trial.result())
+                    .shrinkIncident(trial))
+        .toList();
   }
 
   private synchronized void reportProgress(IncidentResult result) {
     finishedCount++;
     violationCount += result.severity().isViolation() ? 1 : 0;
     lostRequests += result.counts().lostRequests();
-    if (finishedCount % INCIDENTS_PER_PROGRESS_LINE == 0 || finishedCount == options.incidentCount()) {
-      out.printf("  %,d of %,d incidents: %,d violations, %,d requests lost%n", finishedCount, options.incidentCount(), violationCount, lostRequests);
+    if (finishedCount % INCIDENTS_PER_PROGRESS_LINE == 0
+        || finishedCount == options.incidentCount()) {
+      out.printf(
+          "  %,d of %,d incidents: %,d violations, %,d requests lost%n",
+          finishedCount, options.incidentCount(), violationCount, lostRequests);
     }
   }
 }

@@ -1,14 +1,15 @@
 package dev.marisol.testbed.search;
 
 import dev.marisol.testbed.cluster.JsonFiles;
-import java.nio.file.Path;
-import java.util.Set;
-import dev.marisol.testbed.scenario.Scenario;
-import dev.marisol.testbed.scenario.MinimalYaml;
 import dev.marisol.testbed.run.OutputDirectory;
+import dev.marisol.testbed.scenario.MinimalYaml;
+import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
-import java.util.List;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
 /** Writes the output directory of a search. The files of an earlier search there are archived. */
 final class SearchFiles {
   private static final String SUMMARY_FILE = "search.json";
@@ -22,7 +23,9 @@ final class SearchFiles {
     Files.createDirectory(directory.resolve(INCIDENT_DIRECTORY));
   }
 
-  void writeSummary(SearchSummary summary) throws IOException { JsonFiles.replaceFile(directory.resolve(SUMMARY_FILE), summary); }
+  void writeSummary(SearchSummary summary) throws IOException {
+    JsonFiles.replaceFile(directory.resolve(SUMMARY_FILE), summary);
+  }
 
   /** Returns the new file, whose name is the scenario's followed by {@code suffix}. */
   Path writeScenario(Scenario scenario, String suffix) throws IOException {

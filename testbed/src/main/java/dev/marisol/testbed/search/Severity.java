@@ -14,10 +14,16 @@ public enum Severity {
 
   private final String description;
 
-  Severity(String description) { this.description = description; }
+  Severity(String description) {
+    this.description = description;
+  }
 
-  String getDescription() { return description; }
+  String getDescription() {
+    return description;
+  }
 
   /** Returns whether an incident of this class fails the search. */
-  public boolean isViolation() { return compareTo(WORSE_THAN_BASELINE) <= 0; }
+  public boolean isViolation() {
+    return compareTo(WORSE_THAN_BASELINE) <= 0;
+  }
 }

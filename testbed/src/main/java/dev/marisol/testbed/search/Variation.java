@@ -1,10 +1,18 @@
 package dev.marisol.testbed.search;
 
 import java.util.Locale;
+
 /** A group of a chain's settings that a search can draw anew for each incident. */
 public enum Variation {
-  RATE, TOPOLOGY, TIMEOUTS, SERVICE_TIMES, SKEWS, CAPACITIES;
+  RATE,
+  TOPOLOGY,
+  TIMEOUTS,
+  SERVICE_TIMES,
+  SKEWS,
+  CAPACITIES;
 
   /** Returns the name on the command line, such as {@code service-times}. */
-  public String getName() { return name().toLowerCase(Locale.ROOT).replace('_', '-'); }
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
 }

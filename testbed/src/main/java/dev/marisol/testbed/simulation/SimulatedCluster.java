@@ -2,6 +2,7 @@ package dev.marisol.testbed.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.simulated.SimulatedDisk;
@@ -12,7 +13,6 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.DiskImage;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
-import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.testbed.load.CachePreload;
 import java.util.HashMap;
 import java.util.Map;
@@ -92,8 +92,8 @@ final class SimulatedCluster implements ClusterControl {
   @Override
   public void setConditions(int node, NodeConditions conditions, Runnable onApplied) {
     world.getNode(node).setLinkConditions(conditions.links());
-world.getNode(node).getDisk().setAddedLatency(conditions.diskLatencyNanos());
-runCommand(node, running -> running.setConditions(conditions), onApplied);
+    world.getNode(node).getDisk().setAddedLatency(conditions.diskLatencyNanos());
+    runCommand(node, running -> running.setConditions(conditions), onApplied);
   }
 
   /** Only the HTTP adapter refuses shadow trains, and simulated riders do not go through it. */

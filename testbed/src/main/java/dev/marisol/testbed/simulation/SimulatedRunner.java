@@ -82,14 +82,20 @@ public final class SimulatedRunner implements ChainRunner {
   }
 
   private static void runToCompletion(
-      SimulatedWorld world, CompletableFuture<Void> completion, ProgressListener listener) throws InterruptedException { while (!completion.isDone()) {
+      SimulatedWorld world, CompletableFuture<Void> completion, ProgressListener listener)
+      throws InterruptedException {
+    while (!completion.isDone()) {
       if (listener.isStopRequested()) {
         return;
       }
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      try { world.runFor(STEP_NANOS); } catch (IllegalStateException crash) { throw new SimulationException(world.getSeed(), crash); }
+      try {
+        world.runFor(STEP_NANOS);
+      } catch (IllegalStateException crash) {
+        throw new SimulationException(world.getSeed(), crash);
+      }
     }
     try {
       completion.get();

@@ -48,7 +48,10 @@ final class ClusterConsole {
   }
 
   private CompletableFuture<String> injectFault(ControlRequest.InjectFault request) {
-    String type = request.keys().get("type"); if ("surge".equals(type) || "release".equals(type)) { throw new BadRequestException(type + " needs the load of marisol run; up generates none"); }
+    String type = request.keys().get("type");
+    if ("surge".equals(type) || "release".equals(type)) {
+      throw new BadRequestException(type + " needs the load of marisol run; up generates none");
+    }
     Fault fault = ScenarioDocument.parseFault(request.keys(), scenario);
     boolean damagesDisk =
         fault instanceof Fault.Restart restart && restart.disk() != Fault.Disk.KEEP;

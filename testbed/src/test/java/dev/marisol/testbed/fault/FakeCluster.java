@@ -1,8 +1,8 @@
 package dev.marisol.testbed.fault;
 
-import dev.marisol.node.assembly.NodeConditions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,12 +1,12 @@
 package dev.marisol.testbed.fault;
 
-import dev.marisol.runtime.fault.LinkConditions;
-import dev.marisol.node.assembly.NodeConditions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.events.Event;
+import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
@@ -67,10 +67,12 @@ class FaultInjectorTest {
     fixture.injectAt(0, "partition", "cache", 1000, "from", "booking", "direction", "inbound");
     fixture.injectAt(2000, "partition", "cache", 1000, "from", "booking", "direction", "outbound");
 
-    assertThat(fixture.getConditionsAt(500, BOOKING).links().blockedDestinations()).containsExactly(CACHE);
+    assertThat(fixture.getConditionsAt(500, BOOKING).links().blockedDestinations())
+        .containsExactly(CACHE);
     assertThat(fixture.getConditionsAt(500, CACHE).links().blockedDestinations()).isEmpty();
     assertThat(fixture.getConditionsAt(2500, BOOKING).links().blockedDestinations()).isEmpty();
-    assertThat(fixture.getConditionsAt(2500, CACHE).links().blockedDestinations()).containsExactly(BOOKING);
+    assertThat(fixture.getConditionsAt(2500, CACHE).links().blockedDestinations())
+        .containsExactly(BOOKING);
   }
 
   @Test
@@ -150,22 +152,25 @@ class FaultInjectorTest {
     assertThat(fixture.cluster.pausedNodes).containsExactlyInAnyOrder(3, 5);
   }
 
-  @Test void delayWithFromAffectsOnlyThoseLinks() {
- Fixture fixture = new Fixture();
- fixture.injectAt(0, "delay", "cache", 1000, "latency", "5us", "from", "booking");
- fixture.injectAt(0, "delay", "cache", 1000, "latency", "2us", "from", "[booking, gateway]");
+  @Test
+  void delayWithFromAffectsOnlyThoseLinks() {
+    Fixture fixture = new Fixture();
+    fixture.injectAt(0, "delay", "cache", 1000, "latency", "5us", "from", "booking");
+    fixture.injectAt(0, "delay", "cache", 1000, "latency", "2us", "from", "[booking, gateway]");
 
- assertThat(fixture.getConditionsAt(500, CACHE).links()).isEqualTo(new LinkConditions(0, Map.of(BOOKING, 7000L, GATEWAY, 2000L), Set.of()));
- assertThat(fixture.getConditionsAt(500, BOOKING)).isEqualTo(NodeConditions.HEALTHY);
-}
+    assertThat(fixture.getConditionsAt(500, CACHE).links())
+        .isEqualTo(new LinkConditions(0, Map.of(BOOKING, 7000L, GATEWAY, 2000L), Set.of()));
+    assertThat(fixture.getConditionsAt(500, BOOKING)).isEqualTo(NodeConditions.HEALTHY);
+  }
 
-record DrawnFault(int atMillis, String type, String target, int durationMillis) {}
+  record DrawnFault(int atMillis, String type, String target, int durationMillis) {}
 
   @Provide
   Arbitrary<List<DrawnFault>> schedules() {
     return Combinators.combine(
             Arbitraries.integers().between(0, 4000),
-            Arbitraries.of("restart", "pause", "partition", "slowdown", "delay", "error", "slow_disk"),
+            Arbitraries.of(
+                "restart", "pause", "partition", "slowdown", "delay", "error", "slow_disk"),
             Arbitraries.of("store", "store-0-0", "store-0-1"),
             Arbitraries.integers().between(1, 3000))
         .as(DrawnFault::new)
@@ -178,7 +183,15 @@ record DrawnFault(int atMillis, String type, String target, int durationMillis) 
   void leavesEveryNodeHealthyAfterAnyOverlap(@ForAll("schedules") List<DrawnFault> schedule) {
     Fixture fixture = new Fixture();
     Map<String, String[]> extraKeys =
-        Map.of("slowdown", new String[] {"factor", "3"}, "delay", new String[] {"latency", "1ms"}, "error", new String[] {"share", "0.3"}, "slow_disk", new String[] {"latency", "1s"});
+        Map.of(
+            "slowdown",
+            new String[] {"factor", "3"},
+            "delay",
+            new String[] {"latency", "1ms"},
+            "error",
+            new String[] {"share", "0.3"},
+            "slow_disk",
+            new String[] {"latency", "1s"});
     for (DrawnFault fault : schedule) {
       fixture.injectAt(
           fault.atMillis(),

@@ -98,26 +98,38 @@ class ArrivalStreamTest {
         .isCloseTo(9_000, withinPercentage(4));
   }
 
-@Test void releasedDayHasNoRequestsBeforeAndItsShareDuringTheRelease() {
- List<Arrival> arrivals = listArrivals("""
+  @Test
+  void releasedDayHasNoRequestsBeforeAndItsShareDuringTheRelease() {
+    List<Arrival> arrivals =
+        listArrivals(
+            """
    workload: {rate: 10000, booking_share: 0}
    faults: [{at: 2s, type: release, day: 1, factor: 4, share: 0.6, booking_share: 0.1, duration: 1s}]
-   """, 4);
- List<Arrival> ofDay = arrivals.stream().filter(arrival -> arrival.key() % 120 == 1).toList();
+   """,
+            4);
+    List<Arrival> ofDay = arrivals.stream().filter(arrival -> arrival.key() % 120 == 1).toList();
 
- assertThat(ofDay).noneMatch(arrival -> arrival.timeNanos() < 2 * SECOND);
- assertThat(countArrivals(ofDay, arrival -> arrival.timeNanos() / SECOND == 2)).isCloseTo(24_000, withinPercentage(3));
- assertThat(countArrivals(arrivals, Arrival::booking)).isCloseTo(2_400, withinPercentage(8));
- assertThat(countArrivals(ofDay, arrival -> arrival.timeNanos() / SECOND == 3)).isCloseTo(930, withinPercentage(12));
-}
+    assertThat(ofDay).noneMatch(arrival -> arrival.timeNanos() < 2 * SECOND);
+    assertThat(countArrivals(ofDay, arrival -> arrival.timeNanos() / SECOND == 2))
+        .isCloseTo(24_000, withinPercentage(3));
+    assertThat(countArrivals(arrivals, Arrival::booking)).isCloseTo(2_400, withinPercentage(8));
+    assertThat(countArrivals(ofDay, arrival -> arrival.timeNanos() / SECOND == 3))
+        .isCloseTo(930, withinPercentage(12));
+  }
 
-@Test void surgeWithSkewAddsRequestsForColdKeysOnly() {
- List<Arrival> arrivals = listArrivals("""
+  @Test
+  void surgeWithSkewAddsRequestsForColdKeysOnly() {
+    List<Arrival> arrivals =
+        listArrivals(
+            """
    workload: {rate: 10000, train_skew: 5, day_skew: 5}
    faults: [{at: 1s, type: surge, factor: 1.5, skew: 0, duration: 1s}]
-   """, 2);
+   """,
+            2);
 
- assertThat(countArrivals(arrivals, arrival -> arrival.key() >= 700 * 120)).isCloseTo(2_500, withinPercentage(8));
- assertThat(countArrivals(arrivals, arrival -> arrival.key() == 0)).isCloseTo(18_600, withinPercentage(3));
-}
+    assertThat(countArrivals(arrivals, arrival -> arrival.key() >= 700 * 120))
+        .isCloseTo(2_500, withinPercentage(8));
+    assertThat(countArrivals(arrivals, arrival -> arrival.key() == 0))
+        .isCloseTo(18_600, withinPercentage(3));
+  }
 }

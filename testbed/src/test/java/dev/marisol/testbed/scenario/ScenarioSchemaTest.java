@@ -1,6 +1,5 @@
 package dev.marisol.testbed.scenario;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.yaml.snakeyaml.Yaml;
 
@@ -51,7 +51,10 @@ class ScenarioSchemaTest {
           variant.at("/propertyNames/enum").valueStream().map(JsonNode::asText).toList());
     }
 
-    assertThat(keysByType).isEqualTo(FaultReader.TYPES.stream().collect(Collectors.toMap(Fault::formatType, FaultReader::listKeys)));
+    assertThat(keysByType)
+        .isEqualTo(
+            FaultReader.TYPES.stream()
+                .collect(Collectors.toMap(Fault::formatType, FaultReader::listKeys)));
   }
 
   @Test
