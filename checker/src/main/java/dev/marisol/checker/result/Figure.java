@@ -48,5 +48,11 @@ public enum Figure {
   EMPTIED_CACHE_MISS_RATIO,
   EMPTIED_CACHE_ENTRIES,
   CPU_CORES,
-  RESIDENT_MIB
+  RESIDENT_MIB,
+  /** Replies of the gateways that are not refusals. */
+  GATEWAY_ANSWER_RATE,
+  GATEWAY_FAILURE_RATE,
+  /** The mean time that the gateways took to answer. */
+  GATEWAY_ANSWER_LATENCY_MS,
+  GATEWAY_FAILURE_LATENCY_MS
 }

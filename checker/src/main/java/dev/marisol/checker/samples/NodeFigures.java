@@ -51,9 +51,30 @@ public final class NodeFigures {
         Figure.CPU_CORES,
         Nanos.toSeconds(samples.sumCpuNanos(interval)) / interval.getLengthSeconds());
     figures.put(Figure.RESIDENT_MIB, samples.sumResidentBytes(interval.endNanos()) / BYTES_PER_MIB);
+    addGatewayFigures(figures, interval);
     addCacheFigures(figures, interval);
     addStoreFigures(figures, interval);
     return figures;
+  }
+
+  private void addGatewayFigures(Figures figures, Interval interval) {
+    if (samples.getNodes(Tier.GATEWAY).stream()
+        .noneMatch(
+            node ->
+                samples
+                    .getSeries(node, SampledMetric.RIDER_ANSWERS)
+                    .isSampledAt(interval.endNanos()))) {
+      return;
+    }
+    double answers = samples.getRate(Tier.GATEWAY, SampledMetric.RIDER_ANSWERS, interval);
+    double answerNanos = samples.getRate(Tier.GATEWAY, SampledMetric.RIDER_ANSWER_NANOS, interval);
+    double failures = samples.getRate(Tier.GATEWAY, SampledMetric.RIDER_FAILURES, interval);
+    double failureNanos =
+        samples.getRate(Tier.GATEWAY, SampledMetric.RIDER_FAILURE_NANOS, interval);
+    figures.put(Figure.GATEWAY_ANSWER_RATE, answers);
+    figures.put(Figure.GATEWAY_FAILURE_RATE, failures);
+    figures.put(Figure.GATEWAY_ANSWER_LATENCY_MS, Nanos.toMillis(answerNanos) / answers);
+    figures.put(Figure.GATEWAY_FAILURE_LATENCY_MS, Nanos.toMillis(failureNanos) / failures);
   }
 
   private void addCacheFigures(Figures figures, Interval interval) {

@@ -16,6 +16,7 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.ConcurrencyPool;
+import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.PriorityPolicy;
 import dev.marisol.services.tier.Service;
@@ -37,6 +38,7 @@ public final class GatewayService implements Service {
   private final ChainSettings settings;
   private final EventLoop loop;
   private final Controls controls;
+  private final Metrics metrics;
   private final BookingTierClient bookingTier;
   private final CapacityAdvertiser advertiser;
   private final RequestHandler riderHandler;
@@ -50,6 +52,7 @@ public final class GatewayService implements Service {
     this.settings = settings;
     this.loop = environment.loop();
     this.controls = controls;
+    this.metrics = metrics;
     this.bookingTier = new BookingTierClient(settings.topology(), loop, controls, metrics);
     this.advertiser = new CapacityAdvertiser(settings.topology(), environment);
     this.riderHandler =
@@ -83,6 +86,7 @@ public final class GatewayService implements Service {
     RetryPolicy retries = controls.caller().retries();
     retries.recordRequest(received);
     if (received.isRetry() && !retries.tryRetry(Refusal.UNAVAILABLE)) {
+      countReply(Refusal.SHED, received.deadline().getStartNanos());
       responder.reply(Refusal.SHED);
       return;
     }
@@ -100,8 +104,17 @@ public final class GatewayService implements Service {
         reply -> {
           Message checked = isTooOld(reply, startNanos) ? Refusal.STALE : reply;
           advertiser.recordOutcome(!(checked instanceof Refusal));
+          countReply(checked, startNanos);
           responder.reply(checked);
         });
+  }
+
+  private void countReply(Message reply, long startNanos) {
+    boolean failed = reply instanceof Refusal;
+    metrics.increment(failed ? Metric.RIDER_FAILURES : Metric.RIDER_ANSWERS);
+    metrics.add(
+        failed ? Metric.RIDER_FAILURE_NANOS : Metric.RIDER_ANSWER_NANOS,
+        loop.nanoTime() - startNanos);
   }
 
   /** The rider adds its own round trip to the age, so the time spent here counts as well. */

@@ -17,14 +17,14 @@ import org.apache.commons.io.file.PathUtils;
 /** One scenario, with its seed, under one control set. */
 public record BenchmarkRun(Scenario scenario, ControlSet controls) {
   /** The output directory of a finished run, and the exit status that it would have on its own. */
-  public record Outcome(Path directory, int exitStatus) {}
+  public record Finished(Path directory, int exitStatus) {}
 
   /**
    * Runs into a new output directory under {@code parent}.
    *
    * @param keepsHistory whether to keep the history and logs of a run whose exit status is 0
    */
-  public Outcome execute(ChainRunner runner, Path parent, boolean keepsHistory)
+  public Finished execute(ChainRunner runner, Path parent, boolean keepsHistory)
       throws IOException, InterruptedException {
     Path directory =
         OutputDirectory.createUnique(
@@ -40,6 +40,6 @@ public record BenchmarkRun(Scenario scenario, ControlSet controls) {
     if (exitStatus == 0 && !keepsHistory) {
       PathUtils.deleteDirectory(runDirectory);
     }
-    return new Outcome(directory, exitStatus);
+    return new Finished(directory, exitStatus);
   }
 }

@@ -28,9 +28,9 @@ public final class BenchmarkTable {
 
   private static final List<Column> COLUMNS =
       List.of(
-          new Column("scenario", false, runs -> runs.get(0).scenario().replace("|", "\\|")),
+          new Column("scenario", false, runs -> escapeMarkdown(runs.get(0).scenario())),
           new Column("setup", false, runs -> describeSetup(runs.get(0))),
-          new Column("controls", false, runs -> runs.get(0).controls()),
+          new Column("controls", false, runs -> escapeMarkdown(runs.get(0).controls())),
           new Column("seeds", false, BenchmarkTable::listSeeds),
           new Column("verdicts", false, BenchmarkTable::countVerdicts),
           createMaxColumn("lost requests", "%,.0f", run -> (double) run.lostRequests()),
@@ -100,6 +100,11 @@ public final class BenchmarkTable {
               ? NO_DATA
               : String.format(Locale.ROOT, format, Collections.max(values));
         });
+  }
+
+  /** Escapes what starts markup, a link or a cell in CommonMark and its GitHub extensions. */
+  private static String escapeMarkdown(String text) {
+    return text.replaceAll("[\\\\`*_\\[\\]<>&|~$@:]", "\\\\$0").replaceAll("\\p{Cc}", " ");
   }
 
   private static String describeSetup(RunRecord run) {

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.marisol.checker.history.HistoryFormatException;
-import dev.marisol.testbed.run.OutputDirectory;
+import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +56,7 @@ public final class ResultReader {
     try (Stream<Path> paths = Files.walk(directory, MAX_DEPTH)) {
       return paths
           .filter(path -> path.endsWith("result.json"))
-          .filter(path -> !OutputDirectory.isArchived(directory.relativize(path)))
+          .filter(path -> !LockedDirectory.isArchived(directory.relativize(path)))
           .sorted()
           .toList();
     }

@@ -90,7 +90,7 @@ final class BenchmarkCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf("%d runs, %d at a time. Output: %s%n", runs.size(), jobCount, directory);
-    List<BenchmarkRun.Outcome> outcomes;
+    List<BenchmarkRun.Finished> outcomes;
     try (JobPool jobs = new JobPool(jobCount)) {
       outcomes =
           jobs.awaitResult(
@@ -99,9 +99,9 @@ final class BenchmarkCommand implements Callable<Integer> {
                       .map(run -> jobs.submitJob(() -> executeRun(run, directory)))
                       .toList()));
     }
-    printTable(outcomes.stream().map(BenchmarkRun.Outcome::directory).toList());
+    printTable(outcomes.stream().map(BenchmarkRun.Finished::directory).toList());
     return outcomes.stream()
-        .map(BenchmarkRun.Outcome::exitStatus)
+        .map(BenchmarkRun.Finished::exitStatus)
         .reduce(ExitStatus.EXPECTED, ExitStatus::combine);
   }
 
@@ -109,6 +109,7 @@ final class BenchmarkCommand implements Callable<Integer> {
     List<BenchmarkRun> runs = new ArrayList<>();
     for (String pathOrName : scenarios) {
       ScenarioDocument document = overrides.loadDocument(pathOrName);
+      document.describeRateCsv().ifPresent(spec.commandLine().getOut()::println);
       for (long seed : batch.listSeeds(document.resolve().seed())) {
         ScenarioDocument seeded = document.withValue("seed", Long.toString(seed), "--seeds");
         Scenario scenario =
@@ -122,10 +123,10 @@ final class BenchmarkCommand implements Callable<Integer> {
     return runs;
   }
 
-  private BenchmarkRun.Outcome executeRun(BenchmarkRun run, Path parent)
+  private BenchmarkRun.Finished executeRun(BenchmarkRun run, Path parent)
       throws IOException, InterruptedException {
     ChainRunner runner = simulated ? new SimulatedRunner() : new ProcessRunner();
-    BenchmarkRun.Outcome outcome = run.execute(runner, parent, keepsHistories);
+    BenchmarkRun.Finished outcome = run.execute(runner, parent, keepsHistories);
     RunRecord result = ResultReader.readRuns(List.of(outcome.directory())).get(0);
     spec.commandLine()
         .getOut()

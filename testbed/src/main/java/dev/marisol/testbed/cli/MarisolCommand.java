@@ -2,6 +2,7 @@ package dev.marisol.testbed.cli;
 
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.run.OutputDirectoryException;
 import dev.marisol.testbed.scenario.ScenarioException;
 import dev.marisol.testbed.up.BadRequestException;
 import java.io.IOException;
@@ -106,6 +107,7 @@ public final class MarisolCommand {
     Throwable cause = failure instanceof UncheckedIOException ? failure.getCause() : failure;
     if (cause instanceof ScenarioException
         || cause instanceof BadRequestException
+        || cause instanceof OutputDirectoryException
         || cause instanceof HistoryFormatException) {
       command.getErr().println("marisol: " + cause.getMessage());
       return ExitStatus.BAD_INPUT;

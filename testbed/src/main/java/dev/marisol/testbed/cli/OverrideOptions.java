@@ -45,11 +45,15 @@ final class OverrideOptions {
     return scale != null || assignments.stream().anyMatch(text -> text.startsWith("scale="));
   }
 
+  Scenario resolveForMachine(ScenarioDocument document, PrintWriter out) {
+    return sizeForMachine(document, out).resolve();
+  }
+
   /**
    * Returns the scenario to run on this machine's processes. Unless the scale was given, a scenario
    * that is too large is shrunk, and one line on {@code out} says so.
    */
-  Scenario resolveForMachine(ScenarioDocument document, PrintWriter out) {
+  ScenarioDocument sizeForMachine(ScenarioDocument document, PrintWriter out) {
     Machine machine = Machine.detectLocal();
     Optional<ScenarioDocument> shrunk =
         hasScale() ? Optional.empty() : MachineSizing.shrinkToFit(document, machine);
@@ -63,6 +67,6 @@ final class OverrideOptions {
           machine.cores(),
           ResourceEstimate.formatMemory(machine.memoryBytes()));
     }
-    return scenario;
+    return shrunk.orElse(document);
   }
 }

@@ -4,18 +4,24 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
+import dev.marisol.testbed.run.JobPool;
+import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.OutputDirectory;
+import dev.marisol.testbed.run.PlannedRun;
+import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.Variant;
 import dev.marisol.testbed.simulation.SimulatedRunner;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -28,7 +34,8 @@ import picocli.CommandLine.Spec;
 /** {@code marisol run}: the main job. */
 @Command(
     name = "run",
-    description = "Runs a scenario once per control set, each on a fresh chain, and checks it.",
+    description =
+        "Runs a scenario once per control set or variant, each on a fresh chain, and checks it.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  marisol run",
@@ -58,15 +65,56 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    Scenario scenario =
+    ScenarioDocument loaded = scenarioOptions.loadDocument();
+    ScenarioDocument document =
         simulated || hostOptions != null
-            ? scenarioOptions.loadDocument().resolve()
-            : scenarioOptions.resolveForMachine(out);
-    ControlLists.validateSets(spec.commandLine(), controlSets, scenario, simulated);
-    ChainRunner runner = createRunner(scenario);
-    Path directory = output.createDirectory(scenario.name());
-    OutputDirectory.archiveRuns(directory, controlSets.stream().map(ControlSet::name).toList());
-    OutputDirectory.writeScenario(directory, scenario);
+            ? loaded
+            : scenarioOptions.getOverrides().sizeForMachine(loaded, out);
+    document.describeRateCsv().ifPresent(out::println);
+    Scenario scenario = document.resolve();
+    List<PlannedRun> runs = planRuns(document);
+    try (LockedDirectory directory =
+        LockedDirectory.acquire(output.createDirectory(scenario.name()))) {
+      Path path = directory.getPath();
+      directory.archiveRuns(
+          runs.stream().map(PlannedRun::directoryName).toList(), scenarioOptions.listInputFiles());
+      OutputDirectory.writeScenario(path, scenario);
+      printSetup(scenario, path, out);
+      List<Path> runDirectories =
+          simulated && runs.get(0).notes().variant() != null
+              ? executeInParallel(runs, path, out)
+              : executeInSequence(runs, path, out);
+      out.println();
+      if (hostOptions != null) {
+        out.printf("Recorded this host's share in %s.%n", path);
+        out.println("For the verdict, give every host's directory to marisol check.");
+        return ExitStatus.EXPECTED;
+      }
+      return ResultCommands.publishRuns(runDirectories, path, out);
+    }
+  }
+
+  /** Refuses any run that cannot be made, before the first one starts. */
+  private List<PlannedRun> planRuns(ScenarioDocument document) {
+    ControlLists.validateSets(spec.commandLine(), controlSets, document.resolve(), simulated);
+    List<Variant> variants = Variant.readVariants(document);
+    if (spec.commandLine().getParseResult().hasMatchedOption("--controls")
+        && !variants.isEmpty()
+        && variants.stream().allMatch(variant -> variant.controls() != null)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--controls has no effect, since every variant names its own; add --set 'variants=[]' to run without them");
+    }
+    List<PlannedRun> runs = PlannedRun.planRuns(document, controlSets);
+    for (PlannedRun run : runs) {
+      ControlLists.validateSets(
+          spec.commandLine(), List.of(run.controls()), run.scenario(), simulated);
+      var unused = createRunner(run.scenario());
+    }
+    return runs;
+  }
+
+  private void printSetup(Scenario scenario, Path directory, PrintWriter out) {
     out.printf(
         "%s: %,.0f requests/s on %d %s, scale %s, seed %d. Output: %s%n",
         scenario.name(),
@@ -79,20 +127,36 @@ final class RunCommand implements Callable<Integer> {
     if (!simulated && hostOptions == null) {
       MachineSizing.describeShortage(scenario, Machine.detectLocal()).ifPresent(out::println);
     }
+  }
+
+  private List<Path> executeInSequence(List<PlannedRun> runs, Path directory, PrintWriter out)
+      throws IOException, InterruptedException {
     List<Path> runDirectories = new ArrayList<>();
-    for (ControlSet controls : controlSets) {
-      out.printf("%nControls %s%n", controls);
-      Path runDirectory = Files.createDirectory(directory.resolve(controls.name()));
-      runner.run(scenario, controls, runDirectory, new ProgressPrinter(out));
-      runDirectories.add(runDirectory);
+    for (PlannedRun run : runs) {
+      out.printf("%n%s%n", run.getTitle());
+      runDirectories.add(
+          run.execute(createRunner(run.scenario()), directory, new ProgressPrinter(out)));
     }
-    out.println();
-    if (hostOptions != null) {
-      out.printf("Recorded this host's share in %s.%n", directory);
-      out.println("For the verdict, give every host's directory to marisol check.");
-      return ExitStatus.EXPECTED;
+    return runDirectories;
+  }
+
+  private List<Path> executeInParallel(List<PlannedRun> runs, Path directory, PrintWriter out)
+      throws IOException, InterruptedException {
+    int jobCount = Math.min(runs.size(), new JobsOption().getJobCount());
+    out.printf("%nSimulating %d variants, %d at a time%n", runs.size(), jobCount);
+    try (JobPool jobs = new JobPool(jobCount)) {
+      List<CompletableFuture<Path>> runDirectories = new ArrayList<>();
+      for (PlannedRun run : runs) {
+        runDirectories.add(
+            jobs.submitJob(
+                    () ->
+                        run.execute(
+                            createRunner(run.scenario()), directory, ProgressListener.SILENT))
+                .whenComplete(
+                    (path, failure) -> out.println("  " + run.getTitle() + ": finished")));
+      }
+      return jobs.awaitResult(JobPool.collectAll(runDirectories));
     }
-    return ResultCommands.publishRuns(runDirectories, directory, out);
   }
 
   private ChainRunner createRunner(Scenario scenario) {

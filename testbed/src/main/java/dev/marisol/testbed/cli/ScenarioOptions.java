@@ -4,7 +4,11 @@ import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ShippedScenarios;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
@@ -24,9 +28,14 @@ public final class ScenarioOptions {
     return overrides.loadDocument(pathOrName);
   }
 
-  /** See {@link OverrideOptions#resolveForMachine}. */
+  /** See {@link OverrideOptions#sizeForMachine}. */
   public Scenario resolveForMachine(PrintWriter out) {
     return overrides.resolveForMachine(loadDocument(), out);
+  }
+
+  /** Returns the scenario's file; nothing for a shipped name. */
+  List<Path> listInputFiles() {
+    return Stream.of(Path.of(pathOrName)).filter(Files::isRegularFile).toList();
   }
 
   OverrideOptions getOverrides() {

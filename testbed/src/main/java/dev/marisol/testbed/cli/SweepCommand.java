@@ -3,11 +3,12 @@ package dev.marisol.testbed.cli;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.run.JobPool;
-import dev.marisol.testbed.run.OutputDirectory;
+import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulatedRunner;
 import dev.marisol.testbed.sweep.Axis;
+import dev.marisol.testbed.sweep.CellFiles;
 import dev.marisol.testbed.sweep.MapConfirmer;
 import dev.marisol.testbed.sweep.MapFiles;
 import dev.marisol.testbed.sweep.MapSummary;
@@ -97,12 +98,24 @@ final class SweepCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     SweepPlan plan = createPlan();
+    plan.document().describeRateCsv().ifPresent(out::println);
     SweepPlan simulatedPlan =
         scenarioOptions.getOverrides().hasScale() ? plan : plan.withReducedScale();
     Scenario scenario = simulatedPlan.document().resolve();
     int jobCount = batch.getJobCount();
-    Path directory = output.createDirectory(scenario.name() + "-sweep");
-    OutputDirectory.archiveEntries(directory, List.of(MapFiles.JSON_FILE, MapFiles.HTML_FILE));
+    try (LockedDirectory directory =
+        LockedDirectory.acquire(output.createDirectory(scenario.name() + "-sweep"))) {
+      directory.archiveEntries(
+          List.of(MapFiles.JSON_FILE, MapFiles.HTML_FILE, CellFiles.DIRECTORY_NAME),
+          scenarioOptions.listInputFiles());
+      return runSweep(plan, simulatedPlan, jobCount, directory.getPath());
+    }
+  }
+
+  private int runSweep(SweepPlan plan, SweepPlan simulatedPlan, int jobCount, Path directory)
+      throws IOException, InterruptedException {
+    PrintWriter out = spec.commandLine().getOut();
+    Scenario scenario = simulatedPlan.document().resolve();
     out.printf(
         "%s: simulating %s against %s at scale %s, %d at a time. Output: %s%n",
         scenario.name(), plan.x().key(), plan.y().key(), scenario.scale(), jobCount, directory);
@@ -110,7 +123,9 @@ final class SweepCommand implements Callable<Integer> {
         new RunClassifier(new SimulatedRunner(), directory, !completesRuns);
     VulnerabilityMap map;
     try (JobPool jobs = new JobPool(jobCount)) {
-      map = new Sweep(simulatedPlan, simulation, jobs, this::printProgress).computeMap();
+      map =
+          new Sweep(simulatedPlan, simulation, jobs, new CellFiles(directory), this::printProgress)
+              .computeMap();
     }
     MapFiles.writeFiles(map, directory);
     new MapSummary(map).printSummary(out);

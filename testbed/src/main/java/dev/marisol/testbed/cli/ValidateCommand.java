@@ -5,7 +5,9 @@ import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioShrinker;
+import dev.marisol.testbed.scenario.Variant;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -37,13 +39,16 @@ final class ValidateCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     PrintWriter out = spec.commandLine().getOut();
+    ScenarioDocument document = scenarioOptions.loadDocument();
+    document.describeRateCsv().ifPresent((printsYaml ? spec.commandLine().getErr() : out)::println);
+    Variant.readVariants(document).forEach(variant -> variant.document().resolve());
     if (printsYaml) {
       out.print(scenarioOptions.resolveForMachine(spec.commandLine().getErr()).yaml());
       return ExitStatus.EXPECTED;
     }
     // This reports the size that a run would have here, or refuses the scenario as a run would.
     scenarioOptions.resolveForMachine(out);
-    Scenario scenario = scenarioOptions.loadDocument().resolve();
+    Scenario scenario = document.resolve();
     Prediction prediction = Prediction.of(scenario);
     printPrediction(scenario, prediction, out);
     printWarnings(scenario, prediction, out);

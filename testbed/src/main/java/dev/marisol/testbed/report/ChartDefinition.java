@@ -3,12 +3,13 @@ package dev.marisol.testbed.report;
 import dev.marisol.checker.result.Figure;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * What one chart shows of every run.
  *
- * @param lines the first is drawn solid and the second dashed
+ * @param lines drawn solid, dashed and dotted, in this order
  */
 record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
 
@@ -21,10 +22,40 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
   }
 
   /** One figure; {@code label} is empty if it is the chart's only one. */
-  record Line(String label, Figure figure) {}
+  record Line(String label, Figure figure) {
+    /** A simulated tier without a capacity takes no time, so its utilization says nothing. */
+    private static final Set<Figure> UNMEASURED_IF_ZERO =
+        Set.of(Figure.GATEWAY_UTILIZATION, Figure.BOOKING_UTILIZATION, Figure.CACHE_UTILIZATION);
+
+    boolean hasData(double value) {
+      return Double.isFinite(value) && !(value == 0 && UNMEASURED_IF_ZERO.contains(figure));
+    }
+  }
 
   private static final List<ChartDefinition> CHAIN_CHARTS =
       List.of(
+          new ChartDefinition(
+              "Gateway utilization",
+              "Busy share of the gateways",
+              Axis.PERCENT,
+              Figure.GATEWAY_UTILIZATION),
+          new ChartDefinition(
+              "Booking tier utilization",
+              "Busy share of the booking nodes",
+              Axis.PERCENT,
+              Figure.BOOKING_UTILIZATION),
+          new ChartDefinition(
+              "Cache tier utilization",
+              "Busy share of the cache nodes",
+              Axis.PERCENT,
+              Figure.CACHE_UTILIZATION),
+          new ChartDefinition(
+              "Store utilization",
+              "Busy share of the store's workers",
+              Axis.PERCENT,
+              List.of(
+                  new Line("mean", Figure.STORE_UTILIZATION),
+                  new Line("busiest shard", Figure.BUSIEST_SHARD_UTILIZATION))),
           new ChartDefinition(
               "Cache hit ratio",
               "Share of reads that a cache answered",
@@ -47,13 +78,6 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
               "Mean wait of the queries that were served",
               Axis.LOG_MILLIS,
               Figure.STORE_QUEUE_DELAY_MS),
-          new ChartDefinition(
-              "Store utilization",
-              "Busy share of the store's workers",
-              Axis.PERCENT,
-              List.of(
-                  new Line("mean", Figure.STORE_UTILIZATION),
-                  new Line("busiest shard", Figure.BUSIEST_SHARD_UTILIZATION))),
           new ChartDefinition(
               "Cache refill against headroom",
               "Fills/s, and the measured store capacity that other work leaves",
@@ -80,6 +104,11 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
               Axis.PERCENT,
               Figure.GOODPUT),
           new ChartDefinition(
+              "Goodput of bookings",
+              "The same for bookings, or a service's critical requests, alone",
+              Axis.PERCENT,
+              Figure.BOOKING_GOODPUT),
+          new ChartDefinition(
               "Load",
               "Original requests/s, and attempts/s with resends",
               Axis.COUNT,
@@ -98,6 +127,20 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
   /** The charts of a cluster that is up, for which there is no rider history. */
   static final List<ChartDefinition> LIVE_CHARTS =
       prependCharts(
+          new ChartDefinition(
+              "Answered and failed requests",
+              "Replies/s of the gateways; a failure is any 503 or 504",
+              Axis.COUNT,
+              List.of(
+                  new Line("answered", Figure.GATEWAY_ANSWER_RATE),
+                  new Line("failed", Figure.GATEWAY_FAILURE_RATE))),
+          new ChartDefinition(
+              "Latency",
+              "Mean time from a request's arrival at a gateway to its reply",
+              Axis.LOG_MILLIS,
+              List.of(
+                  new Line("answered", Figure.GATEWAY_ANSWER_LATENCY_MS),
+                  new Line("failed", Figure.GATEWAY_FAILURE_LATENCY_MS))),
           new ChartDefinition(
               "Load and sheds",
               "Requests/s at the gateways, and refusals/s for overload at all tiers",

@@ -39,9 +39,14 @@ final class DetailTables {
         .toList();
   }
 
+  /** The counts of a run with an incomplete history would read as if little was lost. */
+  private Table.Builder createBuilder() {
+    return new Table.Builder(runs, result -> result.loss().complete());
+  }
+
   private Table createPeriodTable(String title, Function<RunResult.Periods, Figures> selector) {
     Function<RunResult, Figures> period = selector.compose(RunResult::periods);
-    Table.Builder table = new Table.Builder(runs);
+    Table.Builder table = createBuilder();
     for (PeriodRow row : PeriodRow.ALL) {
       table.addRow(
           row.label(), result -> row.format().apply(period.apply(result).get(row.figure())));
@@ -74,7 +79,7 @@ final class DetailTables {
   }
 
   private Table createCauseTable() {
-    Table.Builder table = new Table.Builder(runs);
+    Table.Builder table = createBuilder();
     for (LossCause cause : LossCause.values()) {
       table.addRow(
           formatName(cause),
@@ -88,14 +93,14 @@ final class DetailTables {
   }
 
   private Table createShardTable() {
-    Table.Builder table = new Table.Builder(runs);
-    addShardRows(table, result -> result.loss().shards(), DetailTables::formatLoss);
-    table.addRow("Least popular keys", result -> formatLoss(result.loss().leastPopularKeys()));
+    Table.Builder table = createBuilder();
+    addShardRows(table, result -> result.loss().shards(), DetailTables::formatShare);
+    table.addRow("Least popular keys", result -> formatShare(result.loss().leastPopularKeys()));
     return table.build("Lost requests by shard and popularity");
   }
 
   private Table createGapTable() {
-    Table.Builder table = new Table.Builder(runs);
+    Table.Builder table = createBuilder();
     addShardRows(table, result -> result.chain().longestBookingGapMs(), Formats::formatMillis);
     table.addRow("Elections, all shards", result -> formatCount(result.chain().elections()));
     return table.build("Longest time without an answered booking");
@@ -114,12 +119,12 @@ final class DetailTables {
     }
   }
 
-  private static String formatLoss(RunResult.LossShare loss) {
+  private static String formatShare(RunResult.LossShare loss) {
     return formatCount(loss.lostRequests()) + " (" + formatPercent(loss.getRatio()) + ")";
   }
 
   private Table createRefusalTable() {
-    Table.Builder table = new Table.Builder(runs);
+    Table.Builder table = createBuilder();
     table.addRow("Rider attempts", result -> formatCount(result.loss().attemptCount()));
     table.addRow("Refusal latency, median", result -> formatMillis(result.refusals().medianMs()));
     table.addRow("Refusal latency, p99", result -> formatMillis(result.refusals().p99Ms()));
@@ -127,12 +132,14 @@ final class DetailTables {
     table.addRow("Late failures", result -> formatCount(result.refusals().lateFailures()));
     table.addRow(
         "Exempt late failures", result -> formatCount(result.refusals().exemptLateFailures()));
+    table.addRow(
+        "Superseded attempts", result -> formatCount(result.refusals().supersededAttempts()));
     table.addRow("Highest age_ms", result -> formatCount(result.safety().maxAgeMs()));
     return table.build("Refusals");
   }
 
   private Table createStoreTable() {
-    Table.Builder table = new Table.Builder(runs);
+    Table.Builder table = createBuilder();
     table.addRow(
         "Attempts per request, worst 10 s",
         result -> formatNumber(result.amplification().perRequest(), 2, ""));
@@ -159,7 +166,7 @@ final class DetailTables {
   }
 
   private Table createCacheTable() {
-    Table.Builder table = new Table.Builder(runs);
+    Table.Builder table = createBuilder();
     List<String> nodes =
         runs.stream()
             .flatMap(run -> run.result().chain().emptiedCaches().stream())
@@ -203,7 +210,7 @@ final class DetailTables {
   }
 
   private Table createTestbedTable() {
-    Table.Builder table = new Table.Builder(runs);
+    Table.Builder table = createBuilder();
     table.addRow(
         "Generator lag, maximum", result -> formatMillis(result.chain().maxGeneratorLagMs()));
     table.addRow(

@@ -9,13 +9,16 @@ import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.samples.ClusterSamples;
 import dev.marisol.checker.samples.NodeFigures;
+import dev.marisol.checker.samples.SampledMetric;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The report's charts for the last five minutes of a cluster that is up. Thread-safe. */
 public final class LivePage {
   private static final int RETAINED_SECONDS = 300;
+
+  private static final int STATUS_SECONDS = 2;
 
   private final RunDescription run;
   private final ClusterSamples samples;
@@ -60,25 +63,37 @@ public final class LivePage {
         LongStream.range(firstSecond, endSecond)
             .mapToObj(second -> figures.measureInterval(Interval.createSecond(second)))
             .toList();
-    String activeFaults =
-        faults.stream()
-            .filter(fault -> fault.overlaps(nowNanos, nowNanos))
-            .map(Fault::getLabel)
-            .collect(Collectors.joining(", "));
+    LiveStatus status =
+        new LiveStatus(
+            run,
+            figures.measureInterval(
+                Interval.createEndingAt(endSecond * Nanos.SECOND, STATUS_SECONDS * Nanos.SECOND)),
+            listSilentNodes(nowNanos),
+            faults.stream()
+                .filter(fault -> fault.overlaps(nowNanos, nowNanos))
+                .map(Fault::getLabel)
+                .toList());
+    List<Band> bands = faults.stream().map(fault -> Band.fromFault(fault, 0)).toList();
     return new Page(
         true,
         run.scenario(),
+        "",
         Headline.describeSettings(List.of(run)),
-        "The chain is up with controls %s. %s."
-            .formatted(
-                run.controls(),
-                activeFaults.isEmpty() ? "No fault is active" : "Active faults: " + activeFaults),
+        status.describeStatus(),
         Timelines.create(
             ChartDefinition.LIVE_CHARTS,
             firstSecond,
-            List.of(new Timelines.Source(run.controls(), timeline, faults))),
+            List.of(new Timelines.Source("chain", timeline, bands))),
+        List.of(status.createCard()),
         List.of(),
         List.of(),
         List.of());
+  }
+
+  private List<String> listSilentNodes(long nowNanos) {
+    return IntStream.range(0, run.nodes().size())
+        .filter(node -> !samples.getSeries(node, SampledMetric.REQUESTS).isSampledAt(nowNanos))
+        .mapToObj(node -> run.nodes().get(node).name())
+        .toList();
   }
 }

@@ -2,7 +2,6 @@ package dev.marisol.testbed.report;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.marisol.checker.result.PromiseResult;
-import dev.marisol.checker.result.Verdict;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -15,21 +14,36 @@ import java.util.Objects;
  * {@code report.js} inserts every string as a text node, so no name can become markup.
  *
  * @param live whether the page polls {@code data.json} for new content
+ * @param ranking empty unless the runs are variants
  */
 record Page(
     boolean live,
     String scenario,
+    String description,
     List<String> settings,
     String headline,
     Timelines timelines,
     List<RunCard> runs,
+    List<Ranking.Row> ranking,
     List<PromiseRow> promises,
     List<Table> tables) {
 
   private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
 
-  /** One run's verdict and main figures; {@code problems} explain a nonzero exit status. */
-  record RunCard(String label, Verdict verdict, List<KeyFigure> figures, List<String> problems) {}
+  /**
+   * One run's state and main figures.
+   *
+   * @param state the verdict, or the state of a cluster that is up
+   * @param overrides those that not all runs have
+   * @param problems the reasons for a nonzero exit status
+   */
+  record RunCard(
+      String label,
+      int colorIndex,
+      String state,
+      List<String> overrides,
+      List<KeyFigure> figures,
+      List<String> problems) {}
 
   record KeyFigure(String label, String value) {}
 

@@ -7,6 +7,9 @@ import dev.marisol.checker.result.RunResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Builds the content of {@code report.html} from checked runs. */
 final class ReportPage {
@@ -15,24 +18,46 @@ final class ReportPage {
   static Page createPage(List<LabelledRun> runs) {
     List<RunDescription> descriptions = runs.stream().map(run -> run.result().run()).toList();
     List<Timelines.Source> sources =
-        runs.stream()
-            .map(
-                run ->
-                    new Timelines.Source(
-                        run.label(), run.result().timeline(), run.result().faults()))
+        IntStream.range(0, runs.size())
+            .mapToObj(index -> createSource(runs.get(index), index))
             .toList();
+    List<Integer> colors =
+        RunColors.assignIndexes(descriptions.stream().map(RunDescription::controls).toList());
+    List<String> sharedOverrides = new ArrayList<>(runs.get(0).notes().overrides());
+    runs.forEach(run -> sharedOverrides.retainAll(run.notes().overrides()));
     return new Page(
         false,
         Headline.describeScenarios(descriptions),
-        Headline.describeSettings(descriptions),
+        runs.stream()
+            .map(run -> run.notes().description())
+            .distinct()
+            .collect(Collectors.joining(" ")),
+        Stream.concat(
+                Headline.describeSettings(descriptions).stream(),
+                sharedOverrides.stream().filter(override -> !override.matches("(scale|seed)=.*")))
+            .toList(),
         Headline.describeVerdicts(runs),
         Timelines.create(ChartDefinition.RUN_CHARTS, 0, sources),
-        runs.stream().map(ReportPage::createCard).toList(),
+        IntStream.range(0, runs.size())
+            .mapToObj(index -> createCard(runs.get(index), colors.get(index), sharedOverrides))
+            .toList(),
+        Ranking.createRows(runs),
         Arrays.stream(Promise.values()).map(promise -> createPromiseRow(promise, runs)).toList(),
         DetailTables.createTables(runs));
   }
 
-  private static Page.RunCard createCard(LabelledRun run) {
+  private static Timelines.Source createSource(LabelledRun run, int runIndex) {
+    return new Timelines.Source(
+        run.label(),
+        run.result().timeline(),
+        Stream.concat(
+                run.result().faults().stream().map(fault -> Band.fromFault(fault, runIndex)),
+                run.result().actions().stream().map(action -> Band.fromAction(action, runIndex)))
+            .toList());
+  }
+
+  private static Page.RunCard createCard(
+      LabelledRun run, int colorIndex, List<String> sharedOverrides) {
     RunResult result = run.result();
     List<String> problems = new ArrayList<>();
     for (Assertion assertion : Assertion.assessRun(result)) {
@@ -43,10 +68,16 @@ final class ReportPage {
     problems.addAll(result.invalidReasons());
     return new Page.RunCard(
         run.label(),
-        result.verdict(),
+        colorIndex,
+        Formats.formatName(result.verdict()),
+        run.notes().overrides().stream()
+            .filter(override -> !sharedOverrides.contains(override))
+            .toList(),
         List.of(
-            new Page.KeyFigure("lost requests", Formats.formatCount(result.loss().lostRequests())),
-            new Page.KeyFigure("lost bookings", Formats.formatCount(result.loss().lostBookings())),
+            new Page.KeyFigure(
+                "lost requests", Formats.formatLoss(result, result.loss().lostRequests())),
+            new Page.KeyFigure(
+                "lost bookings", Formats.formatLoss(result, result.loss().lostBookings())),
             new Page.KeyFigure("recovery time", formatRecoveryTime(result)),
             new Page.KeyFigure(
                 "final goodput",

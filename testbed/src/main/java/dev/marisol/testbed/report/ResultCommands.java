@@ -1,6 +1,7 @@
 package dev.marisol.testbed.report;
 
 import dev.marisol.checker.RunChecker;
+import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -62,18 +63,21 @@ public final class ResultCommands {
 
   private static int reportWithTimelines(
       List<LabelledRun> runs, @Nullable Path outputDirectory, PrintWriter out) throws IOException {
-    if (outputDirectory != null) {
-      Files.createDirectories(outputDirectory);
+    if (outputDirectory == null) {
+      return reportRuns(runs, null, out);
+    }
+    try (LockedDirectory directory = LockedDirectory.acquire(outputDirectory)) {
+      directory.archiveReport();
       for (int index = 0; index < runs.size(); index++) {
         TimelineFile.writeFile(
             outputDirectory.resolve("timeline-" + index + ".csv"), runs.get(index).result());
       }
+      return reportRuns(runs, outputDirectory, out);
     }
-    return reportRuns(runs, outputDirectory, out);
   }
 
   private static LabelledRun checkRun(RunFinder.FoundRun found) throws IOException {
-    return new LabelledRun(found.label(), RunChecker.checkRun(found.directories()));
+    return new LabelledRun(found.label(), RunChecker.checkRun(found.directories()), found.notes());
   }
 
   private static int reportRuns(

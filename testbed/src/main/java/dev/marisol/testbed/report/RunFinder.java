@@ -3,12 +3,14 @@ package dev.marisol.testbed.report;
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.HistoryFormatException;
+import dev.marisol.testbed.run.RunNotes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -16,10 +18,14 @@ import java.util.stream.Stream;
 final class RunFinder {
 
   /** A run's label, and its directory from each host. */
-  record FoundRun(String label, List<Path> directories) {}
+  record FoundRun(String label, List<Path> directories, RunNotes notes) {}
 
   /** The event logs of one run; the first was found in or below {@code source}. */
-  private record LogGroup(Path source, List<EventLog> logs) {
+  private record LogGroup(Path source, List<EventLog> logs, RunNotes notes) {
+    String getName() {
+      return Objects.requireNonNullElse(notes.variant(), getRun().controls());
+    }
+
     RunDescription getRun() {
       return logs.get(0).run();
     }
@@ -33,11 +39,9 @@ final class RunFinder {
   /** Ways to label a run, shortest first. The last is used unless an earlier one is unambiguous. */
   private static final List<Function<LogGroup, String>> LABEL_FORMATS =
       List.of(
-          group -> group.getRun().controls(),
+          LogGroup::getName,
           group ->
-              group.source().toAbsolutePath().normalize().getFileName()
-                  + ": "
-                  + group.getRun().controls(),
+              group.source().toAbsolutePath().normalize().getFileName() + ": " + group.getName(),
           group -> String.valueOf(group.logs().get(0).file().getParent()));
 
   private RunFinder() {}
@@ -46,12 +50,13 @@ final class RunFinder {
     List<LogGroup> groups = new ArrayList<>();
     for (Path source : sources) {
       for (EventLog log : findLogs(source)) {
+        RunNotes notes = RunNotes.readFrom(log.file().resolveSibling(""));
         groups.stream()
             .filter(group -> group.isMissingHostOf(log))
             .findFirst()
             .ifPresentOrElse(
                 group -> group.logs().add(log),
-                () -> groups.add(new LogGroup(source, new ArrayList<>(List.of(log)))));
+                () -> groups.add(new LogGroup(source, new ArrayList<>(List.of(log)), notes)));
       }
     }
     Function<LogGroup, String> format =
@@ -67,7 +72,8 @@ final class RunFinder {
                     group.logs().stream()
                         .map(log -> log.file().resolveSibling(""))
                         .distinct()
-                        .toList()))
+                        .toList(),
+                    group.notes()))
         .toList();
   }
 

@@ -1,7 +1,5 @@
 package dev.marisol.testbed.report;
 
-import dev.marisol.checker.events.Fault;
-import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Figures;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,18 +8,17 @@ import java.util.List;
  * The charts of a page, on one time axis.
  *
  * @param firstSecond the start of the second that the first value of each series describes
- * @param bands the faults of all runs, which are shaded
+ * @param bands the faults and actions of all runs, which the page numbers from 1
  */
 record Timelines(long firstSecond, int secondCount, List<Band> bands, List<Chart> charts) {
 
   /** The input from one run: its figures for each second. */
-  record Source(String label, List<Figures> timeline, List<Fault> faults) {}
-
-  record Band(String label, double startSeconds, double endSeconds) {}
+  record Source(String label, List<Figures> timeline, List<Band> bands) {}
 
   record Chart(String title, String note, ChartDefinition.Axis axis, List<Series> series) {}
 
-  record Series(String label, int runIndex, boolean dashed, List<Double> values) {}
+  /** {@code lineIndex} selects the dash pattern. */
+  record Series(String label, int runIndex, int lineIndex, List<Double> values) {}
 
   /** Charts {@code sources}, leaving out each series and chart that has no data. */
   static Timelines create(
@@ -29,21 +26,11 @@ record Timelines(long firstSecond, int secondCount, List<Band> bands, List<Chart
     return new Timelines(
         firstSecond,
         sources.stream().mapToInt(source -> source.timeline().size()).max().orElse(0),
-        sources.stream()
-            .flatMap(source -> source.faults().stream())
-            .map(Timelines::createBand)
-            .toList(),
+        Band.mergeRuns(sources.stream().flatMap(source -> source.bands().stream()).toList()),
         definitions.stream()
             .map(definition -> createChart(definition, sources))
             .filter(chart -> !chart.series().isEmpty())
             .toList());
-  }
-
-  private static Band createBand(Fault fault) {
-    return new Band(
-        fault.getLabel(),
-        Nanos.toSeconds((double) fault.startNanos()),
-        Nanos.toSeconds((double) fault.endNanos()));
   }
 
   private static Chart createChart(ChartDefinition definition, List<Source> sources) {
@@ -53,10 +40,10 @@ record Timelines(long firstSecond, int secondCount, List<Band> bands, List<Chart
       for (ChartDefinition.Line line : definition.lines()) {
         List<Double> values =
             source.timeline().stream().map(row -> row.get(line.figure())).toList();
-        if (values.stream().anyMatch(Double::isFinite)) {
+        if (values.stream().anyMatch(line::hasData)) {
           String label =
               line.label().isEmpty() ? source.label() : source.label() + ": " + line.label();
-          series.add(new Series(label, runIndex, definition.lines().indexOf(line) > 0, values));
+          series.add(new Series(label, runIndex, definition.lines().indexOf(line), values));
         }
       }
     }

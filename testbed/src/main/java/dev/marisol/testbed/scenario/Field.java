@@ -71,6 +71,16 @@ record Field(String path, Value value) {
     return findText().orElseThrow(() -> createError("must be text"));
   }
 
+  String readLine(int maxLength) {
+    String line = readText();
+    if (line.isBlank()
+        || line.length() > maxLength
+        || line.chars().anyMatch(Character::isISOControl)) {
+      throw createError("must be one line of 1 to " + maxLength + " characters");
+    }
+    return line;
+  }
+
   boolean readBoolean() {
     return switch (findText().orElse("").toLowerCase(Locale.ROOT)) {
       case "true" -> true;

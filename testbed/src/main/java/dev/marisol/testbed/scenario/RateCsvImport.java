@@ -2,13 +2,19 @@ package dev.marisol.testbed.scenario;
 
 import dev.marisol.testbed.scenario.csv.RateCsv;
 import dev.marisol.testbed.scenario.csv.RateCsvException;
+import dev.marisol.testbed.scenario.csv.RateUnit;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.text.NumberFormat;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces {@code workload.rate_csv} by its points, so that the document is self-contained. */
@@ -50,13 +56,34 @@ final class RateCsvImport {
     return new Field("", root);
   }
 
+  /** States what was read, so that a wrong column or unit is noticed; empty without a file. */
+  static Optional<String> describeFile(Field document, Path directory) {
+    Field section = document.get("workload").get("rate_csv");
+    if (section.get("file").isAbsent()) {
+      return Optional.empty();
+    }
+    List<RateCsv.Row> rows = readRows(section, directory);
+    RateCsv.Row peak = Collections.max(rows, Comparator.comparingDouble(RateCsv.Row::rate));
+    NumberFormat format = NumberFormat.getNumberInstance(Locale.ROOT);
+    return Optional.of(
+        "Read %s: %s rows, span %s s, peak %s requests/s at %s s."
+            .formatted(
+                section.get("file").readText(),
+                format.format(rows.size()),
+                format.format(rows.get(rows.size() - 1).elapsed().toMillis() / 1000.0),
+                format.format(peak.rate()),
+                format.format(peak.elapsed().toMillis() / 1000.0)));
+  }
+
   private static List<RateCsv.Row> readRows(Field section, Path directory) {
+    Field unit = section.get("rate_unit");
     Field separator = section.get("decimal_separator");
     RateCsv.Options options =
         new RateCsv.Options(
             readOptionalText(section.get("time_column")),
             readOptionalText(section.get("rate_column")),
             readOptionalText(section.get("time_format")),
+            unit.isAbsent() ? null : unit.readEnum(RateUnit.class),
             separator.isAbsent() ? null : separator.readChoice(List.of(".", ",")).charAt(0),
             ScenarioReader.MAX_PROFILE_POINTS);
     Field file = section.get("file");

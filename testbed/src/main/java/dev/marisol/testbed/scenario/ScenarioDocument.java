@@ -28,7 +28,16 @@ public final class ScenarioDocument {
   /** The directory against which the document's relative paths resolve. */
   private final Path directory;
 
+  /** The YAML text of each value that was set after loading, by path. */
+  private final Map<String, String> overrides;
+
   private ScenarioDocument(Value root, String defaultName, Path directory) {
+    this(root, defaultName, directory, Map.of());
+  }
+
+  private ScenarioDocument(
+      Value root, String defaultName, Path directory, Map<String, String> overrides) {
+    this.overrides = overrides;
     this.root = new Field("", root).readMapping();
     this.defaultName = defaultName;
     this.directory = directory;
@@ -81,8 +90,33 @@ public final class ScenarioDocument {
    * @param origin the source that an error about this value names
    */
   public ScenarioDocument withValue(String path, String yaml, String origin) {
-    Value changed = KeyPaths.replaceValue(root, path, parseValue(yaml, origin));
-    return new ScenarioDocument(changed, defaultName, directory);
+    return withValue(path, parseValue(yaml, origin));
+  }
+
+  ScenarioDocument withValue(String path, Value value) {
+    Map<String, String> changedOverrides = new LinkedHashMap<>(overrides);
+    changedOverrides.remove(path);
+    changedOverrides.put(path, YamlCodec.formatInline(value));
+    return new ScenarioDocument(
+        KeyPaths.replaceValue(root, path, value), defaultName, directory, changedOverrides);
+  }
+
+  ScenarioDocument withoutVariants() {
+    Value none = new Value.Sequence(DEFAULTS_ORIGIN, List.of());
+    return new ScenarioDocument(
+        root.withEntry("variants", none), defaultName, directory, overrides);
+  }
+
+  /** Returns each change since loading as {@code KEY=VALUE}, in the order of the changes. */
+  public List<String> listOverrides() {
+    return overrides.entrySet().stream()
+        .map(entry -> entry.getKey() + "=" + entry.getValue())
+        .toList();
+  }
+
+  /** States the rows, span and peak of {@code workload.rate_csv}; empty without one. */
+  public Optional<String> describeRateCsv() {
+    return RateCsvImport.describeFile(getRootField(), directory);
   }
 
   /** Returns the document without its listed and random faults. */

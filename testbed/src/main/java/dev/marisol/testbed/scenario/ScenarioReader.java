@@ -13,7 +13,7 @@ import java.util.List;
 final class ScenarioReader {
   static final double MIN_SCALE = 0.001;
   static final double MAX_RATE = 10_000_000;
-  static final int MAX_PROFILE_POINTS = 10_000;
+  static final int MAX_PROFILE_POINTS = 100_000;
   static final int MAX_NODES = 2_000;
 
   private static final int FORMAT_VERSION = 1;
@@ -44,7 +44,7 @@ final class ScenarioReader {
     Workload workload = readWorkload(root.get("workload"));
     Field description = root.get("description");
     return new Scenario(
-        readName(root.get("name")),
+        root.get("name").readLine(MAX_NAME_LENGTH),
         description.isAbsent() ? "" : description.readText(),
         root.get("seed").readLong(Long.MIN_VALUE, Long.MAX_VALUE),
         root.get("duration").readDuration(Duration.ofSeconds(1)),
@@ -66,16 +66,6 @@ final class ScenarioReader {
         ControlKeysReader.readParameters(root.get("control_parameters")),
         ControlKeysReader.readExpectations(root.get("expect")),
         YamlCodec.format(root.value()));
-  }
-
-  private static String readName(Field field) {
-    String name = field.readText();
-    if (name.isBlank()
-        || name.length() > MAX_NAME_LENGTH
-        || name.chars().anyMatch(Character::isISOControl)) {
-      throw field.createError("must be one line of 1 to " + MAX_NAME_LENGTH + " characters");
-    }
-    return name;
   }
 
   private static Topology readTopology(Field section) {

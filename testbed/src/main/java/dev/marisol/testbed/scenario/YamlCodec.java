@@ -1,6 +1,8 @@
 package dev.marisol.testbed.scenario;
 
+import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.apache.commons.io.IOUtils;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.DumperOptions.FlowStyle;
 import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
@@ -26,11 +29,15 @@ import org.yaml.snakeyaml.resolver.Resolver;
 
 /** Converts between YAML text and {@link Value} trees, within limits of size and nesting. */
 final class YamlCodec {
-  private static final int MAX_CHARACTERS = 2 << 20;
+  private static final int MAX_CHARACTERS = 8 << 20;
+
+  /** The parser's time is quadratic in the length of a token, which a line bounds. */
+  private static final int MAX_LINE_LENGTH = 1 << 20;
+
   private static final int MAX_DEPTH = 8;
 
   /** Bounds the tree after aliases are expanded. */
-  private static final int MAX_VALUES = 100_000;
+  private static final int MAX_VALUES = 400_000;
 
   private static final Resolver RESOLVER = new Resolver();
 
@@ -46,7 +53,7 @@ final class YamlCodec {
     LoaderOptions options = new LoaderOptions();
     options.setCodePointLimit(MAX_CHARACTERS);
     try {
-      Node root = new Yaml(options).compose(reader);
+      Node root = new Yaml(options).compose(new StringReader(readText(reader, originOfLine)));
       return root == null
           ? new Value.Absent(originOfLine.apply(1))
           : new YamlCodec(originOfLine).toValue(root, 0);
@@ -61,20 +68,45 @@ final class YamlCodec {
                   e.getProblemMark().get_snippet()),
           e);
     } catch (YAMLException e) {
-      if (e.getCause() instanceof CharacterCodingException) {
-        throw new ScenarioException(originOfLine.apply(1) + ": a scenario must be UTF-8 text", e);
-      }
+
       throw new ScenarioException(originOfLine.apply(1) + ": invalid YAML: " + e.getMessage(), e);
     }
   }
 
+  private static String readText(Reader reader, IntFunction<String> originOfLine) {
+    StringWriter text = new StringWriter();
+    try {
+      IOUtils.copyLarge(reader, text, 0, MAX_CHARACTERS + 1L);
+    } catch (CharacterCodingException e) {
+      throw new ScenarioException(originOfLine.apply(1) + ": a scenario must be UTF-8 text", e);
+    } catch (IOException e) {
+      throw new ScenarioException(originOfLine.apply(1) + ": cannot be read: " + e, e);
+    }
+    if (text.getBuffer().length() > MAX_CHARACTERS
+        || text.toString().lines().anyMatch(line -> line.length() > MAX_LINE_LENGTH)) {
+      throw new ScenarioException(
+          "%s: a scenario must have at most %d characters, and %d in one line"
+              .formatted(originOfLine.apply(1), MAX_CHARACTERS, MAX_LINE_LENGTH));
+    }
+    return text.toString();
+  }
+
   static String format(Value value) {
+    return format(value, FlowStyle.BLOCK);
+  }
+
+  /** Returns one line, as {@code --set} takes it. */
+  static String formatInline(Value value) {
+    return format(value, FlowStyle.FLOW).strip();
+  }
+
+  private static String format(Value value, FlowStyle style) {
     DumperOptions options = new DumperOptions();
     options.setSplitLines(false);
     options.setIndicatorIndent(2);
     options.setIndentWithIndicator(true);
     StringWriter text = new StringWriter();
-    new Yaml(options).serialize(toNode(value, FlowStyle.BLOCK), text);
+    new Yaml(options).serialize(toNode(value, style), text);
     return text.toString();
   }
 

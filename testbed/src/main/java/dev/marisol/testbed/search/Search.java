@@ -1,6 +1,7 @@
 package dev.marisol.testbed.search;
 
 import dev.marisol.testbed.run.JobPool;
+import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -37,9 +38,11 @@ public final class Search {
 
   /** Returns the results, the worst first. */
   public List<IncidentResult> run(Path outputDirectory) throws IOException, InterruptedException {
-    SearchFiles files = new SearchFiles(outputDirectory);
+
     SearchPrinter printer = new SearchPrinter(runner.controls(), runner.baseline(), out);
-    try (JobPool jobs = new JobPool(options.jobCount())) {
+    try (LockedDirectory directory = LockedDirectory.acquire(outputDirectory);
+        JobPool jobs = new JobPool(options.jobCount())) {
+      SearchFiles files = new SearchFiles(directory);
       List<Trial> trials = runIncidents(jobs);
       List<IncidentResult> results = trials.stream().map(Trial::result).toList();
       SearchSummary summary =

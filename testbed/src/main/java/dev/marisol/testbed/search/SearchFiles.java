@@ -1,7 +1,7 @@
 package dev.marisol.testbed.search;
 
 import dev.marisol.testbed.cluster.JsonFiles;
-import dev.marisol.testbed.run.OutputDirectory;
+import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.MinimalYaml;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
@@ -17,9 +17,9 @@ final class SearchFiles {
 
   private final Path directory;
 
-  SearchFiles(Path directory) throws IOException {
-    this.directory = directory;
-    OutputDirectory.archiveEntries(directory, List.of(SUMMARY_FILE, INCIDENT_DIRECTORY));
+  SearchFiles(LockedDirectory output) throws IOException {
+    directory = output.getPath();
+    output.archiveEntries(List.of(SUMMARY_FILE, INCIDENT_DIRECTORY), List.of());
     Files.createDirectory(directory.resolve(INCIDENT_DIRECTORY));
   }
 

@@ -6,25 +6,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where an axis first leaves the stable region, seen from its stable end.
  *
- * @param stable the last value that is stable for every seed; null if neither end is stable
+ * @param stable the last value that is stable for every seed; null if there is none
  * @param unstable the next value; null if the whole axis is stable
  */
 public record Boundary(@Nullable Double stable, @Nullable Double unstable) {
   /**
-   * Searches {@code samples}, in ascending order, from the lower end unless only the upper is
-   * stable.
+   * Returns the upper edge of the first stable range of {@code cells}, which are in ascending
+   * order, or its lower edge if it reaches the upper end.
    */
-  static Boundary findIn(List<Sample> samples) {
-    int lastIndex = samples.size() - 1;
-    boolean descends = !samples.get(0).isAlwaysStable() && samples.get(lastIndex).isAlwaysStable();
-    Double stable = null;
-    for (int step = 0; step <= lastIndex; step++) {
-      Sample sample = samples.get(descends ? lastIndex - step : step);
-      if (!sample.isAlwaysStable()) {
-        return new Boundary(stable, sample.value());
-      }
-      stable = sample.value();
+  static Boundary findIn(List<MapCell> cells) {
+    int start = (int) cells.stream().takeWhile(cell -> !cell.isAlwaysStable()).count();
+    if (start == cells.size()) {
+      return new Boundary(null, cells.get(0).value());
     }
-    return new Boundary(stable, null);
+    int end = start + (int) cells.stream().skip(start).takeWhile(MapCell::isAlwaysStable).count();
+    if (end < cells.size()) {
+      return new Boundary(cells.get(end - 1).value(), cells.get(end).value());
+    }
+    return start == 0
+        ? new Boundary(cells.get(end - 1).value(), null)
+        : new Boundary(cells.get(start).value(), cells.get(start - 1).value());
   }
 }

@@ -16,21 +16,21 @@ final class BoundarySearch {
   private static final int COARSE_SAMPLE_COUNT = 5;
 
   private final Axis axis;
-  private final DoubleFunction<CompletableFuture<Sample>> sampler;
+  private final DoubleFunction<CompletableFuture<MapCell>> sampler;
 
-  BoundarySearch(Axis axis, DoubleFunction<CompletableFuture<Sample>> sampler) {
+  BoundarySearch(Axis axis, DoubleFunction<CompletableFuture<MapCell>> sampler) {
     this.axis = axis;
     this.sampler = sampler;
   }
 
   /** Completes with every sample taken, in ascending order of value. */
-  CompletableFuture<List<Sample>> searchAxis() {
-    List<CompletableFuture<Sample>> coarse =
+  CompletableFuture<List<MapCell>> searchAxis() {
+    List<CompletableFuture<MapCell>> coarse =
         axis.listValues(COARSE_SAMPLE_COUNT).stream().map(sampler::apply).toList();
-    List<CompletableFuture<List<Sample>>> parts =
+    List<CompletableFuture<List<MapCell>>> parts =
         new ArrayList<>(List.of(JobPool.collectAll(coarse)));
     for (int index = 1; index < coarse.size(); index++) {
-      CompletableFuture<Sample> upper = coarse.get(index);
+      CompletableFuture<MapCell> upper = coarse.get(index);
       parts.add(
           coarse
               .get(index - 1)
@@ -39,7 +39,7 @@ final class BoundarySearch {
     return mergeParts(parts);
   }
 
-  private CompletableFuture<List<Sample>> bisectInterval(Sample low, Sample high) {
+  private CompletableFuture<List<MapCell>> bisectInterval(MapCell low, MapCell high) {
     OptionalDouble midpoint = axis.findMidpoint(low.value(), high.value());
     if (low.findWorstRegion() == high.findWorstRegion() || midpoint.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
@@ -55,14 +55,14 @@ final class BoundarySearch {
                         bisectInterval(middle, high))));
   }
 
-  private static CompletableFuture<List<Sample>> mergeParts(
-      List<CompletableFuture<List<Sample>>> parts) {
+  private static CompletableFuture<List<MapCell>> mergeParts(
+      List<CompletableFuture<List<MapCell>>> parts) {
     return JobPool.collectAll(parts)
         .thenApply(
             lists ->
                 lists.stream()
                     .flatMap(List::stream)
-                    .sorted(Comparator.comparingDouble(Sample::value))
+                    .sorted(Comparator.comparingDouble(MapCell::value))
                     .toList());
   }
 }

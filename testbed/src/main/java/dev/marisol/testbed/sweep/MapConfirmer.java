@@ -69,9 +69,9 @@ public record MapConfirmer(
   public Confirmation confirmPoint(Point point) throws IOException, InterruptedException {
     List<Long> seeds = simulatedPlan.seeds();
     long worstSeed = seeds.get(0);
-    PointClassifier.Outcome simulatedOutcome = simulatePoint(point, worstSeed);
+    PointClassifier.Classification simulatedOutcome = simulatePoint(point, worstSeed);
     for (long seed : seeds.subList(1, seeds.size())) {
-      PointClassifier.Outcome outcome = simulatePoint(point, seed);
+      PointClassifier.Classification outcome = simulatePoint(point, seed);
       if (outcome.violatedSafety()
           || (!simulatedOutcome.violatedSafety()
               && outcome.region().compareTo(simulatedOutcome.region()) > 0)) {
@@ -80,7 +80,7 @@ public record MapConfirmer(
       }
     }
     Scenario real = machineSizing.apply(realPlan.createPoint(point.x(), point.y(), worstSeed));
-    PointClassifier.Outcome realOutcome =
+    PointClassifier.Classification realOutcome =
         processes.classifyPoint(real, ControlSet.parse(point.controls()));
     return new Confirmation(
         point.controls(),
@@ -92,7 +92,7 @@ public record MapConfirmer(
         simulatedOutcome.violatedSafety() || realOutcome.violatedSafety());
   }
 
-  private PointClassifier.Outcome simulatePoint(Point point, long seed)
+  private PointClassifier.Classification simulatePoint(Point point, long seed)
       throws IOException, InterruptedException {
     return simulation.classifyPoint(
         simulatedPlan.createPoint(point.x(), point.y(), seed).resolve(),

@@ -6,6 +6,7 @@ import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Row;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class MapPage {
 
   private final VulnerabilityMap map;
   private final MapSummary summary;
+  private final List<String> cellSections = new ArrayList<>();
 
   MapPage(VulnerabilityMap map) {
     this.map = map;
@@ -29,6 +31,7 @@ final class MapPage {
   String renderPage() throws IOException {
     List<String> confirmations =
         map.confirmations().stream().map(summary::describeConfirmation).toList();
+    String panels = map.panels().stream().map(this::renderPanel).collect(Collectors.joining());
     Map<String, String> values =
         Map.of(
             "scenario",
@@ -38,7 +41,9 @@ final class MapPage {
             "method",
             escapeHtml4(summary.describeMethod()),
             "panels",
-            map.panels().stream().map(this::renderPanel).collect(Collectors.joining()),
+            panels,
+            "cells",
+            String.join("", cellSections),
             "confirmations",
             confirmations.isEmpty()
                 ? ""
@@ -76,9 +81,9 @@ final class MapPage {
   private String renderRow(Row row) {
     StringBuilder bands = new StringBuilder();
     StringBuilder markers = new StringBuilder();
-    List<Sample> samples = row.samples();
+    List<MapCell> samples = row.samples();
     for (int index = 0; index < samples.size(); index++) {
-      Sample sample = samples.get(index);
+      MapCell sample = samples.get(index);
       double start = (samples.get(Math.max(0, index - 1)).value() + sample.value()) / 2;
       bands.append(
           "<i class=\"%s\" style=\"left:%s\"></i>"
@@ -90,10 +95,22 @@ final class MapPage {
                   .map(Region::getName)
                   .collect(Collectors.joining(", "));
       markers.append(
-          "<b style=\"left:%s\" title=\"%s\"></b>"
-              .formatted(formatPosition(sample.value()), escapeHtml4(tooltip)));
+          "<a href=\"#cell-%d\" style=\"left:%s\" title=\"%s\"></a>"
+              .formatted(
+                  cellSections.size(), formatPosition(sample.value()), escapeHtml4(tooltip)));
+      cellSections.add(
+          "<aside id=\"cell-%d\">%s, %s. <a href=\"%s\">Scenario of the worst seed</a><code>%s</code></aside>\n"
+              .formatted(
+                  cellSections.size(),
+                  escapeHtml4(MapSummary.formatSetting(map.y(), row.y())),
+                  escapeHtml4(tooltip),
+                  sample.scenario(),
+                  escapeHtml4(sample.command())));
     }
-    if (row.y() == map.ownY() && map.ownX() >= map.x().min() && map.ownX() <= map.x().max()) {
+    if (map.hasOwnValues()
+        && row.y() == map.ownY()
+        && map.ownX() >= map.x().min()
+        && map.ownX() <= map.x().max()) {
       markers.append(
           "<b class=\"own\" style=\"left:"
               + formatPosition(map.ownX())

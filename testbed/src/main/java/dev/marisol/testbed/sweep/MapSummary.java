@@ -51,6 +51,9 @@ public record MapSummary(VulnerabilityMap map) {
     VulnerabilityMap.RunCounts counts = map.runCounts();
     return "Simulated at scale %s; values are before scaling. Each point is the worst of seeds %s."
             .formatted(map.scale(), map.seeds())
+        + (map.overrides().isEmpty()
+            ? ""
+            : " Every run has " + String.join(", ", map.overrides()) + ".")
         + " Of %d runs, %d stopped early and were not checked for safety, %d were invalid and %d"
             .formatted(
                 counts.total(), counts.stoppedEarly(), counts.invalid(), counts.violatedSafety())
@@ -64,7 +67,9 @@ public record MapSummary(VulnerabilityMap map) {
             panel ->
                 "controls %s the chain %s"
                     .formatted(panel.controls(), describeBoundary(map.x(), panel.safeLoad())))
-        .collect(Collectors.joining("; with ", "With ", "."));
+        .collect(
+            Collectors.joining(
+                "; with ", "At " + formatSetting(map.y(), map.ownY()) + ", with ", "."));
   }
 
   List<String> listFindings(Panel panel) {
@@ -87,11 +92,22 @@ public record MapSummary(VulnerabilityMap map) {
           "Hidden capacity, with the load lowered %d s after the trigger: %s."
               .formatted(
                   SweepPlan.COLLAPSE_HOLD_TIME.toSeconds(),
-                  describeBoundary(map.x(), panel.hiddenCapacity())));
+                  describeHiddenCapacity(panel.hiddenCapacity())));
     } else if (variesLoad) {
       findings.add("Hidden capacity: not measured, since the scenario itself is not vulnerable.");
     }
     return findings;
+  }
+
+  /** The search has a range of its own, from a very low load to the scenario's. */
+  private String describeHiddenCapacity(Boundary boundary) {
+    if (boundary.stable() == null) {
+      return "does not recover even at "
+          + formatSetting(map.x(), Objects.requireNonNull(boundary.unstable()));
+    }
+    return boundary.unstable() == null
+        ? "recovers at every load up to " + formatSetting(map.x(), boundary.stable())
+        : describeBoundary(map.x(), boundary);
   }
 
   static String formatSetting(Axis axis, double value) {
@@ -107,17 +123,18 @@ public record MapSummary(VulnerabilityMap map) {
       return "recovers at %s but not at %s"
           .formatted(formatSetting(axis, stable), axis.formatLabel(unstable));
     }
-    if (stable != null) {
-      return "recovers over the whole range, up to " + formatSetting(axis, stable);
-    }
-    return "does not recover even at " + formatSetting(axis, Objects.requireNonNull(unstable));
+    return "%s from %s to %s"
+        .formatted(
+            stable != null ? "recovers over the whole range" : "recovers at no point",
+            formatSetting(axis, axis.min()),
+            axis.formatLabel(axis.max()));
   }
 
   private String drawRow(Row row) {
     StringBuilder symbols = new StringBuilder();
     for (int column = 0; column < COLUMN_COUNT; column++) {
       double x = map.x().min() + (map.x().max() - map.x().min()) * (column + 0.5) / COLUMN_COUNT;
-      Sample nearest =
+      MapCell nearest =
           Collections.min(
               row.samples(), Comparator.comparingDouble(sample -> Math.abs(sample.value() - x)));
       symbols.append(

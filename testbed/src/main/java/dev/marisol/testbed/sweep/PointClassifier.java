@@ -13,8 +13,8 @@ public interface PointClassifier {
    * @param stoppedEarly whether the run ended before the checker could check its promises
    * @param violatedSafety whether the checker found a safety promise violated
    */
-  record Outcome(Region region, boolean stoppedEarly, boolean violatedSafety) {}
+  record Classification(Region region, boolean stoppedEarly, boolean violatedSafety) {}
 
-  Outcome classifyPoint(Scenario scenario, ControlSet controls)
+  Classification classifyPoint(Scenario scenario, ControlSet controls)
       throws IOException, InterruptedException;
 }

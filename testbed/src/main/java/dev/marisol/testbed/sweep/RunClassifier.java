@@ -26,7 +26,7 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
     implements PointClassifier {
 
   @Override
-  public Outcome classifyPoint(Scenario scenario, ControlSet controls)
+  public Classification classifyPoint(Scenario scenario, ControlSet controls)
       throws IOException, InterruptedException {
     Path directory = OutputDirectory.createUnique(outputDirectory, "point");
     Path runDirectory = Files.createDirectory(directory.resolve(controls.name()));
@@ -34,17 +34,17 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
     EarlyStop earlyStop = new EarlyStop(scenario);
     runner.run(scenario, controls, runDirectory, stopsEarly ? earlyStop : ProgressListener.SILENT);
     Optional<Region> earlyRegion = earlyStop.findRegion();
-    Outcome outcome =
+    Classification outcome =
         earlyRegion.isPresent()
-            ? new Outcome(earlyRegion.get(), true, false)
-            : toOutcome(RunChecker.checkRun(List.of(runDirectory)));
+            ? new Classification(earlyRegion.get(), true, false)
+            : classifyResult(RunChecker.checkRun(List.of(runDirectory)));
     if (outcome.region() != Region.INVALID && !outcome.violatedSafety()) {
       PathUtils.deleteDirectory(directory);
     }
     return outcome;
   }
 
-  private static Outcome toOutcome(RunResult result) {
+  private static Classification classifyResult(RunResult result) {
     Region region =
         switch (result.verdict()) {
           case RECOVERED -> Region.STABLE;
@@ -60,6 +60,6 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
             .anyMatch(
                 entry ->
                     entry.getKey().isSafety() && entry.getValue().status() == PromiseStatus.FAIL);
-    return new Outcome(region, false, violatedSafety);
+    return new Classification(region, false, violatedSafety);
   }
 }

@@ -8,6 +8,7 @@ import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Row;
 import dev.marisol.testbed.sweep.VulnerabilityMap.RunCounts;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ public final class Sweep {
   private final SweepPlan plan;
   private final PointClassifier classifier;
   private final JobPool jobs;
+  private final CellFiles cellFiles;
   private final Consumer<RunCounts> progressListener;
   private RunCounts runCounts = RunCounts.NONE;
 
@@ -27,10 +29,12 @@ public final class Sweep {
       SweepPlan plan,
       PointClassifier classifier,
       JobPool jobs,
+      CellFiles cellFiles,
       Consumer<RunCounts> progressListener) {
     this.plan = plan;
     this.classifier = classifier;
     this.jobs = jobs;
+    this.cellFiles = cellFiles;
     this.progressListener = progressListener;
   }
 
@@ -49,6 +53,8 @@ public final class Sweep {
         plan.y(),
         plan.getOwnValue(plan.x()),
         plan.getOwnValue(plan.y()),
+        plan.hasOwnValues(),
+        plan.document().listOverrides(),
         getRunCounts(),
         panels,
         List.of());
@@ -105,23 +111,35 @@ public final class Sweep {
                     : notApplicable);
   }
 
-  private CompletableFuture<Sample> samplePoint(
+  private CompletableFuture<MapCell> samplePoint(
       ControlSet controls, double value, LongFunction<ScenarioDocument> documentOfSeed) {
     List<CompletableFuture<Region>> regions =
         plan.seeds().stream()
             .map(seed -> jobs.submitJob(() -> classifyRun(documentOfSeed.apply(seed), controls)))
             .toList();
-    return JobPool.collectAll(regions).thenApply(regionsBySeed -> new Sample(value, regionsBySeed));
+    return JobPool.collectAll(regions)
+        .thenCompose(
+            regionsBySeed -> {
+              long worstSeed =
+                  plan.seeds().get(regionsBySeed.indexOf(Collections.max(regionsBySeed)));
+              return jobs.submitJob(
+                  () ->
+                      cellFiles.writeCell(
+                          value,
+                          regionsBySeed,
+                          documentOfSeed.apply(worstSeed).resolve(),
+                          controls));
+            });
   }
 
   private Region classifyRun(ScenarioDocument document, ControlSet controls)
       throws IOException, InterruptedException {
-    PointClassifier.Outcome outcome = classifier.classifyPoint(document.resolve(), controls);
+    PointClassifier.Classification outcome = classifier.classifyPoint(document.resolve(), controls);
     countRun(outcome);
     return outcome.region();
   }
 
-  private synchronized void countRun(PointClassifier.Outcome outcome) {
+  private synchronized void countRun(PointClassifier.Classification outcome) {
     runCounts = runCounts.add(outcome);
     progressListener.accept(runCounts);
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a sweep varies. Axis values are in the units of the scenario file, before scaling.
@@ -102,6 +103,12 @@ public record SweepPlan(
   /** Returns the scenario's own value of {@code axis}, or its upper bound if it has none. */
   double getOwnValue(Axis axis) {
     return findOwnValue(document, axis.key(), axis.unit()).orElse(axis.max());
+  }
+
+  /** Returns whether the scenario has a value for both axes, and so a position on the map. */
+  boolean hasOwnValues() {
+    return Stream.of(x, y)
+        .allMatch(axis -> findOwnValue(document, axis.key(), axis.unit()).isPresent());
   }
 
   static boolean isLoadKey(String key) {

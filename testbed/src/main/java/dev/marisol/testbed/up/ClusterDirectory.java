@@ -1,14 +1,11 @@
 package dev.marisol.testbed.up;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.cluster.JsonFiles;
+import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -19,7 +16,7 @@ final class ClusterDirectory implements Closeable {
   private static final int LAYOUT_VERSION = 1;
 
   private final Path path;
-  private final FileChannel lockFile;
+  private final LockedDirectory lock;
 
   /** The scenario values that give the stored bookings their meaning. */
   record DataLayout(
@@ -40,20 +37,14 @@ final class ClusterDirectory implements Closeable {
     }
   }
 
-  private ClusterDirectory(Path path, FileChannel lockFile) {
+  private ClusterDirectory(Path path, LockedDirectory lock) {
     this.path = path;
-    this.lockFile = lockFile;
+    this.lock = lock;
   }
 
-  /** Locks {@code path}, creating it if needed. The kernel drops the lock with this process. */
+  /** Locks {@code path}, creating it if needed. */
   static ClusterDirectory open(Path path) throws IOException {
-    FileChannel lockFile =
-        FileChannel.open(Files.createDirectories(path).resolve("up.lock"), CREATE, WRITE);
-    if (lockFile.tryLock() == null) {
-      lockFile.close();
-      throw new BadRequestException(path + " is in use by another marisol up");
-    }
-    ClusterDirectory directory = new ClusterDirectory(path, lockFile);
+    ClusterDirectory directory = new ClusterDirectory(path, LockedDirectory.acquire(path));
     directory.deleteAddresses();
     return directory;
   }
@@ -88,7 +79,7 @@ final class ClusterDirectory implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (lockFile) {
+    try (lock) {
       deleteAddresses();
     }
   }

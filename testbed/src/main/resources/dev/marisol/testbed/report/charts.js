@@ -2,26 +2,35 @@
 
 // Draws the charts of a page with uPlot, on one shared time axis.
 
-const RUN_COLOR_COUNT = 8;
-// Color 0 is for controls off, so that controls on has the same color in every report.
-let firstColorIndex = 1;
+const LINE_STYLES = [{name: 'solid', dash: []}, {name: 'dashed', dash: [5, 4]}, {name: 'dotted', dash: [2, 3]}];
 const AXIS_FONT = '12px system-ui, sans-serif';
 const compactFormat = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3});
 const fullFormat = new Intl.NumberFormat('en', {maximumFractionDigits: 1});
 
 const formatMillis = value =>
   value >= 1000 ? `${fullFormat.format(value / 1000)} s` : `${compactFormat.format(value)} ms`;
-const formatPercent = value => `${fullFormat.format(100 * value)}%`;
+const smallFormat = new Intl.NumberFormat('en', {maximumSignificantDigits: 2});
+const formatCount = value => (value < 1 ? smallFormat : fullFormat).format(value);
+
+/** The time range that the reader has zoomed to, or null. */
+let zoomRange = null;
+let plots = [];
+
+/** Adds decimals where one would round a loss to 100% or a success to 0%. */
+function formatPercent(value) {
+  const isNearBound = Math.min(value, Math.abs(1 - value)) < 0.001;
+  return `${Number((100 * value).toFixed(isNearBound ? 4 : 1))}%`;
+}
 
 // A logarithmic axis cannot show 0, so values under its floor are drawn at the floor.
 const AXES = {
   percent: {formatTick: formatPercent, formatValue: formatPercent, getRange: () => [0, 1.02]},
   count: {
     formatTick: compactFormat.format,
-    formatValue: fullFormat.format,
+    formatValue: formatCount,
     getRange: (plot, min, max) => [0, Math.max(4, max) * 1.08],
   },
-  log_count: createLogAxis(1, compactFormat.format, fullFormat.format),
+  log_count: createLogAxis(1, compactFormat.format, formatCount),
   log_millis: createLogAxis(0.1, formatMillis, formatMillis),
 };
 
@@ -36,49 +45,59 @@ function getColor(name) {
   return getComputedStyle(document.documentElement).getPropertyValue(name).trim();
 }
 
-function getRunColorName(runIndex) {
-  return `--run-${(firstColorIndex + runIndex) % RUN_COLOR_COUNT}`;
-}
+const getRunColorName = run => `--run-${run.color_index}`;
 
-/** Joins overlapping bands, such as the same fault in each run. */
-function mergeBands(bands) {
-  const merged = [];
-  for (const band of [...bands].sort((a, b) => a.start_seconds - b.start_seconds)) {
-    const last = merged.at(-1);
-    if (last && band.start_seconds <= last.end + 0.1) {
-      last.end = Math.max(last.end, band.end_seconds);
-      last.labels.add(band.label);
-    } else {
-      merged.push({start: band.start_seconds, end: band.end_seconds, labels: new Set([band.label])});
-    }
-  }
-  return merged;
-}
+/** Numbers the bands as the table of faults does. */
+const numberBands = bands => bands.map((band, index) =>
+  ({...band, number: index + 1, start: band.start_seconds, end: band.end_seconds ?? Infinity}));
 
-function drawBands(plot, bands, labelled) {
+/** Writes each band's label, or else its number, if it ends before the next band starts. */
+function drawBandLabels(plot, bands, toPixel) {
   const {ctx, bbox} = plot;
-  const ratio = uPlot.pxRatio;
-  const toPixel = seconds =>
-    Math.min(Math.max(plot.valToPos(seconds, 'x', true), bbox.left), bbox.left + bbox.width);
-  let freeLabelPixel = 0;
-  ctx.save();
-  ctx.font = `${12 * ratio}px system-ui, sans-serif`;
-  ctx.textAlign = 'left';
-  ctx.textBaseline = 'bottom';
+  const gap = 3 * uPlot.pxRatio;
+  const groups = [];
   for (const band of bands) {
-    if (band.end < plot.scales.x.min || band.start > plot.scales.x.max) continue;
+    const group = groups.at(-1);
+    if (group && toPixel(band.start) - toPixel(group[0].start) < gap) group.push(band);
+    else groups.push([band]);
+  }
+  groups.forEach((group, index) => {
+    const left = toPixel(group[0].start);
+    const width = toPixel(groups[index + 1]?.[0].start ?? Infinity) - left - gap;
+    const text = [
+      group.map(band => `${band.number} ${band.label}`).join(', '),
+      group.map(band => band.number).join(','),
+    ].find(candidate => ctx.measureText(candidate).width <= width);
+    ctx.fillStyle = getColor(group[0].action ? '--action' : '--band-edge');
+    ctx.fillText(text ?? '', left, bbox.top - gap);
+  });
+}
+
+function drawBands(plot, allBands, labelled) {
+  const {ctx, bbox, scales} = plot;
+  const ratio = uPlot.pxRatio;
+  const toPixel = seconds => plot.valToPos(Math.min(Math.max(seconds, scales.x.min), scales.x.max), 'x', true);
+  const bands = allBands.filter(band => band.end >= scales.x.min && band.start <= scales.x.max);
+  ctx.save();
+  for (const band of bands) {
     const left = toPixel(band.start);
-    ctx.fillStyle = getColor('--band');
+    ctx.fillStyle = getColor(band.action ? '--action-band' : '--band');
     ctx.fillRect(left, bbox.top, toPixel(band.end) - left, bbox.height);
-    ctx.fillStyle = getColor('--band-edge');
-    ctx.fillRect(left, bbox.top, ratio, bbox.height);
-    if (labelled && left >= freeLabelPixel) {
-      const label = [...band.labels].join(', ');
-      ctx.fillText(label, left, bbox.top - 3 * ratio);
-      freeLabelPixel = left + ctx.measureText(label).width + 8 * ratio;
-    }
+    ctx.fillStyle = getColor(band.action ? '--action' : '--band-edge');
+    ctx.fillRect(left, bbox.top, (band.action ? 2 : 1) * ratio, bbox.height);
+  }
+  if (labelled) {
+    ctx.font = `${12 * ratio}px system-ui, sans-serif`;
+    ctx.textAlign = 'left';
+    ctx.textBaseline = 'bottom';
+    drawBandLabels(plot, bands, toPixel);
   }
   ctx.restore();
+}
+
+function describeSecond(second, bands) {
+  const labels = bands.filter(band => band.start < second + 1 && band.end >= second).map(band => band.label);
+  return [`${second} s`, ...new Set(labels)].join(', ');
 }
 
 /** Returns uPlot's columns. A value describes a whole second and is drawn at its middle. */
@@ -90,7 +109,8 @@ function createColumns(timelines, chart) {
   return [times, ...chart.series.map(toColumn)];
 }
 
-function createPlot(container, timelines, chart, leading) {
+function createPlot(container, timelines, chart, runs, leading) {
+  const content = {chart, bands: numberBands(timelines.bands)};
   const axis = AXES[chart.axis];
   const axisStyle = {
     font: AXIS_FONT,
@@ -107,34 +127,49 @@ function createPlot(container, timelines, chart, leading) {
     width: container.clientWidth,
     height,
     padding: [leading ? 20 : 10, 14, 0, 0],
-    cursor: {y: false, sync: {key: 'time'}},
-    scales: {x: {time: false, range: (plot, min, max) => [Math.floor(min), Math.ceil(max)]}, y: {distr: axis.floor ? 3 : 1, range: axis.getRange}},
+    cursor: {y: false, sync: {key: 'time'}, drag: {setScale: false}},
+    scales: {x: {time: false, range: (plot, min, max) => zoomRange ?? [Math.floor(min), Math.ceil(max)]}, y: {distr: axis.floor ? 3 : 1, range: axis.getRange}},
     axes: [
       {...axisStyle, size: 28, space: 64, values: formatTicks(seconds => `${seconds} s`)},
       {...axisStyle, ...logStyle, size: 58, values: formatTicks(axis.formatTick)},
     ],
     series: [
-      {label: ' ', value: (plot, value) => (value == null ? '' : `${Math.floor(value)} s`)},
-      ...chart.series.map(series => ({
+      {label: ' ', value: (plot, value) => (value == null ? '' : describeSecond(Math.floor(value), content.bands))},
+      ...chart.series.map((series, index) => ({
         label: series.label,
-        stroke: () => getColor(getRunColorName(series.run_index)),
-        width: series.dashed ? 1.5 : 2,
-        dash: series.dashed ? [5, 4] : [],
+        stroke: () => getColor(getRunColorName(runs[series.run_index])),
+        width: series.line_index > 0 ? 1.5 : 2,
+        dash: LINE_STYLES[series.line_index].dash,
         points: {show: false},
-        value: (plot, value) => (value == null ? '' : axis.formatValue(value)),
+        value: (plot, drawnValue, seriesIndex, second) =>
+          (drawnValue == null ? '' : axis.formatValue(content.chart.series[index].values[second])),
       })),
     ],
-    legend: {markers: {dash: (plot, index) => (chart.series[index - 1]?.dashed ? 'dashed' : 'solid')}},
-    hooks: {drawAxes: [plot => drawBands(plot, plot.faultBands ?? [], leading)]},
+    legend: {markers: {dash: (plot, index) => LINE_STYLES[chart.series[index - 1]?.line_index ?? 0].name}},
+    hooks: {drawAxes: [plot => drawBands(plot, content.bands, leading)], setSelect: [zoomToSelection]},
   }, createColumns(timelines, chart), container);
-  plot.faultBands = mergeBands(timelines.bands);
+  plot.content = content;
+  plot.over.addEventListener('dblclick', () => setZoom(null));
   plot.resizeObserver = new ResizeObserver(() => plot.setSize({width: container.clientWidth, height}));
   plot.resizeObserver.observe(container);
   return plot;
 }
 
+function zoomToSelection(plot) {
+  const {left, width} = plot.select;
+  if (width > 0) setZoom([Math.floor(plot.posToVal(left, 'x')), Math.ceil(plot.posToVal(left + width, 'x'))]);
+}
+
+function setZoom(range) {
+  zoomRange = range;
+  for (const plot of plots) {
+    plot.setSelect({left: 0, width: 0}, false);
+    plot.setData(plot.data);
+  }
+}
+
 function updatePlot(plot, timelines, chart) {
-  plot.faultBands = mergeBands(timelines.bands);
+  Object.assign(plot.content, {chart, bands: numberBands(timelines.bands)});
   plot.setData(createColumns(timelines, chart));
 }
 

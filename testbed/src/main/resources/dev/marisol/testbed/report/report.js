@@ -2,7 +2,7 @@
 // Builds the page from its JSON content. Strings only ever become text nodes.
 
 const POLL_INTERVAL_MILLIS = 1000;
-let plots = [];
+const POLL_TIMEOUT_MILLIS = 3000;
 let plottedLayout = '';
 
 function createElement(tag, className, ...children) {
@@ -12,8 +12,8 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
-function setRunColor(element, runIndex) {
-  element.style.setProperty('--run', `var(${getRunColorName(runIndex)})`);
+function setRunColor(element, run) {
+  element.style.setProperty('--run', `var(${getRunColorName(run)})`);
   return element;
 }
 
@@ -27,21 +27,31 @@ function renderHeader(page) {
     createElement('span', setting === 'simulated' ? 'badge simulated' : 'badge', setting));
   fillSection('header',
     createElement('div', 'settings', createElement('strong', '', page.scenario), ...badges),
+    createElement('p', 'muted description', page.description),
     createElement('h1', '', page.headline));
 }
 
-function createCard(run, runIndex) {
+function createPromiseBadge({name, results}, runIndex) {
+  const {status, summary} = results[runIndex];
+  const badge = createElement('span', `badge ${status}`, `${name}: ${status.replaceAll('_', ' ')}`);
+  badge.title = summary;
+  return badge;
+}
+
+function createCard(run, runIndex, promises) {
   const figures = run.figures.map(({label, value}) =>
     createElement('div', '', createElement('dt', 'muted', label), createElement('dd', '', value)));
   const card = createElement('section', 'panel card',
-    createElement('header', '', createElement('h3', '', run.label), createBadge(run.verdict)),
-    createElement('dl', '', ...figures));
+    createElement('header', '', createElement('h3', '', run.label), createBadge(run.state)),
+    createElement('p', 'muted overrides', run.overrides.join(', ')),
+    createElement('dl', '', ...figures),
+    createElement('div', 'statuses', ...promises.map(promise => createPromiseBadge(promise, runIndex))));
   if (run.problems.length > 0) card.append(createList(run.problems));
-  return setRunColor(card, runIndex);
+  return setRunColor(card, run);
 }
 
 /** Updates the plots in place unless their series changed, so that the cursor stays. */
-function renderCharts(timelines) {
+function renderCharts({timelines, runs}) {
   const {charts} = timelines;
   const layout = JSON.stringify(charts.map(chart => [chart.title, chart.series.map(series => series.label)]));
   if (layout === plottedLayout) {
@@ -54,15 +64,37 @@ function renderCharts(timelines) {
   fillSection('charts', ...charts.map((chart, index) =>
     createElement('section', 'panel chart',
       createElement('h3', '', chart.title), createElement('p', 'muted', chart.note), containers[index])));
-  plots = charts.map((chart, index) => createPlot(containers[index], timelines, chart, index === 0));
+  plots = charts.map((chart, index) => createPlot(containers[index], timelines, chart, runs, index === 0));
+}
+
+const createRow = (tag, cells) => createElement('tr', '', ...cells.map(cell => createElement(tag, '', cell)));
+const createPanel = (className, rows) => createElement('div', 'panel scroll', createElement('table', className, ...rows));
+
+function renderRanking({ranking, runs}) {
+  const rows = ranking.map(({run_index: runIndex, cells}) =>
+    (runIndex < 0 ? createRow('th', cells) : setRunColor(createRow('td', cells), runs[runIndex])));
+  if (rows.length > 0) fillSection('ranking', createPanel('figures ranking', rows));
+}
+
+function renderBandTable({timelines, runs}) {
+  const rows = numberBands(timelines.bands).map(band => createRow('td', [
+    `${band.number}`,
+    band.action ? 'action' : 'fault',
+    band.label,
+    band.run_indexes.length === runs.length ? 'all' : band.run_indexes.map(index => runs[index].label).join(', '),
+    `${band.start.toFixed(1)} s`,
+    band.end === Infinity ? 'not ended' : `${band.end.toFixed(1)} s`,
+  ]));
+  const headings = createRow('th', ['number', 'kind', 'event', 'runs', 'start', 'end']);
+  fillSection('bands', ...(rows.length === 0 ? []
+    : [createElement('h2', '', 'Faults and actions'), createPanel('figures bands', [headings, ...rows])]));
 }
 
 function createTable(className, title, runs, rows) {
-  const headings = runs.map((run, index) => setRunColor(createElement('th', 'run', run.label), index));
-  const toRow = cells => createElement('tr', '', ...cells.map(cell => createElement('td', '', cell)));
-  return createElement('div', 'panel scroll',
-    createElement('table', className,
-      createElement('tr', '', createElement('th', '', title), ...headings), ...rows.map(toRow)));
+  const headings = runs.map(run => setRunColor(createElement('th', 'run', run.label), run));
+  
+  return createPanel(className,
+    [createElement('tr', '', createElement('th', '', title), ...headings), ...rows.map(cells => createRow('td', cells))]);
 }
 
 function createPromiseCell({status, summary, examples}) {
@@ -74,7 +106,7 @@ function createPromiseCell({status, summary, examples}) {
 }
 
 function renderResults({runs, promises, tables}) {
-  fillSection('cards', ...runs.map(createCard));
+  document.body.classList.toggle('many-runs', runs.length > 2);
   const promiseRows = promises.map(promise => [
     createElement('div', '', createElement('h3', '', promise.name), createElement('p', 'muted', promise.statement)),
     ...promise.results.map(createPromiseCell),
@@ -88,17 +120,21 @@ function renderResults({runs, promises, tables}) {
 async function pollPage(previous) {
   let page;
   try {
-    page = await (await fetch('data.json', {cache: 'no-store'})).json();
+    const response = await fetch('data.json', {cache: 'no-store', signal: AbortSignal.timeout(POLL_TIMEOUT_MILLIS)});
+    page = await response.json();
   } catch {
-    page = {...previous, headline: 'The cluster does not answer. These are its last figures.'};
+    const runs = previous.runs.map(run => ({...run, state: 'unknown'}));
+    page = {...previous, runs, headline: 'marisol up does not answer. These are its last figures.'};
   }
   renderPage(page);
 }
 
 function renderPage(page) {
-  firstColorIndex = page.runs[0]?.label.endsWith('off') ? 0 : 1;
   renderHeader(page);
-  renderCharts(page.timelines);
+  renderRanking(page);
+  fillSection('cards', ...page.runs.map((run, index) => createCard(run, index, page.promises)));
+  renderCharts(page);
+  renderBandTable(page);
   if (page.live) {
     setTimeout(pollPage, POLL_INTERVAL_MILLIS, page);
   } else {

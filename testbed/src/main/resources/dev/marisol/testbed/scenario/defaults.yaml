@@ -15,7 +15,7 @@ workload:
   riders: 2000000
   rate: 45000
   rate_profile: []
-  rate_csv: {file: null, time_column: null, rate_column: null, time_format: null, decimal_separator: null, speedup: 1}
+  rate_csv: {file: null, time_column: null, rate_column: null, time_format: null, rate_unit: null, decimal_separator: null, speedup: 1}
   rate_factor: 1
   booking_share: 0.01
   train_skew: 0.8
@@ -38,6 +38,7 @@ random_faults:
   max_duration: 5s
   types: [restart, flush, pause, partition, delay, slowdown, surge]
 
+variants: []
 # The empty mappings take keys of their own.
 control_parameters: {}
 expect: {}

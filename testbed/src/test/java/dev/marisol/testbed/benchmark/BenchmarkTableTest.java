@@ -8,10 +8,15 @@ import org.junit.jupiter.api.Test;
 
 class BenchmarkTableTest {
   private static RunRecord createRun(
-      long seed, boolean simulated, Double recoverySeconds, long lostRequests, long lostBookings) {
+      String scenario,
+      long seed,
+      boolean simulated,
+      Double recoverySeconds,
+      long lostRequests,
+      long lostBookings) {
     boolean recovered = recoverySeconds != null;
     return new RunRecord(
-        "surge",
+        scenario,
         "on",
         seed,
         1.0,
@@ -32,14 +37,22 @@ class BenchmarkTableTest {
     String table =
         BenchmarkTable.formatTable(
             List.of(
-                createRun(2, false, 0.5, 4_000, 1),
-                createRun(1, true, null, 900_000, 9_000),
-                createRun(2, true, 0.0, 1, 0),
-                createRun(1, false, 0.1, 10, 7)));
+                createRun("surge", 2, false, 0.5, 4_000, 1),
+                createRun("surge", 1, true, null, 900_000, 9_000),
+                createRun("surge", 2, true, 0.0, 1, 0),
+                createRun("surge", 1, false, 0.1, 10, 7)));
 
     assertThat(table.replaceAll(" +", " ").lines().skip(2))
         .containsExactly(
             "| surge | real, 43 nodes, scale 1.0 | on | 1,2 | 2 recovered | 4,000 | 7 | 0.5 | 0 | 12.0 | 9.0 | - | |",
             "| surge | simulated, 43 nodes, scale 1.0 | on | 1,2 | 1 collapsed, 1 recovered | 900,000 | 9,000 | - | 0 | 12.0 | 9.0 | - | recovery |");
+  }
+
+  @Test
+  void keepsMarkupInAScenarioNameAsText() {
+    assertThat(
+            BenchmarkTable.formatTable(
+                List.of(createRun("<b>[a](b) *c* `d` \\| e\n", 1, true, 0.0, 0, 0))))
+        .contains("| \\<b\\>\\[a\\](b) \\*c\\* \\`d\\` \\\\\\| e  |");
   }
 }

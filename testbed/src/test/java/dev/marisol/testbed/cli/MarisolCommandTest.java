@@ -2,6 +2,7 @@ package dev.marisol.testbed.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MarisolCommandTest {
   @TempDir Path directory;
@@ -63,6 +65,42 @@ class MarisolCommandTest {
     assertThat(runCommand("benchmark --from @out").out())
         .contains("1 recovered")
         .doesNotContain("collapsed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run bronson-retries --simulate", "sweep bronson-retries"})
+  void refusesAnOutputDirectoryThatIsInUse(String command) throws IOException {
+    try (LockedDirectory held = LockedDirectory.acquire(directory.resolve("out"))) {
+      Path result = Files.writeString(held.getPath().resolve("result.json"), "first");
+
+      Result second = runCommand(command + " --output @out");
+
+      assertThat(second.status()).isEqualTo(ExitStatus.BAD_INPUT);
+      assertThat(second.err()).contains("is in use by another marisol command");
+      assertThat(result).hasContent("first");
+    }
+  }
+
+  @Test
+  void refusesToReplaceItsInputFile() throws IOException {
+    Path input = Files.writeString(directory.resolve("scenario.yaml"), "seed: 5");
+
+    Result run = runCommand("run @scenario.yaml --simulate --output @. --set seed=6");
+
+    assertThat(run.status()).isEqualTo(ExitStatus.BAD_INPUT);
+    assertThat(run.err()).contains("would replace the input file");
+    assertThat(input).hasContent("seed: 5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"check", "compare"})
+  void reportArchivesAnEarlierOne(String command) throws IOException {
+    runCommand("run bronson-retries --simulate --controls on --output @out");
+    Files.writeString(directory.resolve("out/result.json"), "earlier");
+
+    assertThat(runCommand(command + " @out --output @out").status()).isZero();
+    assertThat(directory.resolve("out/previous/result.json")).hasContent("earlier");
+    assertThat(directory.resolve("out/on")).isDirectory();
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.marisol.testbed.report.RecordedRuns.Behavior;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -174,6 +175,20 @@ class ResultCommandsTest {
     assertThat(readResult(directory).get("runs"))
         .map(run -> run.get("label").asText() + " " + run.get("verdict").asText())
         .containsExactly("before: on collapsed", "after: on recovered");
+  }
+
+  @Test
+  void reportShowsNoLossFigureForARunWhoseHistoryIsMissing() throws IOException {
+    Files.delete(
+        RecordedRuns.writeRun(directory, "on", Behavior.COLLAPSE, null)
+            .resolve("riders-0.history"));
+
+    assertThat(ResultCommands.compareDirectories(List.of(directory), () -> directory, out))
+        .isEqualTo(3);
+    assertThat(directory.resolve("report.html"))
+        .content(StandardCharsets.UTF_8)
+        .contains("{\"label\":\"lost requests\",\"value\":\"-\"}")
+        .doesNotContain("Lost requests by shard");
   }
 
   @Test

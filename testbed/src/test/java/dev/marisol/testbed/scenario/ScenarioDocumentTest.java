@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -238,6 +240,31 @@ class ScenarioDocumentTest {
     assertThat(parseScenario(scenario.yaml())).isEqualTo(scenario);
     assertThatThrownBy(() -> ScenarioDocument.load(file.toString()).resolve())
         .hasMessageContaining("workload.rate_csv.file must be a readable CSV file");
+  }
+
+  @Test
+  void loadsAndReplaysADayAtOneRowPerSecond(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("day.csv"),
+            IntStream.range(0, 86_400)
+                .mapToObj(second -> second + "," + (10_000 + second % 500))
+                .collect(Collectors.joining("\n", "seconds,rps\n", "\n")));
+    ScenarioDocument document =
+        ScenarioDocument.parse("workload: {rate_csv: {speedup: 7}}", "test")
+            .withAssignment("workload.rate_csv.file=" + file);
+
+    assertThat(document.describeRateCsv().orElseThrow())
+        .endsWith("86,400 rows, span 86,399 s, peak 10,499 requests/s at 499 s.");
+    assertThat(parseScenario(document.resolve().yaml()).workload().rateProfile().points())
+        .hasSize(86_400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000_000, 30_000_000})
+  void refusesAHugeScalarBeforeParsingIt(int length) {
+    assertThatThrownBy(() -> parseScenario("description: " + "x".repeat(length)))
+        .hasMessageContaining("a scenario must have at most 8388608 characters");
   }
 
   @Test

@@ -32,7 +32,7 @@ class RunClassifierTest {
       assertThat(
               new RunClassifier(new SimulatedRunner(), directory, stopsEarly)
                   .classifyPoint(scenario, ControlSet.parse(controls)))
-          .isEqualTo(new PointClassifier.Outcome(expected, stopsEarly, false));
+          .isEqualTo(new PointClassifier.Classification(expected, stopsEarly, false));
     }
     assertThat(directory).isEmptyDirectory();
   }

@@ -26,23 +26,26 @@ class SweepTest {
   private static final ScenarioDocument DOCUMENT =
       ScenarioDocument.load("cache-restart").withAssignment("name='<i>${method}</i>'");
 
+  @TempDir Path outputDirectory;
+
   /**
    * Overloaded above 11 times the store's capacity. With controls off, vulnerable if rate times
    * trigger seconds exceeds 100,000 (80,000 for seed 2) and the final rate is above 3,000.
    */
-  private static PointClassifier.Outcome classifyByFormula(Scenario scenario, ControlSet controls) {
+  private static PointClassifier.Classification classifyByFormula(
+      Scenario scenario, ControlSet controls) {
     RateProfile profile = scenario.workload().rateProfile();
-    double rate = profile.getRate(0);
+    double rate = profile.getRate(0) / scenario.scale();
     double backlog = rate * (double) scenario.faults().get(0).duration().toMillis() / 1000;
     boolean collapses =
         controls.equals(ControlSet.OFF)
             && backlog > (scenario.seed() == 2 ? 80_000 : 100_000)
             && profile.getRate(Long.MAX_VALUE) > 3_000;
     Region region =
-        rate > 11 * scenario.store().capacity()
+        rate > 11 * scenario.store().capacity() / scenario.scale()
             ? Region.OVERLOADED
             : collapses ? Region.VULNERABLE : Region.STABLE;
-    return new PointClassifier.Outcome(region, true, false);
+    return new PointClassifier.Classification(region, true, false);
   }
 
   private static SweepPlan createPlan(Axis x) {
@@ -55,11 +58,11 @@ class SweepTest {
         List.of(1L, 2L));
   }
 
-  private static VulnerabilityMap computeMap(
-      SweepPlan plan, PointClassifier classifier, int threadCount)
+  private VulnerabilityMap computeMap(SweepPlan plan, PointClassifier classifier, int threadCount)
       throws IOException, InterruptedException {
     try (JobPool jobs = new JobPool(threadCount)) {
-      return new Sweep(plan, classifier, jobs, counts -> {}).computeMap();
+      return new Sweep(plan, classifier, jobs, new CellFiles(outputDirectory), counts -> {})
+          .computeMap();
     }
   }
 
@@ -103,7 +106,7 @@ class SweepTest {
     SweepPlan plan = createPlan(SweepPlan.createDefaultX(DOCUMENT));
     VulnerabilityMap map = computeMap(plan, SweepTest::classifyByFormula, 2);
     PointClassifier alwaysStable =
-        (scenario, controls) -> new PointClassifier.Outcome(Region.STABLE, false, false);
+        (scenario, controls) -> new PointClassifier.Classification(Region.STABLE, false, false);
     MapConfirmer confirmer =
         new MapConfirmer(
             plan, SweepTest::classifyByFormula, plan, alwaysStable, ScenarioDocument::resolve);
@@ -120,6 +123,40 @@ class SweepTest {
     assertThat(directory.resolve("sweep.html"))
         .content()
         .contains("&lt;i&gt;${method}&lt;/i&gt;", "overloaded in the simulation, stable on real");
+  }
+
+  @Test
+  void scenarioFileOfEachCellGivesItsRegion() throws Exception {
+    SweepPlan plan = createPlan(Axis.parse("workload.rate=16000..20000")).withReducedScale();
+    VulnerabilityMap map = computeMap(plan, SweepTest::classifyByFormula, 2);
+
+    assertThat(new MapSummary(map).describeMethod()).contains("scale=0.2", "cache.ttl=");
+    assertThat(map.panels().get(0).rows().get(1).samples())
+        .anyMatch(cell -> cell.regionsBySeed().equals(List.of(Region.STABLE, Region.VULNERABLE)))
+        .allSatisfy(
+            cell -> {
+              Path file = outputDirectory.resolve(cell.scenario());
+              Scenario scenario = ScenarioDocument.load(file.toString()).resolve();
+              assertThat(scenario.cache()).isEqualTo(plan.document().resolve().cache());
+              assertThat(classifyByFormula(scenario, plan.controls().get(0)).region())
+                  .isEqualTo(cell.findWorstRegion());
+              assertThat(cell.command()).endsWith(cell.scenario() + " --simulate --controls off");
+            });
+  }
+
+  @Test
+  void namesBothEndsAndDrawsNoRingForAKeyThatTheScenarioLacks() throws Exception {
+    VulnerabilityMap map =
+        computeMap(
+            createPlan(Axis.parse("booking.capacity=20000..40000")),
+            SweepTest::classifyByFormula,
+            2);
+
+    assertThat(new MapPage(map).renderPage())
+        .contains(
+            "off the chain recovers at no point from booking.capacity=20000 to 40,000",
+            "on the chain recovers over the whole range from booking.capacity=20000 to 40,000")
+        .doesNotContain("class=\"own\"");
   }
 
   @Test

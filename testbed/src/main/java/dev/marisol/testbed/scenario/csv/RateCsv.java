@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario.csv;
 
+import dev.marisol.testbed.scenario.Durations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,20 +10,16 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a series of time and request rate as Grafana or a spreadsheet exports it. */
 public final class RateCsv {
-  private static final Pattern TIME_HEADER =
-      Pattern.compile(
-          "(?i)(time|timestamp|date|datetime|date.time|elapsed|at|t|seconds|minutes)([ _(\\[].*)?");
-
-  /** The keys of {@code workload.rate_csv}; each null option is inferred from the file. */
+  /** The keys of {@code workload.rate_csv}; the file itself must settle each null option. */
   public record Options(
       @Nullable String timeColumn,
       @Nullable String rateColumn,
       @Nullable String timeFormat,
+      @Nullable RateUnit rateUnit,
       @Nullable Character decimalSeparator,
       int maxRows) {}
 
@@ -41,7 +38,7 @@ public final class RateCsv {
     int timeIndex = findTimeColumn(table, options.timeColumn());
     int rateIndex = findRateColumn(table, options.rateColumn(), timeIndex);
     // Grafana exports a missed scrape as an empty cell; the profile interpolates across it.
-    Predicate<List<Cell>> hasRate = row -> !NumberColumn.isMissing(row.get(rateIndex));
+    Predicate<List<Cell>> hasRate = row -> !RateColumn.isMissing(row.get(rateIndex));
     List<List<Cell>> rows =
         table.rows().stream()
             .filter(hasRate.or(row -> Table.isNumeric(row.get(timeIndex))))
@@ -56,8 +53,9 @@ public final class RateCsv {
     requireMonotonic(timeCells, times);
     Duration start = Collections.min(times);
     Iterator<Double> rates =
-        NumberColumn.parseRates(
-                table.header().get(rateIndex), rateCells, options.decimalSeparator())
+        new RateColumn(
+                table.header().get(rateIndex), options, () -> getBucketSeconds(timeCells, times))
+            .parseRates(rateCells)
             .iterator();
     List<Row> result = new ArrayList<>();
     for (int index = 0; index < rows.size(); index++) {
@@ -82,13 +80,27 @@ public final class RateCsv {
     }
   }
 
+  /** Refuses a gap, which could be a longer bucket as well as a missing one. */
+  private static double getBucketSeconds(List<Cell> cells, List<Duration> times) {
+    Duration bucket = times.get(1).minus(times.get(0));
+    for (int index = 2; index < times.size(); index++) {
+      if (!times.get(index).minus(times.get(index - 1)).equals(bucket)) {
+        throw new RateCsvException(
+            cells.get(index),
+            "is not %s from the row above; rate_unit per_row needs evenly spaced rows"
+                .formatted(Durations.format(bucket.abs())));
+      }
+    }
+    return bucket.abs().toMillis() / 1000.0;
+  }
+
   private static int findTimeColumn(Table table, @Nullable String name) {
     if (name != null) {
       return table.findColumn(name, "time_column");
     }
     List<Integer> columns = table.listFilledColumns();
     List<Integer> named =
-        columns.stream().filter(i -> TIME_HEADER.matcher(table.header().get(i)).matches()).toList();
+        columns.stream().filter(i -> TimeColumn.isTimeHeader(table.header().get(i))).toList();
     return named.isEmpty() ? columns.get(0) : requireOneColumn(table, named, "time_column");
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -32,6 +33,9 @@ record Table(List<String> header, List<List<Cell>> rows) {
   /** Starts with {@code #}, but is not a spreadsheet's error value such as {@code #DIV/0!}. */
   private static final Pattern COMMENT = Pattern.compile("#(?!N/A$|[A-Z/0]+[!?]$)");
 
+  private static final Pattern WORD_BOUNDARY =
+      Pattern.compile("(?<=[a-z])(?=[A-Z])|[-_.,()\\[\\] ]+");
+
   static Table read(Path file, int maxRows) throws IOException {
     if (!Files.isRegularFile(file) || Files.size(file) > MAX_BYTES) {
       throw new IOException(file + " is not a regular file of at most " + MAX_BYTES + " bytes");
@@ -53,6 +57,11 @@ record Table(List<String> header, List<List<Cell>> rows) {
         rows.subList(firstDataIndex, rows.size()).stream()
             .map(row -> fitToWidth(row, header.size()))
             .toList());
+  }
+
+  /** Returns the words of a header in lower case: {@code elapsedMs} is {@code elapsed ms}. */
+  static String splitWords(String header) {
+    return WORD_BOUNDARY.matcher(header).replaceAll(" ").strip().toLowerCase(Locale.ROOT);
   }
 
   static boolean isNumeric(Cell cell) {

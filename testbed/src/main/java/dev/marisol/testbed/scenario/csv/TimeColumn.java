@@ -21,30 +21,56 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a column of timestamps, clock times, epoch times or elapsed times. */
 final class TimeColumn {
   private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.,' ]*([eE]\\+?[0-9]+)?");
-  private static final Pattern HEADER_UNIT =
-      Pattern.compile("(?i)(?:.*[^a-z])?(?:(ms|milliseconds)|(min|mins|minutes)|(h|hours))[^a-z]*");
-  private static final Map<String, Long> MILLIS_PER_UNIT =
+  private static final Map<String, Duration> UNITS =
       Map.of(
-          "milliseconds", 1L,
-          "seconds", 1_000L,
-          "minutes", 60_000L,
-          "hours", 3_600_000L,
-          "days", 86_400_000L);
+          "nanoseconds", Duration.ofNanos(1),
+          "microseconds", Duration.ofNanos(1_000),
+          "milliseconds", Duration.ofMillis(1),
+          "seconds", Duration.ofSeconds(1),
+          "minutes", Duration.ofMinutes(1),
+          "hours", Duration.ofHours(1),
+          "days", Duration.ofDays(1));
 
-  /** As seconds this is the year 5138 and as milliseconds 1973, so it separates the two. */
-  private static final double MIN_EPOCH_MILLIS = 1e11;
+  private static final Map<String, String> UNITS_BY_ABBREVIATION =
+      Map.of(
+          "ns",
+          "nanoseconds",
+          "us",
+          "microseconds",
+          "ms",
+          "milliseconds",
+          "millis",
+          "milliseconds",
+          "s",
+          "seconds",
+          "sec",
+          "seconds",
+          "secs",
+          "seconds",
+          "min",
+          "minutes",
+          "mins",
+          "minutes",
+          "h",
+          "hours");
 
-  /** A spreadsheet's serial dates for the years 1995 to 2064. */
-  private static final double MIN_SERIAL_DAY = 35_000;
+  /** Words that say only that a column holds times. */
+  private static final Pattern NEUTRAL_WORDS =
+      Pattern.compile("\\b(time|timestamp|date|datetime|elapsed|offset|epoch|unix|at|in|t|ts)\\b");
 
-  private static final double MAX_SERIAL_DAY = 60_000;
+  /**
+   * Epoch seconds of the years 2001 to 2033. Such a time starts with 1 in every unit, so no date
+   * without separators, such as 20270108180000, is in the range.
+   */
+  private static final double MIN_EPOCH_SECONDS = 1e9;
+
+  private static final double MAX_EPOCH_SECONDS = 2e9;
 
   private static final List<String> DATE_PATTERNS =
       List.of(
@@ -66,18 +92,27 @@ final class TimeColumn {
 
   private TimeColumn() {}
 
+  /** Returns whether {@code header} has only words for time, or a unit of time. */
+  static boolean isTimeHeader(String header) {
+    return !header.isEmpty()
+        && (removeNeutralWords(header).isEmpty() || findHeaderUnit(header).isPresent());
+  }
+
   /** Returns each time relative to the first cell. */
   static List<Duration> parseTimes(String header, List<Cell> cells, RateCsv.Options options) {
     String format = options.timeFormat();
     if (format == null
         ? NUMBER.matcher(cells.get(0).text()).matches()
-        : MILLIS_PER_UNIT.containsKey(format)) {
+        : UNITS.containsKey(format)) {
       List<BigDecimal> numbers = NumberColumn.parseNumbers(cells, options.decimalSeparator());
-      String unit = format == null ? inferUnit(header, cells, numbers) : format;
-      BigDecimal unitMillis = BigDecimal.valueOf(Objects.requireNonNull(MILLIS_PER_UNIT.get(unit)));
+      Duration unit =
+          format == null
+              ? findHeaderUnit(header).orElseGet(() -> getEpochUnit(cells.get(0), numbers.get(0)))
+              : Objects.requireNonNull(UNITS.get(format));
+      // Rounded to milliseconds, since a spreadsheet's serial date is no more exact.
       return numbers.stream()
-          .map(number -> number.subtract(numbers.get(0)).multiply(unitMillis).doubleValue())
-          .map(millis -> Duration.ofMillis(Math.round(millis)))
+          .map(number -> toSeconds(number.subtract(numbers.get(0)), unit))
+          .map(seconds -> Duration.ofMillis(Math.round(1000 * seconds)))
           .toList();
     }
     return Interpretations.selectUnique(
@@ -90,20 +125,32 @@ final class TimeColumn {
             + " workload.rate_csv.time_format to a pattern such as \"dd/MM/yyyy HH:mm\" or \"HH:mm\"");
   }
 
-  private static String inferUnit(String header, List<Cell> cells, List<BigDecimal> numbers) {
-    Matcher unit = HEADER_UNIT.matcher(header);
-    if (unit.matches()) {
-      return unit.group(1) != null ? "milliseconds" : unit.group(2) != null ? "minutes" : "hours";
-    }
-    double first = numbers.get(0).doubleValue();
-    double step = Math.abs(numbers.get(1).doubleValue() - first);
-    if (step < 1 && (first >= MIN_SERIAL_DAY && first < MAX_SERIAL_DAY)) {
-      throw new RateCsvException(
-          cells.get(0),
-          "is either a spreadsheet's serial date or seconds; set workload.rate_csv.time_format to"
-              + " days or seconds");
-    }
-    return first >= MIN_EPOCH_MILLIS ? "milliseconds" : "seconds";
+  private static String removeNeutralWords(String header) {
+    return NEUTRAL_WORDS.matcher(Table.splitWords(header)).replaceAll("").strip();
+  }
+
+  private static Optional<Duration> findHeaderUnit(String header) {
+    String word = removeNeutralWords(header);
+    return Optional.ofNullable(
+        UNITS.get(
+            UNITS_BY_ABBREVIATION.getOrDefault(word, word.endsWith("s") ? word : word + "s")));
+  }
+
+  private static Duration getEpochUnit(Cell cell, BigDecimal number) {
+    return UNITS.values().stream()
+        .filter(unit -> toSeconds(number, unit) >= MIN_EPOCH_SECONDS)
+        .filter(unit -> toSeconds(number, unit) < MAX_EPOCH_SECONDS)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new RateCsvException(
+                    cell,
+                    "has no unit, nor has its header; set workload.rate_csv.time_format to a unit such as"
+                        + " seconds, minutes or days, or to a pattern such as yyyyMMddHHmmss"));
+  }
+
+  private static double toSeconds(BigDecimal count, Duration unit) {
+    return count.multiply(BigDecimal.valueOf(unit.toNanos(), 9)).doubleValue();
   }
 
   private static List<Interpretations.Parser<Duration>> listParsers(@Nullable String pattern) {

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RateCsvTest {
-  private static final RateCsv.Options INFERRED = new RateCsv.Options(null, null, null, null, 100);
+  private static final RateCsv.Options INFERRED =
+      new RateCsv.Options(null, null, null, null, null, 100);
   private static final List<RateCsv.Row> EXPECTED_ROWS =
       List.of(
           new RateCsv.Row(Duration.ZERO, 900.5), new RateCsv.Row(Duration.ofMinutes(1), 45_200));
@@ -30,14 +31,17 @@ class RateCsvTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "\uFEFF\"Time\",\"sum(rate(http[1m]))\"\r\n2027-01-08 18:00:00,900.5\r\n2027-01-08 18:01:00,45200\r\n",
+        "\uFEFF\"Time\",\"HTTP requests/s\"\r\n2027-01-08 18:00:00,900.5\r\n2027-01-08 18:01:00,45200\r\n",
         "sep=,\nTime,Requests\n1799431200000,900.5 req/s\n1799431230000,\n1799431260000,45.2K req/s\n",
-        "Series;Time;Value\napi;2027-01-08T18:00:00Z;900.5\napi;2027-01-08T19:01:00+01:00;4.52E+04\n",
+        "Series;Time;RPS\napi;2027-01-08T18:00:00Z;900.5\napi;2027-01-08T19:01:00+01:00;4.52E+04\n",
         "Evening release\n\nZeit;Rate\n08.01.2027 18:00;900,5\n08.01.2027 18:01;45.200\n;\n",
         "time\trate\n1/18/2027 11:59 PM\t900.5\n1/18/2027 11:59:30 PM\tnull\n1/19/2027 12:00 AM\t45 200\n",
-        "Time,200\n18:00:00,900.5\n18:01:00,45200\n",
-        "# exported, 2027\nEvening release,\nTime,200\n18:00:00,900.5\n18:01:00,45200\n",
-        "0,900.5\n60,\"45,200\"\n",
+        "Time,200\n18:00:00,900.5/s\n18:01:00,45200 rps\n",
+        "# exported, 2027\nEvening release,\nTime,200\n18:00:00,900.5/s\n18:01:00,45200/s\n",
+        "time (s),rate\n0,900.5\n60,\"45,200\"\n",
+        "minute,requestsPerMinute\n0,54030\n1,2712000\n",
+        "elapsedMs,throughput_rpm\n0,54030\n60000,2712000\n",
+        "timestamp,req/s\n1799431200000000,900.5\n1799431260000000,45200\n",
         "rate,minutes\n45200,6\n900.5,5\n",
         "at,requests per minute\n1m,54030\n120s,2712000\n",
         "Time,Rate\n\"Jan 8, 2027 6:00:00 PM\",900.5\n\"Jan 8, 2027 6:01:00 PM\",45200\n",
@@ -52,22 +56,28 @@ class RateCsvTest {
       quoteCharacter = '`',
       textBlock =
           """
-          t,rate~0,1.234~1,2.345                         | row 2: "1.234" has either a decimal or a thousands
-          t,rate~01/02/2027 23:59,1~02/02/2027 00:00,2   | row 3: "02/02/2027 00:00" has two readings
+          s,rate~0,1.234~1,2.345                         | row 2: "1.234" has either a decimal or a thousands
+          s,rate~01/02/2027 23:59,1~02/02/2027 00:00,2   | row 3: "02/02/2027 00:00" has two readings
           t,rate~18:00,1~18:05,2                         | row 3: "18:05" has two readings
-          t,rate~46030.75,1~46030.76,2                   | row 2: "46030.75" is either a spreadsheet's serial date
+          t,rate~46030.75,1~46030.76,2                   | row 2: "46030.75" has no unit
+          time,rate~0,1~5,2                              | row 2: "0" has no unit
+          time,rate~20270108180000,1~20270108180100,2    | row 2: "20270108180000" has no unit
+          s,"{handler=""/m/search""}"~0,60~5,120         | row 2: "60" has no unit
+          s,GET /api/m~0,60~5,120                        | row 2: "60" has no unit
+          s,count~0,60~5,120                             | row 2: "60" has no unit
+          s,rate~0,60 ms~5,120 ms                        | row 2: "60 ms" is not a rate
           t,a,b~0,1,2~1,3,4                              | 2 columns [a, b] could be the rate column
-          t,rate~0,1~5,2~5,3                             | row 4: "5" repeats or reverses the time of row 3
-          t,rate~0,1~~5,-2                               | row 4: "-2" is not a number of 0 or more
-          t,rate~0,1~5,many                              | row 3: "many" is not a rate
-          t,rate~0,oops~5,1~6,2                          | row 2: "oops" is not a rate
+          s,rate~0,1~5,2~5,3                             | row 4: "5" repeats or reverses the time of row 3
+          s,rate~0,1~~5,-2                               | row 4: "-2" is not a number of 0 or more
+          s,rate~0,1~5,many                              | row 3: "many" is not a rate
+          s,rate~0,oops~5,1~6,2                          | row 2: "oops" is not a rate
           t,rate~soon,7~5,1~6,2                          | row 2: "soon" is not a time
           t,rate~,7~5,1~6,2                              | row 2: "" is not a time
-          t,rate~0,1~#REF!,7~6,2                         | row 3: "#REF!" is not a
-          t,rate~0,1~5,45,000                            | row 3: "000" is beyond the 2 columns
+          s,rate~0,1~#REF!,7~6,2                         | row 3: "#REF!" is not a
+          s,rate~0,1~5,45,000                            | row 3: "000" is beyond the 2 columns
           t,rate~18:00:00,1~18:00:05,2~Total,3           | row 4: "Total" is not a time
-          t,rate~0,1                                     | needs at least 2 rows
-          t,rate~0,"1                                    | invalid CSV
+          s,rate~0,1                                     | needs at least 2 rows
+          s,rate~0,"1                                    | invalid CSV
           hello                                          | no row has both a time and a rate
           """)
   void refusesMalformedOrAmbiguousFilesWithRowAndCause(String rows, String expectedMessage) {
@@ -80,13 +90,29 @@ class RateCsvTest {
   void optionsResolveEveryAmbiguity() throws IOException {
     String text = "start;eu;us\n01/02/2027 23:59;900,500;7\n02/02/2027 00:00;45.200;8\n";
 
-    assertThat(readText(text, new RateCsv.Options("1", "EU", "dd/MM/yyyy HH:mm", ',', 100)))
+    assertThat(
+            readText(
+                text,
+                new RateCsv.Options("1", "EU", "dd/MM/yyyy HH:mm", RateUnit.PER_SECOND, ',', 100)))
         .isEqualTo(EXPECTED_ROWS);
   }
 
   @Test
+  void dividesCountsByTheLengthOfTheirBucket() throws IOException {
+    RateCsv.Options options =
+        new RateCsv.Options(null, null, "yyyyMMddHHmmss", RateUnit.PER_ROW, null, 100);
+    String text = "time,count\n20270108185900,54030\n20270108190000,2712000\n";
+
+    assertThat(readText(text, options)).isEqualTo(EXPECTED_ROWS);
+    assertThatThrownBy(() -> readText(text + "20270108190500,7\n", options))
+        .hasMessageContaining("is not 60s from the row above");
+    assertThatThrownBy(() -> readText(text + "20270108190100,7 rpm\n", options))
+        .hasMessageContaining("has another unit");
+  }
+
+  @Test
   void timeCountsFromTheFirstRowEvenIfItHasNoRate() throws IOException {
-    assertThat(readText("t,rate\n10,\n15,1\n20,2\n", INFERRED))
+    assertThat(readText("s,rate\n10,\n15,1\n20,2\n", INFERRED))
         .containsExactly(
             new RateCsv.Row(Duration.ofSeconds(5), 1), new RateCsv.Row(Duration.ofSeconds(10), 2));
   }
@@ -103,7 +129,7 @@ class RateCsvTest {
     List<String> samples =
         List.of(
             "Time,Rate\n2027-01-08 18:00:00,900.5\n2027-01-08 18:01:00,4K\n",
-            "0;1,5\n60;2\n90;3\n");
+            "s;rps\n0;1,5\n60;2\n90;3\n");
     SplittableRandom random = new SplittableRandom(1);
     int acceptedCount = 0;
     for (int trial = 0; trial < 1500; trial++) {

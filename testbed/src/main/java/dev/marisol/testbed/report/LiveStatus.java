@@ -1,0 +1,84 @@
+package dev.marisol.testbed.report;
+
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.Figures;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * The state of a cluster that is up, as its clients see it.
+ *
+ * @param figures those of the last few seconds
+ * @param silentNodes the nodes that have stopped sending samples
+ */
+record LiveStatus(
+    RunDescription run, Figures figures, List<String> silentNodes, List<String> activeFaults) {
+  private static final int MAX_NODES_NAMED = 4;
+
+  String describeStatus() {
+    double failureRate = figures.get(Figure.GATEWAY_FAILURE_RATE);
+    double replyRate = failureRate + figures.get(Figure.GATEWAY_ANSWER_RATE);
+    String traffic;
+    if (failureRate > 0) {
+      traffic = Formats.formatPercent(failureRate / replyRate) + " of requests fail.";
+    } else if (!silentNodes.isEmpty()) {
+      // A silent gateway counts none of the requests that it fails.
+      traffic = "No running gateway reports a failed request.";
+    } else if (replyRate > 0) {
+      traffic = "The chain answers every request.";
+    } else {
+      traffic =
+          figures.get(Figure.GATEWAY_RATE) > 0
+              ? "Requests arrive and get no reply."
+              : "No requests arrive.";
+    }
+    return describeSilentNodes()
+        + traffic
+        + (activeFaults.isEmpty()
+            ? " No fault is active."
+            : " Active faults: " + String.join(", ", activeFaults) + ".");
+  }
+
+  private String describeSilentNodes() {
+    if (silentNodes.isEmpty()) {
+      return "";
+    }
+    return "Down or paused: %s%s. "
+        .formatted(
+            silentNodes.stream().limit(MAX_NODES_NAMED).collect(Collectors.joining(", ")),
+            silentNodes.size() > MAX_NODES_NAMED
+                ? " and " + (silentNodes.size() - MAX_NODES_NAMED) + " more"
+                : "");
+  }
+
+  Page.RunCard createCard() {
+    return new Page.RunCard(
+        "controls " + run.controls(),
+        RunColors.assignIndexes(List.of(run.controls())).get(0),
+        getState(),
+        List.of(),
+        List.of(
+            new Page.KeyFigure(
+                "answered", Formats.formatNumber(figures.get(Figure.GATEWAY_ANSWER_RATE), 1, "/s")),
+            new Page.KeyFigure(
+                "failed", Formats.formatNumber(figures.get(Figure.GATEWAY_FAILURE_RATE), 1, "/s")),
+            new Page.KeyFigure(
+                "mean latency of answers",
+                Formats.formatMillis(figures.get(Figure.GATEWAY_ANSWER_LATENCY_MS))),
+            new Page.KeyFigure(
+                "nodes running",
+                (run.nodes().size() - silentNodes.size()) + " of " + run.nodes().size())),
+        List.of());
+  }
+
+  private String getState() {
+    if (figures.get(Figure.GATEWAY_FAILURE_RATE) > 0) {
+      return "failing";
+    }
+    if (!silentNodes.isEmpty()) {
+      return "degraded";
+    }
+    return figures.get(Figure.GATEWAY_ANSWER_RATE) > 0 ? "serving" : "idle";
+  }
+}

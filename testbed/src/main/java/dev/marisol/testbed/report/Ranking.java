@@ -1,0 +1,85 @@
+package dev.marisol.testbed.report;
+
+import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.PromiseStatus;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Orders the variants of a scenario from best to worst. */
+final class Ranking {
+  private static final List<String> HEADINGS =
+      List.of(
+          "rank",
+          "variant",
+          "controls",
+          "verdict",
+          "lost requests",
+          "lost bookings",
+          "recovery time",
+          "not met");
+
+  private static final List<Verdict> VERDICT_ORDER =
+      List.of(Verdict.RECOVERED, Verdict.DEGRADED, Verdict.COLLAPSED, Verdict.INVALID);
+
+  private static final Comparator<RunResult> ORDER =
+      Comparator.comparing(Ranking::violatesSafety)
+          .thenComparingInt(result -> VERDICT_ORDER.indexOf(result.verdict()))
+          .thenComparingLong(result -> result.loss().lostRequests())
+          .thenComparingLong(result -> result.loss().lostBookings())
+          .thenComparingDouble(RunResult::recoverySeconds);
+
+  /** One line of the table; {@code runIndex} is -1 for the headings. */
+  record Row(int runIndex, List<String> cells) {}
+
+  private Ranking() {}
+
+  /** Returns 1 for the best of {@code runs}. Runs with equal results share a rank. */
+  static int getRank(LabelledRun run, List<LabelledRun> runs) {
+    return 1
+        + (int)
+            runs.stream().filter(other -> ORDER.compare(other.result(), run.result()) < 0).count();
+  }
+
+  /** Returns the headings and the runs, best first; nothing if no run is a variant. */
+  static List<Row> createRows(List<LabelledRun> runs) {
+    if (runs.stream().allMatch(run -> run.notes().variant() == null)) {
+      return List.of();
+    }
+    return Stream.concat(
+            Stream.of(new Row(-1, HEADINGS)),
+            IntStream.range(0, runs.size())
+                .boxed()
+                .sorted(Comparator.comparing(index -> runs.get(index).result(), ORDER))
+                .map(index -> new Row(index, formatCells(runs.get(index), runs))))
+        .toList();
+  }
+
+  private static List<String> formatCells(LabelledRun run, List<LabelledRun> runs) {
+    RunResult result = run.result();
+    return List.of(
+        Integer.toString(getRank(run, runs)),
+        run.label(),
+        result.run().controls(),
+        Formats.formatName(result.verdict()),
+        Formats.formatLoss(result, result.loss().lostRequests()),
+        Formats.formatLoss(result, result.loss().lostBookings()),
+        Formats.formatNumber(result.recoverySeconds(), 1, " s"),
+        Assertion.assessRun(result).stream()
+            .filter(assertion -> assertion.status().exitStatus != 0)
+            .map(Assertion::name)
+            .collect(Collectors.joining(", ")));
+  }
+
+  private static boolean violatesSafety(RunResult result) {
+    return Arrays.stream(Promise.values())
+        .anyMatch(
+            promise ->
+                promise.isSafety() && result.getPromise(promise).status() == PromiseStatus.FAIL);
+  }
+}

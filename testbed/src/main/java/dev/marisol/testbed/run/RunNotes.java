@@ -1,0 +1,46 @@
+package dev.marisol.testbed.run;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.marisol.checker.history.HistoryFormatException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a report says about a run besides its record. No verdict depends on it.
+ *
+ * @param variant the name of the scenario's variant, or null if the run is not one
+ * @param overrides each {@code KEY=VALUE} by which the run differs from its scenario file
+ */
+public record RunNotes(@Nullable String variant, String description, List<String> overrides) {
+  public static final RunNotes NONE = new RunNotes(null, "", List.of());
+
+  private static final String FILE_NAME = "notes.json";
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  public RunNotes {
+    Objects.requireNonNull(description, "description");
+    overrides = List.copyOf(overrides);
+  }
+
+  /** Returns the notes in {@code runDirectory}, or {@link #NONE} if it has none. */
+  public static RunNotes readFrom(Path runDirectory) throws IOException {
+    Path file = runDirectory.resolve(FILE_NAME);
+    try {
+      return Files.exists(file) ? MAPPER.readValue(file.toFile(), RunNotes.class) : NONE;
+    } catch (JacksonException e) {
+      throw new HistoryFormatException(file + " is malformed: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  public void writeTo(Path runDirectory) throws IOException {
+    MAPPER.writeValue(runDirectory.resolve(FILE_NAME).toFile(), this);
+  }
+}

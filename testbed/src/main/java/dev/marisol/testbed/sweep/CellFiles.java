@@ -1,0 +1,35 @@
+package dev.marisol.testbed.sweep;
+
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.scenario.Scenario;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/** Writes the scenario of each cell of a map, exactly as it was simulated. Thread-safe. */
+public record CellFiles(Path outputDirectory) {
+  public static final String DIRECTORY_NAME = "cells";
+
+  /** Names the file by its content, so that the name does not depend on the order of the runs. */
+  synchronized MapCell writeCell(
+      double value, List<Region> regionsBySeed, Scenario scenario, ControlSet controls)
+      throws IOException {
+    byte[] yaml = scenario.yaml().getBytes(StandardCharsets.UTF_8);
+    String name =
+        "%s/%016x.yaml"
+            .formatted(DIRECTORY_NAME, UUID.nameUUIDFromBytes(yaml).getMostSignificantBits());
+    Files.createDirectories(outputDirectory.resolve(DIRECTORY_NAME));
+    Path file = Files.write(outputDirectory.resolve(name), yaml);
+    String command =
+        "marisol run %s --simulate --controls %s"
+            .formatted(quoteForShell(file.toRealPath().toString()), controls.name());
+    return new MapCell(value, regionsBySeed, name, command);
+  }
+
+  private static String quoteForShell(String word) {
+    return word.matches("[A-Za-z0-9_./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
+}

@@ -1,0 +1,22 @@
+package dev.marisol.testbed.sweep;
+
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * One simulated point of a map.
+ *
+ * @param value the point's position on its axis
+ * @param regionsBySeed the region that each seed gave, in seed order
+ * @param scenario the file of the run that decides the cell, relative to the output directory
+ * @param command the shell command that repeats that run
+ */
+public record MapCell(double value, List<Region> regionsBySeed, String scenario, String command) {
+  Region findWorstRegion() {
+    return Collections.max(regionsBySeed);
+  }
+
+  boolean isAlwaysStable() {
+    return findWorstRegion() == Region.STABLE;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.marisol.testbed.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.history.Nanos;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.tier.Metric;
+import dev.marisol.testbed.phase.RunDescriptions;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LiveStatusTest {
+  private static final long SECOND = Nanos.SECOND;
+
+  private final RunDescription run =
+      RunDescriptions.describeRun(
+          ScenarioDocument.load("steady").resolve(), ControlSet.ON, false, 1, 1);
+  private final LivePage page = new LivePage(run);
+
+  /**
+   * Reports 10 s in which each node from {@code firstNode} on counts {@code metric} 5 times a
+   * second.
+   */
+  private void addSamples(int firstNode, Metric metric) {
+    for (long second = 0; second <= 10; second++) {
+      long[] values = new long[run.metricNames().size()];
+      values[run.metricNames().indexOf(metric.name())] = 5 * second;
+      for (int node = firstNode; node < run.nodes().size(); node++) {
+        page.addEvent(new Event.NodeSample(second * SECOND, node, 0, values));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, RIDER_ANSWERS, serving, The chain answers every request.",
+    "0, RIDER_FAILURES, failing, 100.0% of requests fail.",
+    "1, RIDER_ANSWERS, degraded, Down or paused: gateway-0.",
+    "0, FEED_POLLS, idle, No requests arrive."
+  })
+  void statesWhatClientsSee(
+      int firstNode, Metric metric, String expectedState, String expectedHeadline)
+      throws IOException {
+    addSamples(firstNode, metric);
+
+    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND));
+
+    assertThat(data.get("headline").asText()).startsWith(expectedHeadline);
+    assertThat(data.at("/runs/0/state").asText()).isEqualTo(expectedState);
+  }
+}
