@@ -1,4 +1,11 @@
 package dev.marisol.controls.grpc;
+import dev.marisol.controls.Mode;
+import java.util.List;
+import java.util.Map;
+import io.grpc.stub.ServerCallStreamObserver;
+import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ConcurrencyLimit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -53,9 +60,8 @@ class InterceptorsTest {
   private static final MethodDescriptor<String, String> STREAM =
       createMethod(MethodType.SERVER_STREAMING);
 
-  private final AdmissionController controller =
-      new AdmissionController(QueueDelayLimit.DEFAULT, () -> 0);
-  private final WorkerGate gate = new WorkerGate(1, 1, controller);
+  private final WorkerGate gate = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).maxWaitingCount(1).abandonedWorkTimeout(Duration.ofHours(1)).build();
+private final BlockingQueue<StreamObserver<String>> cancelledCalls = new LinkedBlockingQueue<>();
   private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), () -> 0);
   private final BlockingQueue<RequestContext> seenContexts = new LinkedBlockingQueue<>();
   private Server server;
@@ -103,10 +109,10 @@ class InterceptorsTest {
   }
 
   @Test
-  void shedsWithAReasonAndSkipsACallCancelledInTheQueue() throws Exception {
+  void shedsWithAReasonAndRemovesACancelledCallFromTheQueue() throws Exception {
     Permit holder = gate.acquire(RequestContext.DEFAULT);
     Future<String> waiter = sendRequest("reply");
-    while (controller.getWaitingCount() == 0) {
+    while (gate.getWaitingCount() == 0) {
       Thread.sleep(1);
     }
 
@@ -118,15 +124,14 @@ class InterceptorsTest {
         .isEqualTo("-1");
 
     waiter.cancel(true);
-    // The connection is ordered, so the server has seen the cancellation before this refusal.
-    assertThat(catchThrowable(sendRequest("reply")::get)).hasMessageContaining("queue_full");
+    while (gate.getWaitingCount() > 0) { Thread.sleep(1); }
     holder.close();
     assertWorkerIsReleased();
     assertThat(seenContexts).isEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"reply,OK", "fail,NOT_FOUND", "throw,UNKNOWN"})
+  @CsvSource({"reply,OK", "fail,NOT_FOUND", "throw,UNKNOWN", "shed,RESOURCE_EXHAUSTED"})
   void releasesTheWorkerOnEveryOutcome(String request, Status.Code expected) throws Exception {
     Throwable failure = catchThrowable(sendRequest(request)::get);
 
@@ -136,12 +141,16 @@ class InterceptorsTest {
   }
 
   @Test
-  void holdsTheWorkerOfAnUnansweredCallUntilItIsCancelled() throws Exception {
+  void holdsTheWorkerOfACancelledCallUntilItsWorkEnds() throws Exception {
     Future<String> reply = sendRequest("ignore");
     seenContexts.take();
-    assertThat(controller.getRunningCount()).isEqualTo(1);
+    assertThat(gate.getRunningCount()).isEqualTo(1);
 
     reply.cancel(true);
+StreamObserver<String> observer = cancelledCalls.take();
+
+assertThat(gate.getRunningCount()).isEqualTo(1);
+observer.onNext("late"); observer.onCompleted();
 
     assertWorkerIsReleased();
   }
@@ -171,7 +180,40 @@ class InterceptorsTest {
     assertThat(Status.fromThrowable(failure).getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
   }
 
-  private void sendWithHeader(String name, String value) {
+  @Test void retryBudgetBoundsTheRetryPolicyOfTheChannel() {
+RetryBudget smallBudget = new RetryBudget(0.05, Duration.ofSeconds(1), () -> 0);
+
+sendWithRetryPolicy(smallBudget, "unavailable", 200);
+
+assertThat(seenContexts).hasSizeBetween(209, 210);
+assertThat(smallBudget.getGrantedCount()).isEqualTo(seenContexts.size() - 200);
+}
+
+@Test void failureThatThePolicyDoesNotRetryCostsNoCredit() {
+sendWithRetryPolicy(budget, "fail", 10);
+
+assertThat(budget.getCredit()).isEqualTo(10);
+}
+
+@Test void observingBudgetLetsTheRetryPolicyRun() {
+budget.setMode(Mode.OBSERVE_ONLY);
+
+sendWithRetryPolicy(budget, "unavailable", 10);
+
+assertThat(seenContexts).hasSize(40);
+assertThat(budget.getDeniedCount()).isEqualTo(20);
+}
+
+private void sendWithRetryPolicy(RetryBudget retryBudget, String request, int callCount) {
+Map<String, ?> policy = Map.of("maxAttempts", 4.0, "initialBackoff", "0.001s", "maxBackoff", "0.001s", "backoffMultiplier", 1.0, "retryableStatusCodes", List.of("UNAVAILABLE"));
+Map<String, ?> methodConfig = Map.of("name", List.of(Map.of("service", "test")), "retryPolicy", policy);
+ManagedChannel retrying = NettyChannelBuilder.forAddress(server.getListenSockets().get(0)).usePlaintext().defaultServiceConfig(Map.of("methodConfig", List.of(methodConfig))).intercept(new PropagationInterceptor(retryBudget)).build();
+try { for (int index = 0; index < callCount; index++) {
+assertThat(catchThrowable(() -> ClientCalls.blockingUnaryCall(retrying, UNARY, CallOptions.DEFAULT, request))).isNotNull();
+} } finally { retrying.shutdownNow(); }
+}
+
+private void sendWithHeader(String name, String value) {
     Metadata headers = new Metadata();
     GrpcHeaders.setValue(headers, name, value);
     Channel intercepted =
@@ -180,12 +222,12 @@ class InterceptorsTest {
   }
 
   private void assertWorkerIsReleased() throws InterruptedException {
-    while (controller.getWaitingCount() > 0) {
+    while (gate.getWaitingCount() > 0) {
       Thread.sleep(1);
     }
     // Blocks until the only worker is free.
     assertThat(gate.acquire(RequestContext.DEFAULT).isGranted()).isTrue();
-    assertThat(controller.getRunningCount()).isEqualTo(1);
+    assertThat(gate.getRunningCount()).isEqualTo(1);
   }
 
   private Future<String> sendRequest(String request) {
@@ -193,14 +235,17 @@ class InterceptorsTest {
   }
 
   private void handleRequest(String request, StreamObserver<String> observer) {
-    seenContexts.add(RequestContext.getCurrent());
+    ((ServerCallStreamObserver<String>) observer).setOnCancelHandler(() -> cancelledCalls.add(observer));
+seenContexts.add(RequestContext.getCurrent());
     switch (request) {
       case "reply" -> {
         observer.onNext(request);
         observer.onCompleted();
       }
       case "fail" -> observer.onError(Status.NOT_FOUND.asException());
-      case "throw" -> throw new IllegalStateException("planned failure");
+      case "unavailable" -> observer.onError(Status.UNAVAILABLE.asException());
+case "shed" -> throw new ShedException(ShedReason.QUEUE_DELAY);
+case "throw" -> throw new IllegalStateException("planned failure");
       default -> {}
     }
   }

@@ -1,4 +1,5 @@
 package dev.marisol.controls.servlet;
+import dev.marisol.controls.admission.ConcurrencyLimit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class AdmissionFilterTest {
-  private final WorkerGate gate = new WorkerGate(1);
+  private final WorkerGate gate = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).abandonedWorkTimeout(Duration.ofMillis(50)).build();
   private final Server server =
       new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
   private final HttpClient client = HttpClient.newHttpClient();
@@ -98,11 +99,11 @@ class AdmissionFilterTest {
 
     HttpResponse<String> shed = sendRequest("/ok", "Request-Timeout-Ms", "20").get();
 
-    assertThat(shed.statusCode()).isEqualTo(503);
+    assertThat(shed.statusCode()).isEqualTo(429);
     assertThat(shed.headers().firstValue("Retry-After")).hasValue("1");
     assertThat(shed.headers().firstValue("Content-Type")).hasValue("application/problem+json");
     assertThat(shed.body())
-        .isEqualTo("{\"status\":503,\"code\":\"shed\",\"detail\":\"deadline_expired\"}");
+        .isEqualTo("{\"status\":429,\"code\":\"shed\",\"detail\":\"deadline_expired\"}");
     assertThat(seenContexts).isEmpty();
     assertThat(sendRequest("/healthz").get().statusCode()).isEqualTo(200);
   }
@@ -136,7 +137,7 @@ class AdmissionFilterTest {
     suspended.take().dispatch();
     AsyncContext secondCycle = suspended.take();
 
-    assertThat(gate.getController().getRunningCount()).isEqualTo(1);
+    assertThat(gate.getRunningCount()).isEqualTo(1);
     assertThat(seenContexts.take()).isSameAs(seenContexts.take());
     secondCycle.complete();
     assertThat(response.get().statusCode()).isEqualTo(200);
@@ -144,11 +145,11 @@ class AdmissionFilterTest {
   }
 
   private void assertOneRequestWasAdmittedAndReleased() throws InterruptedException {
-    assertThat(gate.getController().getAdmittedCount()).isEqualTo(1);
+    assertThat(gate.getAdmittedCount()).isEqualTo(1);
     // Blocks until the only worker is free.
     try (Permit permit = gate.acquire(RequestContext.DEFAULT)) {
       assertThat(permit.isGranted()).isTrue();
-      assertThat(gate.getController().getRunningCount()).isEqualTo(1);
+      assertThat(gate.getRunningCount()).isEqualTo(1);
     }
   }
 

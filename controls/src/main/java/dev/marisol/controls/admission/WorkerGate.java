@@ -1,156 +1,201 @@
 package dev.marisol.controls.admission;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
+import dev.marisol.controls.Scheduler;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 
 /**
- * Admission for a blocking service: a FIFO queue in front of a fixed number of workers. The queue
- * that would form inside a connection pool forms here, where its controller can measure it.
- * Thread-safe.
+ * A {@link ConcurrencyLimit} with a deadline-aware queue in front of it. The queue that would form inside a connection pool or a CPU's run queue forms here, where an {@link AdmissionController} for each partition measures and bounds it. Thread-safe.
  *
- * <p>The gate follows its controller's {@link Mode}. In {@code OBSERVE_ONLY} it queues but refuses
- * nothing. In {@code OFF}, and for {@link Priority#EXEMPT}, it neither queues nor measures.
+ * <p>A request counts once: as admitted when it starts, or as shed. One that is cancelled in the queue counts as neither. In {@link Mode#OBSERVE_ONLY} no request waits, and the statistics estimate what enforcement would do. In {@link Mode#OFF}, and for {@link Priority#EXEMPT}, nothing is counted.
  */
-public final class WorkerGate {
-  /** Half of the default thread pool of Jetty and of Tomcat. */
-  private static final int DEFAULT_MAX_WAITING_COUNT = 100;
+public final class WorkerGate implements AdmissionStatistics {
+  /** Abandoned work may hold its worker for at least this many mean service times. */
+  private static final int ABANDONED_SERVICE_TIMES = 10;
 
-  /** The rest of the queue is reserved for critical requests. */
-  private static final double ORDINARY_QUEUE_SHARE = 0.8;
+  private final GateQueue queue;
+  private final ShadowAdmission shadow;
+  private final Scheduler scheduler;
+  private final long abandonedWorkTimeoutNanos;
+  private volatile Mode mode = Mode.ENFORCE;
 
-  private final AdmissionController controller;
-  private final Semaphore workers;
-  private final int maxWaitingCount;
-
-  /** Creates a gate with a default controller, that blocks at most 100 threads. */
-  public WorkerGate(int workerCount) {
-    this(workerCount, DEFAULT_MAX_WAITING_COUNT, new AdmissionController());
+  /** A blocking call that returns a {@code T} or throws an {@code E}. */
+  @FunctionalInterface
+  public interface Call<T, E extends Exception> {
+    /** Makes the call. */
+    T call() throws E;
   }
 
-  /**
-   * Creates a gate.
-   *
-   * @param workerCount how many requests may run at once, such as the size of a connection pool
-   * @param maxWaitingCount how many threads may block here, give or take those arriving at the same
-   *     instant. Keep it below the server's thread count less {@code workerCount}, or requests
-   *     queue unseen for a thread
-   * @param controller a controller that nothing else acquires from
-   */
-  public WorkerGate(int workerCount, int maxWaitingCount, AdmissionController controller) {
-    if (workerCount < 1) {
-      throw new IllegalArgumentException("workerCount must be at least 1, got " + workerCount);
-    }
-    if (maxWaitingCount < 1) {
-      throw new IllegalArgumentException(
-          "maxWaitingCount must be at least 1, got " + maxWaitingCount);
-    }
-    this.controller = controller;
-    this.workers = new Semaphore(workerCount, /* fair= */ true);
-    this.maxWaitingCount = maxWaitingCount;
+  /** Creates a gate with an adaptive limit and the defaults of {@link Builder}. */
+  public WorkerGate() { this(builder()); }
+
+  /** Creates a gate that lets at most {@code workerCount} requests run at once. */
+  public WorkerGate(int workerCount) { this(builder().limit(ConcurrencyLimit.ofFixed(workerCount))); }
+
+  private WorkerGate(Builder builder) {
+    this.scheduler = builder.scheduler;
+    this.queue = new GateQueue(builder.limit, builder.maxWaitingCount, builder.queueDelayLimit, scheduler);
+    this.shadow = new ShadowAdmission(queue, scheduler);
+    this.abandonedWorkTimeoutNanos = builder.abandonedWorkTimeout.toNanos();
   }
 
+  /** Returns a builder with the defaults. */
+  public static Builder builder() { return new Builder(); }
+
+  /** Calls {@link #acquire(AdmissionRequest)} for the default partition. */
+  public Permit acquire(RequestContext context) throws InterruptedException { return acquire(new AdmissionRequest(context)); }
+
   /**
-   * Returns a refusal at once, or blocks until a worker is free and returns a started permit. A
-   * request whose deadline expires in the queue is refused then. Close the permit on every path.
+   * Returns a refusal at once, or blocks until a worker is free and returns a started permit. A request whose deadline expires in the queue is refused then. Close the permit on every path. Until then, the {@link CurrentPermit} of another gate is suspended.
    *
    * @throws InterruptedException if interrupted while waiting, in which case nothing is held
    */
-  public Permit acquire(RequestContext context) throws InterruptedException {
-    Mode mode = controller.getMode();
-    if (mode == Mode.OFF || context.priority().equals(Priority.EXEMPT)) {
-      return UntrackedPermit.GRANTED;
+  public Permit acquire(AdmissionRequest request) throws InterruptedException {
+    CompletableFuture<Permit> decision = acquireAsync(request);
+    boolean isLimited = !decision.isDone() || decision.join() instanceof GatePermit;
+    if (!isLimited || !CurrentPermit.isFromOtherGate(queue)) {
+      return awaitDecision(decision);
     }
-    boolean isEnforced = mode == Mode.ENFORCE;
-    if (isEnforced && isQueueFull(context.priority())) {
-      return controller.recordShed(ShedReason.QUEUE_FULL);
-    }
-    Permit permit = controller.acquire(context.priority(), context.deadline());
-    if (!permit.isGranted()) {
-      return permit;
-    }
-    boolean hasWorker = false;
+    Permit suspension = CurrentPermit.suspend();
+    boolean isGranted = false;
     try {
-      hasWorker = waitForWorker(isEnforced ? context.deadline() : Deadline.NONE);
+      Permit permit = awaitDecision(decision);
+      isGranted = permit.isGranted();
+      return isGranted ? new NotifyingPermit(permit, suspension::close) : permit;
     } finally {
-      if (!hasWorker) {
-        permit.discard();
+      if (!isGranted) {
+        suspension.close();
       }
     }
-    if (!hasWorker) {
-      return controller.recordShed(ShedReason.DEADLINE_EXPIRED);
-    }
-    permit.start();
-    return new WorkerPermit(permit);
   }
 
-  /** Returns the controller, for its measurements and its mode. */
-  public AdmissionController getController() {
-    return controller;
+  /** Calls {@link #acquireAsync(AdmissionRequest)} for the default partition. */
+  public CompletableFuture<Permit> acquireAsync(RequestContext context) { return acquireAsync(new AdmissionRequest(context)); }
+
+  /**
+   * Returns a future of a refusal or a started permit, without blocking. It completes on the thread that frees the worker, or on the scheduler's, so its callbacks must not block. Cancelling this future, not one derived from it, leaves the queue. If {@code cancel} returns false the permit was delivered and must be closed.
+   */
+  public CompletableFuture<Permit> acquireAsync(AdmissionRequest request) {
+    return switch (request.context().priority().equals(Priority.EXEMPT) ? Mode.OFF : mode) {
+      case ENFORCE -> queue.submitRequest(request);
+      case OBSERVE_ONLY -> CompletableFuture.completedFuture(shadow.observeRequest(request));
+      case OFF -> CompletableFuture.completedFuture(UntrackedPermit.GRANTED);
+    };
   }
 
-  private boolean isQueueFull(Priority priority) {
-    int limit =
-        priority.isCritical()
-            ? maxWaitingCount
-            : (int) Math.ceil(ORDINARY_QUEUE_SHARE * maxWaitingCount);
-    // Requests that are about to take a free worker also count as waiting.
-    return controller.getWaitingCount() - workers.availablePermits() >= limit;
+  /**
+   * Runs {@code call} under a permit for the current {@link RequestContext}.
+   *
+   * @throws ShedException if refused, in which case {@code call} did not run
+   */
+  public <T, E extends Exception> T runCall(Call<T, E> call) throws E, InterruptedException {
+    try (Permit unused = acquireOrThrow()) {
+      return call.call();
+    }
   }
 
-  private boolean waitForWorker(Deadline deadline) throws InterruptedException {
-    if (!workers.tryAcquire(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)) {
-      return false;
+  Permit acquireOrThrow() throws InterruptedException {
+    Permit permit = acquire(RequestContext.getCurrent());
+    ShedReason reason = permit.getShedReason();
+    if (reason != null) {
+      throw new ShedException(reason);
     }
-    if (deadline.isExpired()) {
-      workers.release();
-      return false;
-    }
-    return true;
+    return permit;
   }
 
-  private final class WorkerPermit implements Permit {
-    private final Permit startedPermit;
-    private final AtomicBoolean isReleased = new AtomicBoolean();
+  /**
+   * Marks a permit whose caller has left while its work may still run. The work keeps its worker until it closes the permit. In case it never does, the permit is discarded after the {@link Builder#abandonedWorkTimeout}.
+   */
+  public void abandonPermit(Permit permit) {
+    scheduler.schedule(Math.max(abandonedWorkTimeoutNanos, ABANDONED_SERVICE_TIMES * getServiceTimeNanos()), permit::discard);
+  }
 
-    WorkerPermit(Permit startedPermit) {
-      this.startedPermit = startedPermit;
-    }
+  /** Returns the current concurrency limit. */
+  public int getLimit() { return queue.getLimit(); }
 
-    @Override
-    public @Nullable ShedReason getShedReason() {
-      return null;
-    }
+  @Override public long getAdmittedCount() { return queue.getAdmittedCount(); }
 
-    @Override
-    public boolean isProbe() {
-      return startedPermit.isProbe();
-    }
+  @Override public long getShedCount(ShedReason reason) { return queue.getShedCount(reason); }
 
-    @Override
-    public void start() {}
+  @Override public int getWaitingCount() { return (int) readControllers(AdmissionController::getWaitingCount).sum(); }
 
-    @Override
-    public void discard() {
-      startedPermit.discard();
-      releaseWorker();
-    }
+  @Override public int getRunningCount() { return (int) readControllers(AdmissionController::getRunningCount).sum(); }
 
-    @Override
-    public void close() {
-      startedPermit.close();
-      releaseWorker();
-    }
+  /** Returns the longest predicted queue delay of any partition. */
+  @Override public long getQueueDelayNanos() { return readControllers(AdmissionController::getQueueDelayNanos).max().orElse(0); }
 
-    private void releaseWorker() {
-      if (!isReleased.getAndSet(true)) {
-        workers.release();
+  /** Returns the longest mean service time of any partition, or 0 before the first sample. */
+  @Override public long getServiceTimeNanos() { return readControllers(AdmissionController::getServiceTimeNanos).max().orElse(0); }
+
+  @Override public Mode getMode() { return mode; }
+
+  /** Changes the mode for requests that arrive from now on. */
+  public void setMode(Mode mode) { this.mode = Objects.requireNonNull(mode, "mode"); }
+
+  private static Permit awaitDecision(CompletableFuture<Permit> decision) throws InterruptedException {
+    try {
+      return decision.get();
+    } catch (InterruptedException e) {
+      if (!decision.cancel(/* mayInterruptIfRunning= */ false)) {
+        decision.join().discard();
       }
+      throw e;
+    } catch (ExecutionException e) {
+      throw new AssertionError("a gate never completes a decision exceptionally", e);
     }
+  }
+
+  private LongStream readControllers(ToLongFunction<AdmissionController> getter) { return queue.getControllers().stream().mapToLong(getter); }
+
+  /** The settings of a gate. Not thread-safe. */
+  public static final class Builder {
+    private ConcurrencyLimit limit = ConcurrencyLimit.ADAPTIVE;
+    private int maxWaitingCount = 100;
+    private QueueDelayLimit queueDelayLimit = QueueDelayLimit.DEFAULT;
+    private Duration abandonedWorkTimeout = Duration.ofSeconds(5);
+    private Scheduler scheduler = Scheduler.SYSTEM;
+
+    private Builder() {}
+
+    /** Sets how many requests may run at once. The default is {@link ConcurrencyLimit#ADAPTIVE}. */
+    public Builder limit(ConcurrencyLimit limit) { this.limit = Objects.requireNonNull(limit, "limit"); return this; }
+
+    /**
+     * Sets how many requests may wait, unless the queue is predicted to drain within 50 ms. The last fifth is for critical requests. The default, 100, is half of Jetty's and Tomcat's threads.
+     */
+    public Builder maxWaitingCount(int maxWaitingCount) {
+      if (maxWaitingCount < 1) {
+        throw new IllegalArgumentException("maxWaitingCount must be at least 1, got " + maxWaitingCount);
+      }
+      this.maxWaitingCount = maxWaitingCount;
+      return this;
+    }
+
+    /** Sets how long a queue each priority may join. */
+    public Builder queueDelayLimit(QueueDelayLimit queueDelayLimit) { this.queueDelayLimit = Objects.requireNonNull(queueDelayLimit, "queueDelayLimit"); return this; }
+
+    /**
+     * Sets how long asynchronous work keeps its worker after its caller has left, if it never reports its end. The default is 5 s. Ten mean service times apply if they are longer.
+     */
+    public Builder abandonedWorkTimeout(Duration abandonedWorkTimeout) {
+      if (abandonedWorkTimeout.isNegative()) {
+        throw new IllegalArgumentException("abandonedWorkTimeout must not be negative, got " + abandonedWorkTimeout);
+      }
+      this.abandonedWorkTimeout = abandonedWorkTimeout;
+      return this;
+    }
+
+    /** Sets the clock and timers. The default is {@link Scheduler#SYSTEM}. */
+    public Builder scheduler(Scheduler scheduler) { this.scheduler = Objects.requireNonNull(scheduler, "scheduler"); return this; }
+
+    /** Returns a new gate in {@link Mode#ENFORCE}. */
+    public WorkerGate build() { return new WorkerGate(this); }
   }
 }

@@ -1,4 +1,7 @@
 package dev.marisol.controls.admission;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 
 import static dev.marisol.controls.RequestContext.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,11 +24,10 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class WorkerGateTest {
-  /** Its clock stands still, so it predicts no delay and only the gate refuses. */
-  private final AdmissionController controller =
-      new AdmissionController(QueueDelayLimit.DEFAULT, new ManualClock());
+  
+  private final ManualClock clock = new ManualClock();
 
-  private final WorkerGate gate = new WorkerGate(1, 5, controller);
+private final WorkerGate gate = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).maxWaitingCount(5).scheduler(clock).build();
   private final List<Integer> startOrder = new CopyOnWriteArrayList<>();
   private final List<FutureTask<Boolean>> waiters = new ArrayList<>();
 
@@ -48,14 +50,16 @@ class WorkerGateTest {
   }
 
   @Test
-  void refusesAWaiterWhenItsDeadlineExpires() throws Exception {
-    gate.acquire(DEFAULT);
+  void countsAWaiterThatExpiresOnlyAsShed() throws Exception {
+gate.acquire(DEFAULT);
+CompletableFuture<Permit> decision = gate.acquireAsync(DEFAULT.withDeadline(clock.createDeadline(Duration.ofMillis(50))));
 
-    Permit permit = gate.acquire(DEFAULT.withDeadline(Deadline.after(Duration.ofMillis(50))));
+clock.advance(Duration.ofMillis(50));
 
-    assertThat(permit.getShedReason()).isEqualTo(ShedReason.DEADLINE_EXPIRED);
-    assertThat(controller.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(1);
-    assertThat(controller.getWaitingCount()).isZero();
+assertThat(decision.get().getShedReason()).isEqualTo(ShedReason.DEADLINE_EXPIRED);
+assertThat(gate.getAdmittedCount()).isEqualTo(1);
+    assertThat(gate.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(1);
+    assertThat(gate.getWaitingCount()).isZero();
   }
 
   @Test
@@ -65,7 +69,7 @@ class WorkerGateTest {
     startWaiter(DEFAULT).interrupt();
 
     assertThatThrownBy(waiters.get(0)::get).hasCauseInstanceOf(InterruptedException.class);
-    assertThat(controller.getWaitingCount()).isZero();
+    assertThat(gate.getWaitingCount()).isZero();
   }
 
   @Test
@@ -73,29 +77,106 @@ class WorkerGateTest {
     gate.acquire(DEFAULT);
 
     assertThat(gate.acquire(DEFAULT.withPriority(Priority.EXEMPT)).isGranted()).isTrue();
-    controller.setMode(Mode.OFF);
+    gate.setMode(Mode.OFF);
     assertThat(gate.acquire(DEFAULT).isGranted()).isTrue();
   }
 
   @Test
-  void observeOnlyQueuesButRefusesNothing() throws Exception {
-    controller.setMode(Mode.OBSERVE_ONLY);
-    Permit holder = gate.acquire(DEFAULT);
-    for (int index = 0; index < 7; index++) {
-      startWaiter(DEFAULT.withDeadline(Deadline.after(Duration.ZERO)));
-    }
-    holder.close();
+  void observeOnlyDelaysNothingAndCountsWhatEnforcementSheds() {
+long enforcedShedCount = countShedsAtThreeTimesCapacity(Mode.ENFORCE);
 
-    for (FutureTask<Boolean> waiter : waiters) {
-      assertThat(waiter.get()).isTrue();
-    }
-    assertThat(controller.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(7);
-  }
+assertThat(enforcedShedCount).isGreaterThan(900);
+assertThat(countShedsAtThreeTimesCapacity(Mode.OBSERVE_ONLY)).isCloseTo(enforcedShedCount, withinPercentage(2));
+}
+
+private long countShedsAtThreeTimesCapacity(Mode mode) {
+WorkerGate loaded = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(10)).scheduler(clock).build();
+loaded.setMode(mode);
+for (int index = 0; index < 1500; index++) {
+CompletableFuture<Permit> decision = loaded.acquireAsync(DEFAULT);
+if (mode == Mode.OBSERVE_ONLY) { assertThat(decision).isCompletedWithValueMatching(Permit::isGranted); }
+var unused = decision.thenAccept(permit -> clock.schedule(30_000_000, permit::close));
+clock.advance(Duration.ofMillis(1));
+}
+clock.advance(Duration.ofSeconds(10));
+long shedCount = Stream.of(ShedReason.values()).mapToLong(loaded::getShedCount).sum();
+assertThat(loaded.getAdmittedCount() + shedCount).isEqualTo(1500);
+assertThat(loaded.getRunningCount()).isZero();
+return shedCount;
+}
+
+@Test void cancelledRequestLeavesTheQueueAtOnce() throws Exception {
+Permit holder = gate.acquire(DEFAULT);
+CompletableFuture<Permit> cancelled = gate.acquireAsync(DEFAULT);
+CompletableFuture<Permit> next = gate.acquireAsync(DEFAULT);
+
+cancelled.cancel(false);
+
+assertThat(gate.getWaitingCount()).isEqualTo(1);
+holder.close();
+assertThat(next).isCompletedWithValueMatching(Permit::isGranted);
+}
+
+@Test void abandonedWorkKeepsItsWorkerUntilTheTimeout() throws Exception {
+gate.abandonPermit(gate.acquire(DEFAULT));
+
+clock.advance(Duration.ofMillis(4999));
+assertThat(gate.getRunningCount()).isEqualTo(1);
+clock.advance(Duration.ofMillis(1));
+assertThat(gate.getRunningCount()).isZero();
+}
+
+@Test void longQueueOfInlineCallbacksDoesNotOverflowTheStack() throws Exception {
+WorkerGate deep = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).maxWaitingCount(100_000).scheduler(clock).build();
+Permit holder = deep.acquire(DEFAULT);
+for (int index = 0; index < 50_000; index++) { var unused = deep.acquireAsync(DEFAULT).thenAccept(Permit::close); }
+
+holder.close();
+clock.advance(Duration.ZERO);
+
+assertThat(deep.getAdmittedCount()).isEqualTo(50_001);
+}
+
+@Test void slowRouteDoesNotHoldEveryWorker() {
+for (ConcurrencyLimit limit : List.of(ConcurrencyLimit.ADAPTIVE, ConcurrencyLimit.ofFixed(10))) {
+WorkerGate shared = WorkerGate.builder().limit(limit).scheduler(clock).build();
+AdmissionRequest read = new AdmissionRequest(DEFAULT, "read", 0);
+shared.acquireAsync(read).join().close();
+for (int index = 0; index < 30; index++) { var unused = shared.acquireAsync(new AdmissionRequest(DEFAULT, "upload", 0)); }
+
+assertThat(shared.getWaitingCount()).isPositive();
+assertThat(shared.acquireAsync(read)).isCompletedWithValueMatching(Permit::isGranted);
+assertThat(shared.getRunningCount()).isLessThanOrEqualTo(limit.max());
+} }
+
+@Test void shedsAStandingServerQueueButNotABurst() throws Exception {
+AdmissionRequest delayed = new AdmissionRequest(DEFAULT, "", Duration.ofMillis(300).toNanos());
+try (Permit permit = gate.acquire(delayed)) { assertThat(permit.isGranted()).isTrue(); }
+
+clock.advance(Duration.ofSeconds(1));
+
+assertThat(gate.acquire(delayed).getShedReason()).isEqualTo(ShedReason.QUEUE_DELAY);
+}
+
+@Test void requestInsideAnInnerGateLendsItsOuterWorker() throws Exception {
+WorkerGate outer = WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
+Permit miss = outer.acquire(DEFAULT);
+CompletableFuture<Permit> hit = outer.acquireAsync(DEFAULT);
+assertThat(hit).isNotDone();
+
+try (RequestContext.Scope unused = CurrentPermit.attach(miss)) { assertThat(gate.<Boolean, RuntimeException>runCall(hit::isDone)).isTrue(); }
+
+hit.get().close();
+CompletableFuture<Permit> next = outer.acquireAsync(DEFAULT);
+assertThat(next).isNotDone();
+miss.close();
+assertThat(next).isDone();
+}
 
   @Test
   void keepsEveryWorkerThroughTimeoutsInterruptsAndRepeatedReleases() throws Exception {
     int workerCount = 8;
-    WorkerGate wideGate = new WorkerGate(workerCount, 16, controller);
+    WorkerGate wideGate = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(workerCount)).maxWaitingCount(16).build();
     AtomicInteger activeCount = new AtomicInteger();
 
     Threads.runConcurrently(
@@ -124,7 +205,7 @@ class WorkerGateTest {
           }
         });
 
-    assertThat(controller.getWaitingCount() + controller.getRunningCount()).isZero();
+    assertThat(wideGate.getWaitingCount() + wideGate.getRunningCount()).isZero();
     for (int index = 0; index < workerCount; index++) {
       assertThat(wideGate.acquire(DEFAULT).isGranted()).isTrue();
     }
@@ -145,7 +226,7 @@ class WorkerGateTest {
     waiters.add(waiter);
     Thread thread = new Thread(waiter);
     thread.start();
-    Threads.waitUntil(() -> thread.getState() == Thread.State.TIMED_WAITING);
+    Threads.waitUntil(() -> thread.getState() == Thread.State.WAITING);
     return thread;
   }
 }

@@ -71,7 +71,7 @@ class SnippetsTest {
     server.setHandler(handler);
     server.start();
     try {
-      assertThat(sendExpiredRequest(server.getURI().resolve("/fares"))).isEqualTo(503);
+      assertThat(sendExpiredRequest(server.getURI().resolve("/fares"))).isEqualTo(429);
       assertThat(sendExpiredRequest(server.getURI().resolve("/healthz"))).isEqualTo(404);
     } finally {
       server.stop();
@@ -104,7 +104,7 @@ class SnippetsTest {
       channel.shutdownNow();
       server.shutdownNow();
     }
-    assertThat(gate.getController().getAdmittedCount()).isEqualTo(1);
+    assertThat(gate.getAdmittedCount()).isEqualTo(1);
     assertThat(budget.getCredit()).isEqualTo(1);
   }
 
@@ -123,7 +123,7 @@ class SnippetsTest {
     }
 
     assertThat(events).containsExactly("handled");
-    assertThat(gate.getController().getRunningCount()).isZero();
+    assertThat(gate.getRunningCount()).isZero();
   }
 
   @Test
@@ -225,12 +225,12 @@ class SnippetsTest {
     WorkerGate gate = new WorkerGate(1);
     RetryBudget budget = new RetryBudget(0.05);
 
-    new AdmissionMetrics("fares", gate.getController()).bindTo(registry);
+    new AdmissionMetrics("fares", gate).bindTo(registry);
     new RetryBudgetMetrics("fares", budget).bindTo(registry);
-    gate.getController().setMode(Mode.OBSERVE_ONLY);
+    gate.setMode(Mode.OBSERVE_ONLY);
 
     assertThat(registry.get("marisol.admission.enforced").gauge().value()).isZero();
-    assertThat(gate.getController().getMode()).isEqualTo(Mode.OBSERVE_ONLY);
+    assertThat(gate.getMode()).isEqualTo(Mode.OBSERVE_ONLY);
   }
 
   private void handleRequest() {

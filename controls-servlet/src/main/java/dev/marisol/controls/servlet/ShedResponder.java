@@ -1,0 +1,21 @@
+package dev.marisol.controls.servlet;
+
+import dev.marisol.controls.admission.ShedReason;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+
+/** Answers a request that was shed. It runs under overload, so it must be cheap. */
+@FunctionalInterface
+public interface ShedResponder {
+  /**
+   * Sends 429 with {@code Retry-After} and an {@code application/problem+json} body. Tomcat closes the connection after a 503, which would make each shed cost a TLS handshake.
+   */
+  ShedResponder DEFAULT = (request, response, reason) -> {
+    response.setIntHeader("Retry-After", 1);
+    ProblemWriter.writeProblem(response, 429, "shed", reason.getName());
+  };
+
+  /** Writes {@code response}, which is not committed. */
+  void sendResponse(HttpServletRequest request, HttpServletResponse response, ShedReason reason) throws IOException;
+}

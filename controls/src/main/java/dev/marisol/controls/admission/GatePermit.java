@@ -1,0 +1,41 @@
+package dev.marisol.controls.admission;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.Timer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request in a gate. Its mutable fields are guarded by the lock of its {@link GateQueue}. */
+final class GatePermit implements Permit {
+  enum State { WAITING, RUNNING, RELEASED }
+
+  final GateQueue queue;
+  final Partition partition;
+  final Permit controllerPermit;
+  final Deadline deadline;
+  final long arrivalNanos;
+  final CompletableFuture<Permit> decision = new CompletableFuture<>();
+  State state = State.WAITING;
+  @Nullable Timer expiryTimer;
+
+  /** While above 0, the request is inside another gate and holds no worker of this one. */
+  int suspensionCount;
+
+  GatePermit(GateQueue queue, Partition partition, Permit controllerPermit, Deadline deadline, long arrivalNanos) {
+    this.queue = queue;
+    this.partition = partition;
+    this.controllerPermit = controllerPermit;
+    this.deadline = deadline;
+    this.arrivalNanos = arrivalNanos;
+  }
+
+  @Override public @Nullable ShedReason getShedReason() { return null; }
+
+  @Override public boolean isProbe() { return controllerPermit.isProbe(); }
+
+  @Override public void start() {}
+
+  @Override public void discard() { queue.releasePermit(this, /* isMeasured= */ false); }
+
+  @Override public void close() { queue.releasePermit(this, /* isMeasured= */ true); }
+}

@@ -1,0 +1,156 @@
+package dev.marisol.controls.admission;
+
+/**
+ * Finds the lowest concurrency limit that gives the highest throughput, by experiment. Not thread-safe.
+ *
+ * <p>While the gate is saturated, it measures the throughput at the current limit, tries a higher or lower one, and compares the two in a sequential test. A higher limit is kept if throughput rose with it, and a lower one if throughput did not fall. Successes lengthen the step. Failures shorten it, reverse it and lengthen the time until the next trial. Latency is not an input, so a slower dependency is not taken for overload and no latency baseline can drift. See journal/adaptive-limit.md.
+ */
+final class LimitEstimator {
+  private static final double MIN_STEP = 1.2;
+  private static final double MAX_STEP = 2;
+
+  /** Elasticity is the change of log throughput over that of the log limit: 1 without contention. */
+  private static final double MIN_INCREASE_ELASTICITY = 0.2;
+
+  private static final double MAX_DECREASE_ELASTICITY = 0.1;
+
+  /** A decrease needs evidence that the elasticity is below this. */
+  private static final double HARMFUL_ELASTICITY = 0.3;
+
+  private static final double CONFIDENCE_SIGMAS = 2;
+  private static final double CHANGE_SIGMAS = 3.5;
+  private static final double MIN_CHANGE_GAIN = 0.3;
+  private static final int MIN_BASELINE_BATCHES = 2;
+  private static final int MAX_BASELINE_BATCHES = 64;
+  private static final int MAX_TRIAL_BATCHES = 12;
+  private static final double MIN_DISPERSION = 0.01;
+  private static final int DISPERSION_BATCHES = 24;
+
+  private final ConcurrencyLimit bounds;
+  private int limit;
+  private int baselineLimit;
+  private ThroughputSample baseline = ThroughputSample.EMPTY;
+  private ThroughputSample trial = ThroughputSample.EMPTY;
+  private int batchCount;
+  private int requiredBaselineBatches = MIN_BASELINE_BATCHES;
+  private double step = MAX_STEP;
+  private boolean isIncreasing = true;
+
+  /** The variance of the completion count over its mean: 1 if Poisson, 0 if regular. */
+  private double dispersion = 1;
+
+  private int dispersionBatchCount = 1;
+
+  LimitEstimator(ConcurrencyLimit bounds) {
+    this.bounds = bounds;
+    this.limit = bounds.initial();
+    this.baselineLimit = limit;
+  }
+
+  int getLimit() { return limit; }
+
+  /** Adds a batch throughout which the current limit was in force and demand exceeded it. */
+  void recordBatch(ThroughputSample batch) {
+    batchCount++;
+    if (limit == baselineLimit) {
+      extendBaseline(batch);
+    } else {
+      updateDispersion(batch, trial);
+      trial = trial.addSample(batch);
+      evaluateTrial();
+    }
+  }
+
+  /** Ends the experiment because demand no longer exceeds the limit, and keeps the higher limit. */
+  void recordSpareCapacity() {
+    restartBaseline(Math.max(limit, baselineLimit));
+    restartSearch();
+  }
+
+  private void extendBaseline(ThroughputSample batch) {
+    boolean hasChanged = baseline.completionCount() > 0
+        && Math.abs(batch.computeGain(baseline)) > Math.max(MIN_CHANGE_GAIN, CHANGE_SIGMAS * computeStandardError(batch));
+    updateDispersion(batch, baseline);
+    if (hasChanged) {
+      restartBaseline(limit);
+      requiredBaselineBatches = MIN_BASELINE_BATCHES;
+      return;
+    }
+    baseline = baseline.addSample(batch).limitCount(2.0 * MAX_TRIAL_BATCHES * batch.completionCount());
+    if (batchCount >= requiredBaselineBatches) {
+      startTrial();
+    }
+  }
+
+  private void startTrial() {
+    isIncreasing = limit == bounds.min() || (isIncreasing && limit < bounds.max());
+    long nextLimit = isIncreasing ? Math.max(limit + 1L, Math.round(limit * step)) : Math.min(limit - 1L, Math.round(limit / step));
+    limit = (int) Math.max(bounds.min(), Math.min(bounds.max(), nextLimit));
+    trial = ThroughputSample.EMPTY;
+    batchCount = 0;
+  }
+
+  private void evaluateTrial() {
+    double logStep = StrictMath.log((double) limit / baselineLimit);
+    double elasticity = trial.computeGain(baseline) / logStep;
+    double margin = CONFIDENCE_SIGMAS * computeStandardError(trial) / Math.abs(logStep);
+    boolean isBetter = isIncreasing
+        ? elasticity > Math.max(MIN_INCREASE_ELASTICITY, margin)
+        : elasticity < Math.min(MAX_DECREASE_ELASTICITY, HARMFUL_ELASTICITY - margin);
+    // A limit that is too low loses requests while it is tried, so less evidence ends that trial.
+    boolean isWorse = isIncreasing
+        ? elasticity + margin < MIN_INCREASE_ELASTICITY
+        : elasticity - margin / 2 > MAX_DECREASE_ELASTICITY;
+    if (isBetter) {
+      acceptTrial(elasticity);
+    } else if (isWorse || batchCount >= MAX_TRIAL_BATCHES) {
+      rejectTrial();
+    }
+  }
+
+  private void acceptTrial(double elasticity) {
+    baselineLimit = limit;
+    baseline = trial;
+    requiredBaselineBatches = MIN_BASELINE_BATCHES;
+    boolean isNearPeak = isIncreasing && elasticity < 1 - HARMFUL_ELASTICITY;
+    step = isNearPeak ? MIN_STEP : Math.min(MAX_STEP, step * step);
+    startTrial();
+  }
+
+  private void rejectTrial() {
+    if (step == MIN_STEP) {
+      requiredBaselineBatches = Math.min(MAX_BASELINE_BATCHES, 3 * requiredBaselineBatches);
+    }
+    step = Math.max(MIN_STEP, Math.sqrt(step));
+    isIncreasing = !isIncreasing;
+    restartBaseline(baselineLimit);
+  }
+
+  private void restartBaseline(int newLimit) {
+    limit = newLimit;
+    baselineLimit = newLimit;
+    baseline = ThroughputSample.EMPTY;
+    batchCount = 0;
+  }
+
+  private void restartSearch() {
+    requiredBaselineBatches = MIN_BASELINE_BATCHES;
+    step = MAX_STEP;
+    isIncreasing = true;
+  }
+
+  private double computeStandardError(ThroughputSample sample) {
+    return Math.sqrt(dispersion * sample.computePoissonVariance(baseline));
+  }
+
+  /** Clips each observation, so that one change of the service is not taken for noise. */
+  private void updateDispersion(ThroughputSample batch, ThroughputSample earlierBatches) {
+    if (earlierBatches.completionCount() == 0) {
+      return;
+    }
+    double gain = batch.computeGain(earlierBatches);
+    double observed = Math.min(gain * gain / batch.computePoissonVariance(earlierBatches), CHANGE_SIGMAS * CHANGE_SIGMAS * dispersion);
+    dispersionBatchCount = Math.min(dispersionBatchCount + 1, DISPERSION_BATCHES);
+    dispersion = Math.max(MIN_DISPERSION, dispersion + (observed - dispersion) / dispersionBatchCount);
+  }
+}

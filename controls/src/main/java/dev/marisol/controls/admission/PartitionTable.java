@@ -1,0 +1,114 @@
+package dev.marisol.controls.admission;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a gate's workers between its partitions, max-min fairly: a free worker goes to the waiting partition that holds the fewest. Not thread-safe.
+ *
+ * <p>That alone would make a fast route wait for a slow one's completion. So under an adaptive limit a partition below its equal share starts at once, up to twice the limit in all. A fixed limit is never exceeded; instead no partition may take its last tenth.
+ */
+final class PartitionTable {
+  /** Further names share the default partition. */
+  static final int MAX_PARTITION_COUNT = 256;
+
+  private static final int FIXED_RESERVE_DIVISOR = 10;
+
+  /** A partition is backlogged if its queue delay is within this factor of the longest. */
+  private static final int BACKLOG_RATIO = 4;
+
+  private final ConcurrencyLimit bounds;
+  private final Supplier<AdmissionController> controllerFactory;
+  private final Map<String, Partition> partitionsByName = new HashMap<>();
+  private final Set<Partition> activePartitions = new LinkedHashSet<>();
+  private int workerCount;
+  private int waitingCount;
+
+  PartitionTable(ConcurrencyLimit bounds, Supplier<AdmissionController> controllerFactory) {
+    this.bounds = bounds;
+    this.controllerFactory = controllerFactory;
+  }
+
+  Partition getPartition(String name) {
+    boolean hasRoom = partitionsByName.size() < MAX_PARTITION_COUNT || partitionsByName.containsKey(name);
+    return partitionsByName.computeIfAbsent(hasRoom ? name : AdmissionRequest.DEFAULT_PARTITION, unused -> new Partition(controllerFactory.get()));
+  }
+
+  List<AdmissionController> getControllers() {
+    return partitionsByName.values().stream().map(partition -> partition.controller).toList();
+  }
+
+  int getWorkerCount() { return workerCount; }
+
+  int getWaitingCount() { return waitingCount; }
+
+  void addWorkers(Partition partition, int count) {
+    partition.workerCount += count;
+    workerCount += count;
+    updateActivity(partition);
+  }
+
+  void addWaiter(GatePermit permit) {
+    permit.partition.waiters.add(permit);
+    waitingCount++;
+    updateActivity(permit.partition);
+  }
+
+  void removeWaiter(GatePermit permit) {
+    permit.partition.waiters.remove(permit);
+    waitingCount--;
+    updateActivity(permit.partition);
+  }
+
+  boolean hasFreeWorker(Partition partition, int limit) {
+    if (bounds.isFixed()) {
+      int reserve = partitionsByName.size() > 1 && limit > 1 ? Math.max(1, limit / FIXED_RESERVE_DIVISOR) : 0;
+      return workerCount < limit && partition.workerCount < limit - reserve;
+    }
+    int activeCount = activePartitions.size() + (partition.isIdle() ? 1 : 0);
+    return workerCount < limit
+        || (partition.workerCount < Math.max(1, limit / activeCount) && workerCount < Math.min(2L * limit, bounds.max()));
+  }
+
+  /** Returns the waiter that gets the next worker, or null if none may start. */
+  @Nullable GatePermit findNextWaiter(int limit) {
+    if (waitingCount == 0) {
+      return null;
+    }
+    Partition next = null;
+    for (Partition partition : activePartitions) {
+      if (!partition.waiters.isEmpty() && (next == null || isServedBefore(partition, next))) {
+        next = partition;
+      }
+    }
+    return next != null && hasFreeWorker(next, limit) ? next.getOldestWaiter() : null;
+  }
+
+  Set<Partition> findBacklogged(long nowNanos) {
+    List<Partition> waiting = activePartitions.stream().filter(partition -> !partition.waiters.isEmpty()).toList();
+    long maxDelayNanos = waiting.stream().mapToLong(partition -> nowNanos - partition.getOldestWaiter().arrivalNanos).max().orElse(0);
+    return waiting.stream()
+        .filter(partition -> nowNanos - partition.getOldestWaiter().arrivalNanos >= maxDelayNanos / BACKLOG_RATIO)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isServedBefore(Partition partition, Partition other) {
+    return partition.workerCount != other.workerCount
+        ? partition.workerCount < other.workerCount
+        : partition.getOldestWaiter().arrivalNanos - other.getOldestWaiter().arrivalNanos < 0;
+  }
+
+  private void updateActivity(Partition partition) {
+    if (partition.isIdle()) {
+      activePartitions.remove(partition);
+    } else {
+      activePartitions.add(partition);
+    }
+  }
+}

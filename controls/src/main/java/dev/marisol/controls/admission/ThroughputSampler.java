@@ -1,0 +1,101 @@
+package dev.marisol.controls.admission;
+
+import java.util.Set;
+
+/**
+ * Cuts a saturated gate's completions into batches for its {@link LimitEstimator}. Not thread-safe.
+ *
+ * <p>A batch holds a multiple of the limit, so that requests which start and end together do not bias it. Only the partitions that were backlogged when the saturation began are counted: the others complete at their arrival rate whatever the limit is.
+ */
+final class ThroughputSampler {
+  private static final int MIN_BATCH_SIZE = 8;
+  private static final long MIN_BATCH_NANOS = 40_000_000;
+
+  /** A batch is saturated if this share of its completions found a waiting request. */
+  private static final double MIN_CONTENDED_SHARE = 0.9;
+
+  /** Or if it has this many sheds for each completion, as when deadlines allow no queue. */
+  private static final double MIN_SHED_RATIO = 0.2;
+
+  private final LimitEstimator estimator;
+  private final PartitionTable partitions;
+
+  /** Empty while the gate is not saturated. */
+  private Set<Partition> measuredPartitions = Set.of();
+
+  /** Completions to skip, of requests that started under the previous limit. */
+  private int warmUpCount;
+
+  private long batchStartNanos;
+  private int completionCount;
+  private int contendedCount;
+  private long shedCount;
+
+  ThroughputSampler(LimitEstimator estimator, PartitionTable partitions) {
+    this.estimator = estimator;
+    this.partitions = partitions;
+  }
+
+  /** Records a refusal. It says nothing about the limit unless much of that is in use. */
+  void recordShed(Partition partition) {
+    if (2L * partitions.getWorkerCount() < estimator.getLimit()) {
+      return;
+    }
+    shedCount++;
+    if (measuredPartitions.isEmpty() && partitions.getWaitingCount() == 0) {
+      startMeasurement(Set.of(partition));
+    }
+  }
+
+  /** Records a completion, after its worker was released and before that is granted again. */
+  void recordCompletion(Partition partition, long nowNanos) {
+    boolean isContended = partitions.getWaitingCount() > 0;
+    if (measuredPartitions.isEmpty() && isContended) {
+      startMeasurement(partitions.findBacklogged(nowNanos));
+    }
+    if (!measuredPartitions.contains(partition)) {
+      if (!partition.waiters.isEmpty() && measuredPartitions.stream().allMatch(Partition::isIdle)) {
+        stopMeasurement();
+      }
+      return;
+    }
+    if (warmUpCount > 0) {
+      warmUpCount--;
+      startBatch(nowNanos);
+      return;
+    }
+    completionCount++;
+    contendedCount += isContended ? 1 : 0;
+    if (completionCount >= MIN_BATCH_SIZE && completionCount % estimator.getLimit() == 0 && nowNanos - batchStartNanos >= MIN_BATCH_NANOS) {
+      finishBatch(nowNanos);
+    }
+  }
+
+  private void finishBatch(long nowNanos) {
+    if (contendedCount < MIN_CONTENDED_SHARE * completionCount && (double) shedCount < MIN_SHED_RATIO * completionCount) {
+      stopMeasurement();
+      return;
+    }
+    int previousLimit = estimator.getLimit();
+    estimator.recordBatch(new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos)));
+    warmUpCount = estimator.getLimit() == previousLimit ? 0 : previousLimit;
+    startBatch(nowNanos);
+  }
+
+  private void startMeasurement(Set<Partition> backlogged) {
+    measuredPartitions = backlogged;
+    warmUpCount = estimator.getLimit();
+  }
+
+  private void stopMeasurement() {
+    measuredPartitions = Set.of();
+    estimator.recordSpareCapacity();
+  }
+
+  private void startBatch(long nowNanos) {
+    batchStartNanos = nowNanos;
+    completionCount = 0;
+    contendedCount = 0;
+    shedCount = 0;
+  }
+}
