@@ -6,13 +6,20 @@ import java.util.concurrent.TimeUnit;
 
 /** The implementation of {@link Scheduler#SYSTEM}. */
 final class SystemScheduler implements Scheduler {
-  private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, SystemScheduler::createThread);
+  private final ScheduledThreadPoolExecutor executor =
+      new ScheduledThreadPoolExecutor(1, SystemScheduler::createThread);
 
-  SystemScheduler() { executor.setRemoveOnCancelPolicy(true); }
+  SystemScheduler() {
+    executor.setRemoveOnCancelPolicy(true);
+  }
 
-  @Override public long nanoTime() { return System.nanoTime(); }
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
 
-  @Override public Timer schedule(long delayNanos, Runnable task) {
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
     ScheduledFuture<?> future = executor.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(/* mayInterruptIfRunning= */ false);
   }

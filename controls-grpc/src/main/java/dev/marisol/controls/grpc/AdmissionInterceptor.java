@@ -4,6 +4,8 @@ import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.AdmissionRequest;
+import dev.marisol.controls.admission.ServerQueueTimer;
 import dev.marisol.controls.admission.WorkerGate;
 import io.grpc.Context;
 import io.grpc.Metadata;
@@ -18,9 +20,9 @@ import java.util.function.Function;
 
 /**
  * Passes each unary call through a {@link WorkerGate}, and makes its {@link RequestContext} current
- * in every callback. A call waits on a thread of the server's executor, so that must not be {@code
- * directExecutor()}. A streaming call gets the context but is not limited, since its duration is
- * not a service time.
+ * in every callback. Each method is a partition. A call waits on a thread of the server's executor,
+ * so that must not be {@code directExecutor()}. A streaming call gets the context but is not
+ * limited, since its duration is not a service time.
  */
 public final class AdmissionInterceptor implements ServerInterceptor {
   private final WorkerGate gate;
@@ -67,11 +69,16 @@ public final class AdmissionInterceptor implements ServerInterceptor {
     if (GrpcHeaders.getValue(headers, GrpcHeaders.PREVIOUS_ATTEMPTS) != null) {
       context = context.asRetry();
     }
+    AdmissionRequest admission =
+        new AdmissionRequest(
+            context,
+            call.getMethodDescriptor().getFullMethodName(),
+            ServerQueueTimer.takeDelayNanos());
     try (RequestContext.Scope unused = context.attach()) {
       ReleasingCall<RequestT, ReplyT> releasingCall = new ReleasingCall<>(call);
       ServerCall.Listener<RequestT> listener = next.startCall(releasingCall, headers);
       return new ContextListener<>(
-          isUnary ? new GatedListener<>(listener, releasingCall, gate, context) : listener,
+          isUnary ? new GatedListener<>(listener, releasingCall, gate, admission) : listener,
           context);
     }
   }

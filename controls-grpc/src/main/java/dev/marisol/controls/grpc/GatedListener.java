@@ -1,7 +1,10 @@
 package dev.marisol.controls.grpc;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.AdmissionRequest;
+import dev.marisol.controls.admission.CurrentPermit;
 import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
 import io.grpc.Context;
@@ -9,61 +12,82 @@ import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Takes a worker once the whole request has arrived, so that a slow sender holds none, and releases
- * it at the latest when the call ends. gRPC serializes the callbacks and ends every call with
- * {@code onComplete} or {@code onCancel}, also when a callback throws.
+ * Takes a worker once the whole request has arrived, so that a slow sender holds none. A cancelled
+ * call leaves the queue at once, but keeps a worker until the service closes it. gRPC serializes
+ * the callbacks.
  */
 final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<RequestT> {
   private final ReleasingCall<RequestT, ?> call;
   private final WorkerGate gate;
-  private final RequestContext context;
+  private final AdmissionRequest admission;
 
   GatedListener(
       ServerCall.Listener<RequestT> delegate,
       ReleasingCall<RequestT, ?> call,
       WorkerGate gate,
-      RequestContext context) {
+      AdmissionRequest admission) {
     super(delegate);
     this.call = call;
     this.gate = gate;
-    this.context = context;
+    this.admission = admission;
   }
 
   @Override
   public void onHalfClose() {
     Permit permit;
     try {
-      permit = gate.acquire(context);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      call.close(
-          Status.UNAVAILABLE.withDescription("interrupted while waiting for a worker"),
-          new Metadata());
+      permit = waitForPermit();
+    } catch (CancellationException e) {
       return;
     }
-    call.setPermit(permit);
     ShedReason reason = permit.getShedReason();
     if (reason != null) {
       refuseCall(reason);
     } else if (Context.current().isCancelled()) {
       permit.discard();
     } else {
-      super.onHalfClose();
+      runHandler(permit);
     }
   }
 
   @Override
   public void onCancel() {
-    call.releasePermit();
+    Permit permit = call.getPermit();
+    if (permit != null) {
+      gate.abandonPermit(permit);
+    }
     super.onCancel();
   }
 
-  @Override
-  public void onComplete() {
-    call.releasePermit();
-    super.onComplete();
+  /** {@code onCancel} cannot run while this thread blocks, but the context's listeners can. */
+  private Permit waitForPermit() {
+    CompletableFuture<Permit> decision = gate.acquireAsync(admission);
+    Context.CancellationListener listener =
+        cancelled -> decision.cancel(/* mayInterruptIfRunning= */ false);
+    Context.current().addListener(listener, Runnable::run);
+    try {
+      return decision.join();
+    } finally {
+      Context.current().removeListener(listener);
+    }
+  }
+
+  private void runHandler(Permit permit) {
+    call.setPermit(permit);
+    try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
+      super.onHalfClose();
+    } catch (RuntimeException | Error e) {
+      call.releasePermit();
+      ShedReason reason = ShedException.findReason(e);
+      if (reason == null) {
+        throw e;
+      }
+      refuseCall(reason);
+    }
   }
 
   private void refuseCall(ShedReason reason) {

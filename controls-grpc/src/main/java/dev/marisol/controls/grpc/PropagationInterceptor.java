@@ -9,20 +9,25 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Sends the current {@link RequestContext} with each call, and credits a {@link RetryBudget} for
- * each call that is not marked as a retry. The caller asks the same budget before it retries.
+ * each call that is not marked as a retry. The retries of the channel's retry policy are paid from
+ * that budget, and stop when it is empty.
  */
 public final class PropagationInterceptor implements ClientInterceptor {
   private final RetryBudget budget;
+  private final RetryReservations reservations;
 
   /** Creates an interceptor that records first attempts in {@code budget}. */
   public PropagationInterceptor(RetryBudget budget) {
     this.budget = budget;
+    this.reservations = new RetryReservations(budget);
   }
 
   @Override
@@ -32,15 +37,25 @@ public final class PropagationInterceptor implements ClientInterceptor {
     if (!context.isRetry()) {
       budget.recordRequest();
     }
+    BudgetedAttempts attempts = new BudgetedAttempts(reservations);
     return new SimpleForwardingClientCall<>(
-        next.newCall(method, applyDeadline(options, context.deadline()))) {
+        next.newCall(
+            method, applyDeadline(options, context.deadline()).withStreamTracerFactory(attempts))) {
       @Override
       public void start(Listener<ReplyT> listener, Metadata headers) {
         // gRPC carries the deadline itself.
         ContextHeaders.writeContext(
             context.withDeadline(Deadline.NONE),
             (name, value) -> GrpcHeaders.setValue(headers, name, value));
-        super.start(listener, headers);
+        super.start(
+            new SimpleForwardingClientCallListener<>(listener) {
+              @Override
+              public void onClose(Status status, Metadata trailers) {
+                attempts.finishCall();
+                super.onClose(status, trailers);
+              }
+            },
+            headers);
       }
     };
   }

@@ -25,8 +25,14 @@ final class ReleasingCall<RequestT, ReplyT> extends SimpleForwardingServerCall<R
     permit = newPermit;
   }
 
+  /** Returns null unless the call holds a worker. */
+  @Nullable Permit getPermit() {
+    return permit;
+  }
+
   void releasePermit() {
     Permit heldPermit = permit;
+    permit = null;
     if (heldPermit != null) {
       heldPermit.close();
     }

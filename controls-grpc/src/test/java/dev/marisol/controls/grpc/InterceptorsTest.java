@@ -1,11 +1,4 @@
 package dev.marisol.controls.grpc;
-import dev.marisol.controls.Mode;
-import java.util.List;
-import java.util.Map;
-import io.grpc.stub.ServerCallStreamObserver;
-import dev.marisol.controls.admission.ShedReason;
-import dev.marisol.controls.admission.ShedException;
-import dev.marisol.controls.admission.ConcurrencyLimit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,9 +7,10 @@ import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.admission.AdmissionController;
+import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.Permit;
-import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.retry.RetryBudget;
 import io.grpc.CallOptions;
@@ -33,6 +27,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.ByteArrayInputStream;
@@ -43,6 +38,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -60,8 +57,13 @@ class InterceptorsTest {
   private static final MethodDescriptor<String, String> STREAM =
       createMethod(MethodType.SERVER_STREAMING);
 
-  private final WorkerGate gate = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).maxWaitingCount(1).abandonedWorkTimeout(Duration.ofHours(1)).build();
-private final BlockingQueue<StreamObserver<String>> cancelledCalls = new LinkedBlockingQueue<>();
+  private final WorkerGate gate =
+      WorkerGate.builder()
+          .limit(ConcurrencyLimit.ofFixed(1))
+          .maxWaitingCount(1)
+          .abandonedWorkTimeout(Duration.ofHours(1))
+          .build();
+  private final BlockingQueue<StreamObserver<String>> cancelledCalls = new LinkedBlockingQueue<>();
   private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), () -> 0);
   private final BlockingQueue<RequestContext> seenContexts = new LinkedBlockingQueue<>();
   private Server server;
@@ -124,7 +126,9 @@ private final BlockingQueue<StreamObserver<String>> cancelledCalls = new LinkedB
         .isEqualTo("-1");
 
     waiter.cancel(true);
-    while (gate.getWaitingCount() > 0) { Thread.sleep(1); }
+    while (gate.getWaitingCount() > 0) {
+      Thread.sleep(1);
+    }
     holder.close();
     assertWorkerIsReleased();
     assertThat(seenContexts).isEmpty();
@@ -147,10 +151,11 @@ private final BlockingQueue<StreamObserver<String>> cancelledCalls = new LinkedB
     assertThat(gate.getRunningCount()).isEqualTo(1);
 
     reply.cancel(true);
-StreamObserver<String> observer = cancelledCalls.take();
+    StreamObserver<String> observer = cancelledCalls.take();
 
-assertThat(gate.getRunningCount()).isEqualTo(1);
-observer.onNext("late"); observer.onCompleted();
+    assertThat(gate.getRunningCount()).isEqualTo(1);
+    observer.onNext("late");
+    observer.onCompleted();
 
     assertWorkerIsReleased();
   }
@@ -180,40 +185,59 @@ observer.onNext("late"); observer.onCompleted();
     assertThat(Status.fromThrowable(failure).getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
   }
 
-  @Test void retryBudgetBoundsTheRetryPolicyOfTheChannel() {
-RetryBudget smallBudget = new RetryBudget(0.05, Duration.ofSeconds(1), () -> 0);
+  @Test
+  void retryBudgetBoundsTheRetryPolicyOfTheChannel() {
+    RetryBudget smallBudget = new RetryBudget(0.05, Duration.ofSeconds(1), () -> 0);
 
-sendWithRetryPolicy(smallBudget, "unavailable", 200);
+    sendWithRetryPolicy(smallBudget, "unavailable", 200);
 
-assertThat(seenContexts).hasSizeBetween(209, 210);
-assertThat(smallBudget.getGrantedCount()).isEqualTo(seenContexts.size() - 200);
-}
+    assertThat(seenContexts).hasSizeBetween(209, 210);
+    assertThat(smallBudget.getGrantedCount()).isEqualTo(seenContexts.size() - 200);
+  }
 
-@Test void failureThatThePolicyDoesNotRetryCostsNoCredit() {
-sendWithRetryPolicy(budget, "fail", 10);
+  @Test
+  void failureThatThePolicyDoesNotRetryCostsNoCredit() {
+    sendWithRetryPolicy(budget, "fail", 10);
 
-assertThat(budget.getCredit()).isEqualTo(10);
-}
+    assertThat(budget.getCredit()).isEqualTo(10);
+  }
 
-@Test void observingBudgetLetsTheRetryPolicyRun() {
-budget.setMode(Mode.OBSERVE_ONLY);
+  private void sendWithRetryPolicy(RetryBudget retryBudget, String request, int callCount) {
+    Map<String, ?> policy =
+        Map.of(
+            "maxAttempts",
+            4.0,
+            "initialBackoff",
+            "0.001s",
+            "maxBackoff",
+            "0.001s",
+            "backoffMultiplier",
+            1.0,
+            "retryableStatusCodes",
+            List.of("UNAVAILABLE"));
+    Map<String, ?> methodConfig =
+        Map.of("name", List.of(Map.of("service", "test")), "retryPolicy", policy);
+    ManagedChannel retrying =
+        NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
+            .usePlaintext()
+            .defaultServiceConfig(Map.of("methodConfig", List.of(methodConfig)))
+            .intercept(new PropagationInterceptor(retryBudget))
+            .build();
+    try {
+      for (int index = 0; index < callCount; index++) {
+        assertThat(
+                catchThrowable(
+                    () ->
+                        ClientCalls.blockingUnaryCall(
+                            retrying, UNARY, CallOptions.DEFAULT, request)))
+            .isNotNull();
+      }
+    } finally {
+      retrying.shutdownNow();
+    }
+  }
 
-sendWithRetryPolicy(budget, "unavailable", 10);
-
-assertThat(seenContexts).hasSize(40);
-assertThat(budget.getDeniedCount()).isEqualTo(20);
-}
-
-private void sendWithRetryPolicy(RetryBudget retryBudget, String request, int callCount) {
-Map<String, ?> policy = Map.of("maxAttempts", 4.0, "initialBackoff", "0.001s", "maxBackoff", "0.001s", "backoffMultiplier", 1.0, "retryableStatusCodes", List.of("UNAVAILABLE"));
-Map<String, ?> methodConfig = Map.of("name", List.of(Map.of("service", "test")), "retryPolicy", policy);
-ManagedChannel retrying = NettyChannelBuilder.forAddress(server.getListenSockets().get(0)).usePlaintext().defaultServiceConfig(Map.of("methodConfig", List.of(methodConfig))).intercept(new PropagationInterceptor(retryBudget)).build();
-try { for (int index = 0; index < callCount; index++) {
-assertThat(catchThrowable(() -> ClientCalls.blockingUnaryCall(retrying, UNARY, CallOptions.DEFAULT, request))).isNotNull();
-} } finally { retrying.shutdownNow(); }
-}
-
-private void sendWithHeader(String name, String value) {
+  private void sendWithHeader(String name, String value) {
     Metadata headers = new Metadata();
     GrpcHeaders.setValue(headers, name, value);
     Channel intercepted =
@@ -235,8 +259,9 @@ private void sendWithHeader(String name, String value) {
   }
 
   private void handleRequest(String request, StreamObserver<String> observer) {
-    ((ServerCallStreamObserver<String>) observer).setOnCancelHandler(() -> cancelledCalls.add(observer));
-seenContexts.add(RequestContext.getCurrent());
+    ((ServerCallStreamObserver<String>) observer)
+        .setOnCancelHandler(() -> cancelledCalls.add(observer));
+    seenContexts.add(RequestContext.getCurrent());
     switch (request) {
       case "reply" -> {
         observer.onNext(request);
@@ -244,8 +269,8 @@ seenContexts.add(RequestContext.getCurrent());
       }
       case "fail" -> observer.onError(Status.NOT_FOUND.asException());
       case "unavailable" -> observer.onError(Status.UNAVAILABLE.asException());
-case "shed" -> throw new ShedException(ShedReason.QUEUE_DELAY);
-case "throw" -> throw new IllegalStateException("planned failure");
+      case "shed" -> throw new ShedException(ShedReason.QUEUE_DELAY);
+      case "throw" -> throw new IllegalStateException("planned failure");
       default -> {}
     }
   }

@@ -3,31 +3,40 @@ package dev.marisol.controls.servlet;
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.AdmissionRequest;
+import dev.marisol.controls.admission.CurrentPermit;
 import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.ServerQueueTimer;
+import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 
 /**
  * Passes each request through a {@link WorkerGate}, and makes its {@link RequestContext} current
- * for the rest of the chain. A shed gets 503 and a malformed context header 400, both as {@code
- * application/problem+json}.
+ * for the rest of the chain. A shed gets the {@link ShedResponder}'s response, as does a {@link
+ * ShedException} that the chain throws. A malformed context header gets 400.
  *
- * <p>An asynchronous request holds its worker until it completes. It is admitted once, however
- * often it is dispatched; map the filter to {@code ASYNC} too, so that each dispatch has the
- * context.
+ * <p>An asynchronous request holds its worker until it completes, unless it is an event stream. It
+ * is admitted once, however often it is dispatched; map the filter to {@code ASYNC} too, so that
+ * each dispatch has the context. Error dispatches are never gated.
  */
 public final class AdmissionFilter extends HttpFilter {
   private static final long serialVersionUID = 1;
+  private static final Pattern BODY_HEADER =
+      Pattern.compile("(?i)content-(type|length|encoding|disposition)|etag|cache-control|expires");
 
   /** Unique to this filter, so that a request also passes the gate of any other. */
   private final String admittedAttribute =
@@ -36,6 +45,8 @@ public final class AdmissionFilter extends HttpFilter {
   private final transient WorkerGate gate;
   private final transient ContextHeaders headers;
   private final transient Function<HttpServletRequest, Priority> classifier;
+  private final transient Function<HttpServletRequest, String> partitioner;
+  private final transient ShedResponder shedResponder;
 
   /** Creates a filter that gives every request {@link Priority#NORMAL}. */
   public AdmissionFilter(WorkerGate gate, ContextHeaders headers) {
@@ -52,9 +63,35 @@ public final class AdmissionFilter extends HttpFilter {
    */
   public AdmissionFilter(
       WorkerGate gate, ContextHeaders headers, Function<HttpServletRequest, Priority> classifier) {
+    this(
+        gate,
+        headers,
+        classifier,
+        request -> AdmissionRequest.DEFAULT_PARTITION,
+        ShedResponder.DEFAULT);
+  }
+
+  private AdmissionFilter(
+      WorkerGate gate,
+      ContextHeaders headers,
+      Function<HttpServletRequest, Priority> classifier,
+      Function<HttpServletRequest, String> partitioner,
+      ShedResponder shedResponder) {
     this.gate = gate;
     this.headers = headers;
     this.classifier = classifier;
+    this.partitioner = partitioner;
+    this.shedResponder = shedResponder;
+  }
+
+  /** Returns a copy that queues each request in the partition that {@code newPartitioner} names. */
+  public AdmissionFilter withPartitioner(Function<HttpServletRequest, String> newPartitioner) {
+    return new AdmissionFilter(gate, headers, classifier, newPartitioner, shedResponder);
+  }
+
+  /** Returns a copy that answers sheds with {@code newResponder}. */
+  public AdmissionFilter withShedResponder(ShedResponder newResponder) {
+    return new AdmissionFilter(gate, headers, classifier, partitioner, newResponder);
   }
 
   @Override
@@ -65,27 +102,46 @@ public final class AdmissionFilter extends HttpFilter {
       runChain(request, response, chain, context);
       return;
     }
+    if (request.getDispatcherType() == DispatcherType.ERROR
+        || request.getDispatcherType() == DispatcherType.ASYNC) {
+      chain.doFilter(request, response);
+      return;
+    }
     Priority priority = classifier.apply(request);
     RequestContext context;
     try {
       context = headers.readContext(request::getHeader, priority);
     } catch (IllegalArgumentException e) {
-      sendProblem(response, HttpServletResponse.SC_BAD_REQUEST, "malformed_header", e.getMessage());
+      ProblemWriter.writeProblem(
+          response, HttpServletResponse.SC_BAD_REQUEST, "malformed_header", e.getMessage());
       return;
     }
-    Permit permit = acquirePermit(context);
+    AdmissionRequest admission =
+        new AdmissionRequest(context, partitioner.apply(request), ServerQueueTimer.takeDelayNanos())
+            .backdateDeadline();
+    Permit permit = acquirePermit(admission);
     ShedReason reason = permit.getShedReason();
-    if (reason != null) {
-      response.setIntHeader("Retry-After", 1);
-      sendProblem(response, HttpServletResponse.SC_SERVICE_UNAVAILABLE, "shed", reason.getName());
-      return;
+    if (reason == null) {
+      runAdmitted(request, response, chain, admission.context(), permit);
+    } else {
+      shedResponder.sendResponse(request, response, reason);
     }
+  }
+
+  private void runAdmitted(
+      HttpServletRequest request,
+      HttpServletResponse response,
+      FilterChain chain,
+      RequestContext context,
+      Permit permit)
+      throws IOException, ServletException {
     boolean isReleaseDeferred = false;
-    try {
+    try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
       request.setAttribute(admittedAttribute, context);
-      runChain(request, response, chain, context);
-      if (request.isAsyncStarted()) {
-        request.getAsyncContext().addListener(new ReleaseListener(permit));
+      AdmittedRequest admitted = new AdmittedRequest(request, gate, permit);
+      runChain(admitted, response, chain, context);
+      if (request.isAsyncStarted() && !isEventStream(response)) {
+        request.getAsyncContext().addListener(admitted);
         isReleaseDeferred = true;
       }
     } finally {
@@ -95,16 +151,21 @@ public final class AdmissionFilter extends HttpFilter {
     }
   }
 
-  private Permit acquirePermit(RequestContext context) throws ServletException {
+  private static boolean isEventStream(HttpServletResponse response) {
+    String contentType = response.getContentType();
+    return contentType != null && contentType.startsWith("text/event-stream");
+  }
+
+  private Permit acquirePermit(AdmissionRequest admission) throws ServletException {
     try {
-      return gate.acquire(context);
+      return gate.acquire(admission);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new ServletException("interrupted while waiting for a worker", e);
     }
   }
 
-  private static void runChain(
+  private void runChain(
       HttpServletRequest request,
       HttpServletResponse response,
       FilterChain chain,
@@ -112,17 +173,26 @@ public final class AdmissionFilter extends HttpFilter {
       throws IOException, ServletException {
     try (RequestContext.Scope unused = context.attach()) {
       chain.doFilter(request, response);
+    } catch (ServletException | RuntimeException e) {
+      ShedReason reason = ShedException.findReason(e);
+      if (reason == null || response.isCommitted()) {
+        throw e;
+      }
+      discardBody(response);
+      shedResponder.sendResponse(request, response, reason);
     }
   }
 
-  /** {@code code} and {@code detail} hold no text from the request, so they need no escaping. */
-  private static void sendProblem(
-      HttpServletResponse response, int status, String code, @Nullable String detail)
-      throws IOException {
-    String body =
-        "{\"status\":" + status + ",\"code\":\"" + code + "\",\"detail\":\"" + detail + "\"}";
-    response.setStatus(status);
-    response.setContentType("application/problem+json");
-    response.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
+  /** Keeps the headers that do not describe the body, such as those of a CORS filter. */
+  private static void discardBody(HttpServletResponse response) {
+    Map<String, List<String>> keptHeaders = new LinkedHashMap<>();
+    for (String name : response.getHeaderNames()) {
+      if (!BODY_HEADER.matcher(name).matches()) {
+        keptHeaders.put(name, List.copyOf(response.getHeaders(name)));
+      }
+    }
+    response.reset();
+    keptHeaders.keySet().removeIf(response::containsHeader);
+    keptHeaders.forEach((name, values) -> values.forEach(value -> response.addHeader(name, value)));
   }
 }

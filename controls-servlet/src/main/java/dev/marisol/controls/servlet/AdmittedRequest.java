@@ -12,7 +12,9 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 
 /**
- * Closes the permit of an asynchronous request when its work ends. After a timeout or a disconnect the container completes the request while the work still runs. Its end is then the application's next use of the {@link AsyncContext}, or the gate's timeout for abandoned work.
+ * Closes the permit of an asynchronous request when its work ends. After a timeout or a disconnect
+ * the container completes the request while the work still runs. Its end is then the application's
+ * next use of the {@link AsyncContext}, or the gate's timeout for abandoned work.
  */
 final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncListener {
   private final WorkerGate gate;
@@ -26,21 +28,43 @@ final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncLi
     this.permit = permit;
   }
 
-  @Override public AsyncContext startAsync() { return wrapContext(super.startAsync()); }
-
-  @Override public AsyncContext startAsync(ServletRequest request, ServletResponse response) { return wrapContext(super.startAsync(request, response)); }
-
-  @Override public void onComplete(AsyncEvent event) {
-    isComplete = true;
-    if (isAbandoned) { gate.abandonPermit(permit); } else { permit.close(); }
+  @Override
+  public AsyncContext startAsync() {
+    return wrapContext(super.startAsync());
   }
 
-  @Override public void onTimeout(AsyncEvent event) { isAbandoned = true; }
+  @Override
+  public AsyncContext startAsync(ServletRequest request, ServletResponse response) {
+    return wrapContext(super.startAsync(request, response));
+  }
 
-  @Override public void onError(AsyncEvent event) { isAbandoned = true; }
+  @Override
+  public void onComplete(AsyncEvent event) {
+    isComplete = true;
+    if (isAbandoned) {
+      gate.abandonPermit(permit);
+    } else {
+      permit.close();
+    }
+  }
+
+  @Override
+  public void onTimeout(AsyncEvent event) {
+    isAbandoned = true;
+  }
+
+  @Override
+  public void onError(AsyncEvent event) {
+    isAbandoned = true;
+  }
 
   /** The container forgets its listeners when a dispatch starts another asynchronous cycle. */
-  @Override public void onStartAsync(AsyncEvent event) { event.getAsyncContext().addListener(this); }
+  @Override
+  public void onStartAsync(AsyncEvent event) {
+    event.getAsyncContext().addListener(this);
+  }
 
-  private AsyncContext wrapContext(AsyncContext context) { return ReleasingProxy.create(AsyncContext.class, context, permit, methodName -> isComplete); }
+  private AsyncContext wrapContext(AsyncContext context) {
+    return ReleasingProxy.create(AsyncContext.class, context, permit, methodName -> isComplete);
+  }
 }

@@ -9,13 +9,16 @@ import java.io.IOException;
 @FunctionalInterface
 public interface ShedResponder {
   /**
-   * Sends 429 with {@code Retry-After} and an {@code application/problem+json} body. Tomcat closes the connection after a 503, which would make each shed cost a TLS handshake.
+   * Sends 429 with {@code Retry-After} and an {@code application/problem+json} body. Tomcat closes
+   * the connection after a 503, which would make each shed cost a TLS handshake.
    */
-  ShedResponder DEFAULT = (request, response, reason) -> {
-    response.setIntHeader("Retry-After", 1);
-    ProblemWriter.writeProblem(response, 429, "shed", reason.getName());
-  };
+  ShedResponder DEFAULT =
+      (request, response, reason) -> {
+        response.setIntHeader("Retry-After", 1);
+        ProblemWriter.writeProblem(response, 429, "shed", reason.getName());
+      };
 
   /** Writes {@code response}, which is not committed. */
-  void sendResponse(HttpServletRequest request, HttpServletResponse response, ShedReason reason) throws IOException;
+  void sendResponse(HttpServletRequest request, HttpServletResponse response, ShedReason reason)
+      throws IOException;
 }

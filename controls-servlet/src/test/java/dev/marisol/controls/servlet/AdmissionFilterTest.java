@@ -1,11 +1,11 @@
 package dev.marisol.controls.servlet;
-import dev.marisol.controls.admission.ConcurrencyLimit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.WorkerGate;
 import jakarta.servlet.AsyncContext;
@@ -35,7 +35,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class AdmissionFilterTest {
-  private final WorkerGate gate = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).abandonedWorkTimeout(Duration.ofMillis(50)).build();
+  private final WorkerGate gate =
+      WorkerGate.builder()
+          .limit(ConcurrencyLimit.ofFixed(1))
+          .abandonedWorkTimeout(Duration.ofMillis(50))
+          .build();
   private final Server server =
       new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
   private final HttpClient client = HttpClient.newHttpClient();

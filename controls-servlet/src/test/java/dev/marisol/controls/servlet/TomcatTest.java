@@ -46,15 +46,23 @@ import org.junit.jupiter.api.io.TempDir;
 class TomcatTest {
   @TempDir private static Path baseDirectory;
 
-  private final WorkerGate gate = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).abandonedWorkTimeout(Duration.ofHours(1)).build();
-  private final AdmissionFilter filter = new AdmissionFilter(gate, new ContextHeaders(Duration.ofMinutes(5)));
+  private final WorkerGate gate =
+      WorkerGate.builder()
+          .limit(ConcurrencyLimit.ofFixed(1))
+          .abandonedWorkTimeout(Duration.ofHours(1))
+          .build();
+  private final AdmissionFilter filter =
+      new AdmissionFilter(gate, new ContextHeaders(Duration.ofMinutes(5)));
   private final Tomcat tomcat = new Tomcat();
-  private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<AsyncContext> suspended = new LinkedBlockingQueue<>();
 
   private final class TestServlet extends HttpServlet {
-    @Override protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
+    @Override
+    protected void doGet(HttpServletRequest request, HttpServletResponse response)
+        throws IOException {
       switch (request.getRequestURI()) {
         case "/async-timeout" -> {
           AsyncContext context = request.startAsync();
@@ -71,9 +79,14 @@ class TomcatTest {
     }
   }
 
-  @AfterEach void stopServer() throws LifecycleException { tomcat.stop(); tomcat.destroy(); }
+  @AfterEach
+  void stopServer() throws LifecycleException {
+    tomcat.stop();
+    tomcat.destroy();
+  }
 
-  @Test void shedsKeepTheConnection() throws Exception {
+  @Test
+  void shedsKeepTheConnection() throws Exception {
     startServer(filter);
 
     for (int index = 0; index < 20; index++) {
@@ -83,17 +96,21 @@ class TomcatTest {
     assertThat(clientPorts).hasSize(1);
   }
 
-  @Test void sendsTheSuppliedShedResponse() throws Exception {
+  @Test
+  void sendsTheSuppliedShedResponse() throws Exception {
     startServer(filter.withShedResponder((request, response, reason) -> response.sendError(503)));
 
     for (int index = 0; index < 20; index++) {
       assertThat(sendRequest("/ok", 0).statusCode()).isEqualTo(503);
     }
 
-    assertThat(clientPorts).as("connections, which Tomcat closes after a 503").hasSizeGreaterThan(10);
+    assertThat(clientPorts)
+        .as("connections, which Tomcat closes after a 503")
+        .hasSizeGreaterThan(10);
   }
 
-  @Test void errorDispatchIsNotGated() throws Exception {
+  @Test
+  void errorDispatchIsNotGated() throws Exception {
     startServer(filter);
     gate.acquire(RequestContext.DEFAULT);
 
@@ -103,7 +120,8 @@ class TomcatTest {
     assertThat(response.body()).isEqualTo("/error");
   }
 
-  @Test void observeOnlyDoesNotWaitForAWorker() throws Exception {
+  @Test
+  void observeOnlyDoesNotWaitForAWorker() throws Exception {
     startServer(filter);
     gate.acquire(RequestContext.DEFAULT);
     gate.setMode(Mode.OBSERVE_ONLY);
@@ -113,7 +131,8 @@ class TomcatTest {
     assertThat(gate.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(1);
   }
 
-  @Test void workKeepsItsWorkerAfterTheAsynchronousTimeout() throws Exception {
+  @Test
+  void workKeepsItsWorkerAfterTheAsynchronousTimeout() throws Exception {
     startServer(filter);
 
     assertThat(sendRequest("/async-timeout", 300_000).statusCode()).isEqualTo(500);
@@ -124,7 +143,8 @@ class TomcatTest {
     assertThat(gate.getRunningCount()).isZero();
   }
 
-  @Test void shedOfAnInnerGateGetsTheShedResponse() throws Exception {
+  @Test
+  void shedOfAnInnerGateGetsTheShedResponse() throws Exception {
     startServer(filter);
 
     HttpResponse<String> response = sendRequest("/inner-shed", 300_000);
@@ -145,15 +165,19 @@ class TomcatTest {
     errorPage.setErrorCode(401);
     errorPage.setLocation("/error");
     context.addErrorPage(errorPage);
-    context.addServletContainerInitializer((classes, servletContext) -> {
-      servletContext.getServletRegistration("test").addMapping("/*");
-      addFilter(servletContext, "authentication", this::authenticateRequest);
-      addFilter(servletContext, "admission", admissionFilter);
-    }, null);
+    context.addServletContainerInitializer(
+        (classes, servletContext) -> {
+          servletContext.getServletRegistration("test").addMapping("/*");
+          addFilter(servletContext, "authentication", this::authenticateRequest);
+          addFilter(servletContext, "admission", admissionFilter);
+        },
+        null);
     tomcat.start();
   }
 
-  private void authenticateRequest(ServletRequest request, ServletResponse response, FilterChain chain) throws IOException, ServletException {
+  private void authenticateRequest(
+      ServletRequest request, ServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
     clientPorts.add(request.getRemotePort());
     if (((HttpServletRequest) request).getRequestURI().equals("/private")) {
       ((HttpServletResponse) response).sendError(401);
@@ -170,6 +194,10 @@ class TomcatTest {
 
   private HttpResponse<String> sendRequest(String path, int timeoutMillis) throws Exception {
     URI uri = URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + path);
-    return client.send(HttpRequest.newBuilder(uri).header("Request-Timeout-Ms", Integer.toString(timeoutMillis)).build(), HttpResponse.BodyHandlers.ofString());
+    return client.send(
+        HttpRequest.newBuilder(uri)
+            .header("Request-Timeout-Ms", Integer.toString(timeoutMillis))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 }

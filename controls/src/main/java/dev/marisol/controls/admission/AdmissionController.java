@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * permits, so the controller is told neither the capacity nor the number of workers. Latency
  * without a queue is never taken for overload, and there is no latency baseline that could drift.
  */
-public final class AdmissionController {
+public final class AdmissionController implements AdmissionStatistics {
   /** A gap this many times the mean interval between completions is taken as a slowdown. */
   private static final double STALL_RATIO = 3;
 
@@ -72,7 +72,7 @@ public final class AdmissionController {
   }
 
   /** Counts one shed and returns its refusal. */
-  Permit recordShed(ShedReason reason) {
+  private Permit recordShed(ShedReason reason) {
     getShedCounter(reason).increment();
     return new UntrackedPermit(reason);
   }
@@ -123,7 +123,7 @@ public final class AdmissionController {
     return Objects.requireNonNull(shedCounts.get(reason));
   }
 
-  /** Returns the queue delay that a request arriving now would see. */
+  @Override
   public long getQueueDelayNanos() {
     QueueTracker.Counts counts = queue.getCounts();
     int waitingCount = counts.waitingCount();
@@ -148,32 +148,32 @@ public final class AdmissionController {
             / limit.getBaseNanos(Deadline.NONE, getMeanIntervalNanos(counts)));
   }
 
-  /** Returns the measured mean service time, or 0 before the first sample. */
+  @Override
   public long getServiceTimeNanos() {
     return (long) queue.getServiceTimeNanos();
   }
 
-  /** Returns the number of permits that are granted but not started. */
+  @Override
   public int getWaitingCount() {
     return queue.getCounts().waitingCount();
   }
 
-  /** Returns the number of permits that are started but not released. */
+  @Override
   public int getRunningCount() {
     return queue.getCounts().runningCount();
   }
 
-  /** Returns the number of permits granted so far. */
+  @Override
   public long getAdmittedCount() {
     return queue.getGrantedCount();
   }
 
-  /** Returns the number of sheds decided for {@code reason}, observed ones included. */
+  @Override
   public long getShedCount(ShedReason reason) {
     return getShedCounter(reason).sum();
   }
 
-  /** Returns the current mode. */
+  @Override
   public Mode getMode() {
     return mode;
   }

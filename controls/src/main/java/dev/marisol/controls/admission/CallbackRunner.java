@@ -3,7 +3,8 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.Scheduler;
 
 /**
- * Runs callbacks on the calling thread, up to a stack depth. A callback that closes its permit starts the next waiter's, so a long queue would overflow the stack. Thread-safe.
+ * Runs callbacks on the calling thread, up to a stack depth. A callback that closes its permit
+ * starts the next waiter's, so a long queue would overflow the stack. Thread-safe.
  */
 record CallbackRunner(Scheduler scheduler) {
   private static final int MAX_DEPTH = 32;

@@ -1,7 +1,8 @@
 package dev.marisol.controls.admission;
 
 /**
- * How many requests a {@link WorkerGate} lets run at once. Between its bounds, the limit moves to the lowest concurrency that gives the service's highest throughput. Immutable.
+ * How many requests a {@link WorkerGate} lets run at once. Between its bounds, the limit moves to
+ * the lowest concurrency that gives the service's highest throughput. Immutable.
  *
  * @param min the lowest limit, at least 1
  * @param initial the limit until requests first queue
@@ -14,13 +15,23 @@ public record ConcurrencyLimit(int min, int initial, int max) {
   /** Validates the components. */
   public ConcurrencyLimit {
     if (min < 1 || initial < min || max < initial) {
-      throw new IllegalArgumentException("the concurrency limit must have 1 <= min <= initial <= max, got min " + min + ", initial " + initial + ", max " + max);
+      throw new IllegalArgumentException(
+          "the concurrency limit must have 1 <= min <= initial <= max, got min "
+              + min
+              + ", initial "
+              + initial
+              + ", max "
+              + max);
     }
   }
 
   /** Returns a limit that is always {@code workerCount}. */
-  public static ConcurrencyLimit ofFixed(int workerCount) { return new ConcurrencyLimit(workerCount, workerCount, workerCount); }
+  public static ConcurrencyLimit ofFixed(int workerCount) {
+    return new ConcurrencyLimit(workerCount, workerCount, workerCount);
+  }
 
   /** Returns whether the limit cannot move. */
-  public boolean isFixed() { return min == max; }
+  public boolean isFixed() {
+    return min == max;
+  }
 }

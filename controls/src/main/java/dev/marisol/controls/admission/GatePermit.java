@@ -7,7 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One request in a gate. Its mutable fields are guarded by the lock of its {@link GateQueue}. */
 final class GatePermit implements Permit {
-  enum State { WAITING, RUNNING, RELEASED }
+  enum State {
+    WAITING,
+    RUNNING,
+    RELEASED
+  }
 
   final GateQueue queue;
   final Partition partition;
@@ -21,7 +25,12 @@ final class GatePermit implements Permit {
   /** While above 0, the request is inside another gate and holds no worker of this one. */
   int suspensionCount;
 
-  GatePermit(GateQueue queue, Partition partition, Permit controllerPermit, Deadline deadline, long arrivalNanos) {
+  GatePermit(
+      GateQueue queue,
+      Partition partition,
+      Permit controllerPermit,
+      Deadline deadline,
+      long arrivalNanos) {
     this.queue = queue;
     this.partition = partition;
     this.controllerPermit = controllerPermit;
@@ -29,13 +38,26 @@ final class GatePermit implements Permit {
     this.arrivalNanos = arrivalNanos;
   }
 
-  @Override public @Nullable ShedReason getShedReason() { return null; }
+  @Override
+  public @Nullable ShedReason getShedReason() {
+    return null;
+  }
 
-  @Override public boolean isProbe() { return controllerPermit.isProbe(); }
+  @Override
+  public boolean isProbe() {
+    return controllerPermit.isProbe();
+  }
 
-  @Override public void start() {}
+  @Override
+  public void start() {}
 
-  @Override public void discard() { queue.releasePermit(this, /* isMeasured= */ false); }
+  @Override
+  public void discard() {
+    queue.releasePermit(this, /* isMeasured= */ false);
+  }
 
-  @Override public void close() { queue.releasePermit(this, /* isMeasured= */ true); }
+  @Override
+  public void close() {
+    queue.releasePermit(this, /* isMeasured= */ true);
+  }
 }

@@ -11,7 +11,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The state of a {@link WorkerGate}: it moves requests from waiting to running to released. Thread-safe. Futures are completed outside its lock, since they run callers' code.
+ * The state of a {@link WorkerGate}: it moves requests from waiting to running to released.
+ * Thread-safe. Futures are completed outside its lock, since they run callers' code.
  */
 final class GateQueue {
   /** The rest of {@code maxWaitingCount} is reserved for critical requests. */
@@ -31,11 +32,16 @@ final class GateQueue {
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
   private long admittedCount;
 
-  GateQueue(ConcurrencyLimit bounds, int maxWaitingCount, QueueDelayLimit delayLimit, Scheduler scheduler) {
+  GateQueue(
+      ConcurrencyLimit bounds,
+      int maxWaitingCount,
+      QueueDelayLimit delayLimit,
+      Scheduler scheduler) {
     this.bounds = bounds;
     this.maxWaitingCount = maxWaitingCount;
     this.scheduler = scheduler;
-    this.partitions = new PartitionTable(bounds, () -> new AdmissionController(delayLimit, scheduler));
+    this.partitions =
+        new PartitionTable(bounds, () -> new AdmissionController(delayLimit, scheduler));
     this.estimator = new LimitEstimator(bounds);
     this.sampler = new ThroughputSampler(estimator, partitions);
     this.serverQueue = new ServerQueueMonitor(delayLimit, scheduler.nanoTime());
@@ -50,7 +56,8 @@ final class GateQueue {
     if (!serverQueue.tryAdmit(request, nowNanos)) {
       return refuseRequest(partition, ShedReason.QUEUE_DELAY);
     }
-    boolean canStart = partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, estimator.getLimit());
+    boolean canStart =
+        partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, estimator.getLimit());
     if (!canStart && isQueueFull(partition, context.priority())) {
       return refuseRequest(partition, ShedReason.QUEUE_FULL);
     }
@@ -59,7 +66,8 @@ final class GateQueue {
     if (reason != null) {
       return refuseRequest(partition, reason);
     }
-    GatePermit permit = new GatePermit(this, partition, controllerPermit, context.deadline(), nowNanos);
+    GatePermit permit =
+        new GatePermit(this, partition, controllerPermit, context.deadline(), nowNanos);
     if (canStart) {
       startPermit(permit);
       permit.decision.complete(permit);
@@ -70,46 +78,60 @@ final class GateQueue {
   }
 
   void releasePermit(GatePermit permit, boolean isMeasured) {
-    updateState(() -> {
-      if (permit.state != State.RUNNING) {
-        return;
-      }
-      permit.state = State.RELEASED;
-      partitions.addWorkers(permit.partition, permit.suspensionCount == 0 ? -1 : 0);
-      if (isMeasured) {
-        permit.controllerPermit.close();
-        sampler.recordCompletion(permit.partition, scheduler.nanoTime());
-      } else {
-        permit.controllerPermit.discard();
-      }
-    });
+    updateState(
+        () -> {
+          if (permit.state != State.RUNNING) {
+            return;
+          }
+          permit.state = State.RELEASED;
+          partitions.addWorkers(permit.partition, permit.suspensionCount == 0 ? -1 : 0);
+          if (isMeasured) {
+            permit.controllerPermit.close();
+            sampler.recordCompletion(permit.partition, scheduler.nanoTime());
+          } else {
+            permit.controllerPermit.discard();
+          }
+        });
   }
 
   /**
-   * Adds {@code count}, 1 or -1, to the suspensions of {@code permit}. It takes its worker back without waiting, which a fixed limit does not allow.
+   * Adds {@code count}, 1 or -1, to the suspensions of {@code permit}. It takes its worker back
+   * without waiting, which a fixed limit does not allow.
    */
   void addSuspensions(GatePermit permit, int count) {
-    updateState(() -> {
-      if (permit.state == State.RUNNING && !bounds.isFixed()) {
-        int previousCount = permit.suspensionCount;
-        permit.suspensionCount += count;
-        partitions.addWorkers(permit.partition, Integer.signum(previousCount) - Integer.signum(permit.suspensionCount));
-      }
-    });
+    updateState(
+        () -> {
+          if (permit.state == State.RUNNING && !bounds.isFixed()) {
+            int previousCount = permit.suspensionCount;
+            permit.suspensionCount += count;
+            partitions.addWorkers(
+                permit.partition,
+                Integer.signum(previousCount) - Integer.signum(permit.suspensionCount));
+          }
+        });
   }
 
-  synchronized int getLimit() { return estimator.getLimit(); }
+  synchronized int getLimit() {
+    return estimator.getLimit();
+  }
 
-  synchronized long getAdmittedCount() { return admittedCount; }
+  synchronized long getAdmittedCount() {
+    return admittedCount;
+  }
 
-  synchronized long getShedCount(ShedReason reason) { return shedCounts.getOrDefault(reason, 0L); }
+  synchronized long getShedCount(ShedReason reason) {
+    return shedCounts.getOrDefault(reason, 0L);
+  }
 
-  synchronized List<AdmissionController> getControllers() { return partitions.getControllers(); }
+  synchronized List<AdmissionController> getControllers() {
+    return partitions.getControllers();
+  }
 
   private boolean isQueueFull(Partition partition, Priority priority) {
     double share = priority.isCritical() ? 1 : ORDINARY_QUEUE_SHARE;
     return partitions.getWaitingCount() >= share * maxWaitingCount
-        && (partition.controller.getServiceTimeNanos() == 0 || partition.controller.getQueueDelayNanos() > MAX_BURST_DELAY_NANOS);
+        && (partition.controller.getServiceTimeNanos() == 0
+            || partition.controller.getQueueDelayNanos() > MAX_BURST_DELAY_NANOS);
   }
 
   private CompletableFuture<Permit> refuseRequest(Partition partition, ShedReason reason) {
@@ -134,7 +156,8 @@ final class GateQueue {
   private void enqueuePermit(GatePermit permit) {
     partitions.addWaiter(permit);
     if (permit.deadline.getTimeoutNanos() != Long.MAX_VALUE) {
-      permit.expiryTimer = scheduler.schedule(permit.deadline.getRemainingNanos(), () -> expirePermit(permit));
+      permit.expiryTimer =
+          scheduler.schedule(permit.deadline.getRemainingNanos(), () -> expirePermit(permit));
     }
     var unused = permit.decision.whenComplete((result, failure) -> removeWaiter(permit));
   }
@@ -173,7 +196,9 @@ final class GateQueue {
     List<Runnable> notifications = new ArrayList<>();
     synchronized (this) {
       update.run();
-      for (GatePermit next = partitions.findNextWaiter(estimator.getLimit()); next != null; next = partitions.findNextWaiter(estimator.getLimit())) {
+      for (GatePermit next = partitions.findNextWaiter(estimator.getLimit());
+          next != null;
+          next = partitions.findNextWaiter(estimator.getLimit())) {
         notifications.add(decideWaiter(next));
       }
     }

@@ -8,7 +8,9 @@ import java.util.logging.Logger;
 import javax.sql.DataSource;
 
 /**
- * A connection pool behind a {@link ConnectionGate}. Requests that need no connection are not delayed by those that do. {@code getConnection} throws {@link ShedException} if refused. Thread-safe.
+ * A connection pool behind a {@link ConnectionGate}. Requests that need no connection are not
+ * delayed by those that do. {@code getConnection} throws {@link ShedException} if refused.
+ * Thread-safe.
  */
 public final class GatedDataSource implements DataSource {
   private final DataSource pool;
@@ -20,21 +22,48 @@ public final class GatedDataSource implements DataSource {
     this.gate = new ConnectionGate(gate);
   }
 
-  @Override public Connection getConnection() throws SQLException { return gate.openConnection(pool::getConnection); }
+  @Override
+  public Connection getConnection() throws SQLException {
+    return gate.openConnection(pool::getConnection);
+  }
 
-  @Override public Connection getConnection(String username, String password) throws SQLException { return gate.openConnection(() -> pool.getConnection(username, password)); }
+  @Override
+  public Connection getConnection(String username, String password) throws SQLException {
+    return gate.openConnection(() -> pool.getConnection(username, password));
+  }
 
-  @Override public PrintWriter getLogWriter() throws SQLException { return pool.getLogWriter(); }
+  @Override
+  public PrintWriter getLogWriter() throws SQLException {
+    return pool.getLogWriter();
+  }
 
-  @Override public void setLogWriter(PrintWriter writer) throws SQLException { pool.setLogWriter(writer); }
+  @Override
+  public void setLogWriter(PrintWriter writer) throws SQLException {
+    pool.setLogWriter(writer);
+  }
 
-  @Override public int getLoginTimeout() throws SQLException { return pool.getLoginTimeout(); }
+  @Override
+  public int getLoginTimeout() throws SQLException {
+    return pool.getLoginTimeout();
+  }
 
-  @Override public void setLoginTimeout(int seconds) throws SQLException { pool.setLoginTimeout(seconds); }
+  @Override
+  public void setLoginTimeout(int seconds) throws SQLException {
+    pool.setLoginTimeout(seconds);
+  }
 
-  @Override public Logger getParentLogger() throws SQLFeatureNotSupportedException { return pool.getParentLogger(); }
+  @Override
+  public Logger getParentLogger() throws SQLFeatureNotSupportedException {
+    return pool.getParentLogger();
+  }
 
-  @Override public <T> T unwrap(Class<T> type) throws SQLException { return type.isInstance(this) ? type.cast(this) : pool.unwrap(type); }
+  @Override
+  public <T> T unwrap(Class<T> type) throws SQLException {
+    return type.isInstance(this) ? type.cast(this) : pool.unwrap(type);
+  }
 
-  @Override public boolean isWrapperFor(Class<?> type) throws SQLException { return type.isInstance(this) || pool.isWrapperFor(type); }
+  @Override
+  public boolean isWrapperFor(Class<?> type) throws SQLException {
+    return type.isInstance(this) || pool.isWrapperFor(type);
+  }
 }

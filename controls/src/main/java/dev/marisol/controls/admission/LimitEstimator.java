@@ -1,15 +1,23 @@
 package dev.marisol.controls.admission;
 
 /**
- * Finds the lowest concurrency limit that gives the highest throughput, by experiment. Not thread-safe.
+ * Finds the lowest concurrency limit that gives the highest throughput, by experiment. Not
+ * thread-safe.
  *
- * <p>While the gate is saturated, it measures the throughput at the current limit, tries a higher or lower one, and compares the two in a sequential test. A higher limit is kept if throughput rose with it, and a lower one if throughput did not fall. Successes lengthen the step. Failures shorten it, reverse it and lengthen the time until the next trial. Latency is not an input, so a slower dependency is not taken for overload and no latency baseline can drift. See journal/adaptive-limit.md.
+ * <p>While the gate is saturated, it measures the throughput at the current limit, tries a higher
+ * or lower one, and compares the two in a sequential test. A higher limit is kept if throughput
+ * rose with it, and a lower one if throughput did not fall. Successes lengthen the step. Failures
+ * shorten it, reverse it and lengthen the time until the next trial. There is no latency baseline,
+ * so a slower dependency is not taken for overload. See journal/adaptive-limit.md.
  */
 final class LimitEstimator {
   private static final double MIN_STEP = 1.2;
   private static final double MAX_STEP = 2;
+  private static final double FIRST_STEP = 1.44;
 
-  /** Elasticity is the change of log throughput over that of the log limit: 1 without contention. */
+  /**
+   * Elasticity is the change of log throughput over that of the log limit: 1 without contention.
+   */
   private static final double MIN_INCREASE_ELASTICITY = 0.2;
 
   private static final double MAX_DECREASE_ELASTICITY = 0.1;
@@ -23,6 +31,11 @@ final class LimitEstimator {
   private static final int MIN_BASELINE_BATCHES = 2;
   private static final int MAX_BASELINE_BATCHES = 64;
   private static final int MAX_TRIAL_BATCHES = 12;
+  private static final double UNDECIDED_ELASTICITY = 0.5;
+
+  /** Half of a usual timeout. At a longer latency, excess concurrency makes requests expire. */
+  private static final double SLOW_LATENCY_NANOS = 5e8;
+
   private static final double MIN_DISPERSION = 0.01;
   private static final int DISPERSION_BATCHES = 24;
 
@@ -33,8 +46,9 @@ final class LimitEstimator {
   private ThroughputSample trial = ThroughputSample.EMPTY;
   private int batchCount;
   private int requiredBaselineBatches = MIN_BASELINE_BATCHES;
-  private double step = MAX_STEP;
+  private double step = FIRST_STEP;
   private boolean isIncreasing = true;
+  private boolean isFirstTrial = true;
 
   /** The variance of the completion count over its mean: 1 if Poisson, 0 if regular. */
   private double dispersion = 1;
@@ -47,7 +61,9 @@ final class LimitEstimator {
     this.baselineLimit = limit;
   }
 
-  int getLimit() { return limit; }
+  int getLimit() {
+    return limit;
+  }
 
   /** Adds a batch throughout which the current limit was in force and demand exceeded it. */
   void recordBatch(ThroughputSample batch) {
@@ -61,30 +77,41 @@ final class LimitEstimator {
     }
   }
 
-  /** Ends the experiment because demand no longer exceeds the limit, and keeps the higher limit. */
+  /** Ends the experiment because demand no longer exceeds the limit. */
   void recordSpareCapacity() {
-    restartBaseline(Math.max(limit, baselineLimit));
+    restartBaseline(limit);
     restartSearch();
   }
 
   private void extendBaseline(ThroughputSample batch) {
-    boolean hasChanged = baseline.completionCount() > 0
-        && Math.abs(batch.computeGain(baseline)) > Math.max(MIN_CHANGE_GAIN, CHANGE_SIGMAS * computeStandardError(batch));
+    boolean hasChanged =
+        baseline.completionCount() > 0
+            && Math.abs(batch.computeGain(baseline))
+                > Math.max(MIN_CHANGE_GAIN, CHANGE_SIGMAS * computeStandardError(batch));
     updateDispersion(batch, baseline);
     if (hasChanged) {
       restartBaseline(limit);
       requiredBaselineBatches = MIN_BASELINE_BATCHES;
       return;
     }
-    baseline = baseline.addSample(batch).limitCount(2.0 * MAX_TRIAL_BATCHES * batch.completionCount());
+    baseline =
+        baseline.addSample(batch).limitCount(2.0 * MAX_TRIAL_BATCHES * batch.completionCount());
     if (batchCount >= requiredBaselineBatches) {
+      isIncreasing &= !(isFirstTrial && isSlow());
+      isFirstTrial = false;
       startTrial();
     }
   }
 
   private void startTrial() {
+
     isIncreasing = limit == bounds.min() || (isIncreasing && limit < bounds.max());
-    long nextLimit = isIncreasing ? Math.max(limit + 1L, Math.round(limit * step)) : Math.min(limit - 1L, Math.round(limit / step));
+    // Noise hides a short step.
+    double increase = Math.min(MAX_STEP, Math.max(step, 1 + Math.sqrt(dispersion) / 2));
+    long nextLimit =
+        isIncreasing
+            ? Math.max(limit + 1L, Math.round(limit * increase))
+            : Math.min(limit - 1L, Math.round(limit / step));
     limit = (int) Math.max(bounds.min(), Math.min(bounds.max(), nextLimit));
     trial = ThroughputSample.EMPTY;
     batchCount = 0;
@@ -94,16 +121,24 @@ final class LimitEstimator {
     double logStep = StrictMath.log((double) limit / baselineLimit);
     double elasticity = trial.computeGain(baseline) / logStep;
     double margin = CONFIDENCE_SIGMAS * computeStandardError(trial) / Math.abs(logStep);
-    boolean isBetter = isIncreasing
-        ? elasticity > Math.max(MIN_INCREASE_ELASTICITY, margin)
-        : elasticity < Math.min(MAX_DECREASE_ELASTICITY, HARMFUL_ELASTICITY - margin);
+    boolean isBetter =
+        isIncreasing
+            ? elasticity > Math.max(MIN_INCREASE_ELASTICITY, margin)
+            : elasticity < Math.min(MAX_DECREASE_ELASTICITY, HARMFUL_ELASTICITY - margin);
     // A limit that is too low loses requests while it is tried, so less evidence ends that trial.
-    boolean isWorse = isIncreasing
-        ? elasticity + margin < MIN_INCREASE_ELASTICITY
-        : elasticity - margin / 2 > MAX_DECREASE_ELASTICITY;
-    if (isBetter) {
+    boolean isWorse =
+        isIncreasing
+            ? elasticity + margin < MIN_INCREASE_ELASTICITY
+            : elasticity - margin / 2 > MAX_DECREASE_ELASTICITY;
+    boolean isOver = batchCount >= MAX_TRIAL_BATCHES || isSlow();
+    // Without a significant result, move only in the direction in which an error is cheap.
+    boolean isProbablyBetter =
+        isIncreasing
+            ? elasticity > UNDECIDED_ELASTICITY
+            : isSlow() && elasticity < UNDECIDED_ELASTICITY;
+    if (isBetter || (isOver && isProbablyBetter)) {
       acceptTrial(elasticity);
-    } else if (isWorse || batchCount >= MAX_TRIAL_BATCHES) {
+    } else if (isWorse || isOver) {
       rejectTrial();
     }
   }
@@ -135,8 +170,15 @@ final class LimitEstimator {
 
   private void restartSearch() {
     requiredBaselineBatches = MIN_BASELINE_BATCHES;
-    step = MAX_STEP;
+    step = FIRST_STEP;
     isIncreasing = true;
+    isFirstTrial = true;
+  }
+
+  /** Returns whether the latency at the baseline, by Little's law, is long. */
+  private boolean isSlow() {
+    return baselineLimit * baseline.durationNanos() / baseline.completionCount()
+        > SLOW_LATENCY_NANOS;
   }
 
   private double computeStandardError(ThroughputSample sample) {
@@ -149,8 +191,12 @@ final class LimitEstimator {
       return;
     }
     double gain = batch.computeGain(earlierBatches);
-    double observed = Math.min(gain * gain / batch.computePoissonVariance(earlierBatches), CHANGE_SIGMAS * CHANGE_SIGMAS * dispersion);
+    double observed =
+        Math.min(
+            gain * gain / batch.computePoissonVariance(earlierBatches),
+            CHANGE_SIGMAS * CHANGE_SIGMAS * dispersion);
     dispersionBatchCount = Math.min(dispersionBatchCount + 1, DISPERSION_BATCHES);
-    dispersion = Math.max(MIN_DISPERSION, dispersion + (observed - dispersion) / dispersionBatchCount);
+    dispersion =
+        Math.max(MIN_DISPERSION, dispersion + (observed - dispersion) / dispersionBatchCount);
   }
 }

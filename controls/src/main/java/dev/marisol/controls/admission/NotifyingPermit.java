@@ -14,15 +14,30 @@ final class NotifyingPermit implements Permit {
     this.releaseListener = releaseListener;
   }
 
-  @Override public @Nullable ShedReason getShedReason() { return null; }
+  @Override
+  public @Nullable ShedReason getShedReason() {
+    return null;
+  }
 
-  @Override public boolean isProbe() { return delegate.isProbe(); }
+  @Override
+  public boolean isProbe() {
+    return delegate.isProbe();
+  }
 
-  @Override public void start() {}
+  @Override
+  public void start() {}
 
-  @Override public void discard() { delegate.discard(); notifyListener(); }
+  @Override
+  public void discard() {
+    delegate.discard();
+    notifyListener();
+  }
 
-  @Override public void close() { delegate.close(); notifyListener(); }
+  @Override
+  public void close() {
+    delegate.close();
+    notifyListener();
+  }
 
   private void notifyListener() {
     if (!isReleased.getAndSet(true)) {

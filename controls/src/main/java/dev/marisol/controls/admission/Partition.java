@@ -12,9 +12,15 @@ final class Partition {
 
   int workerCount;
 
-  Partition(AdmissionController controller) { this.controller = controller; }
+  Partition(AdmissionController controller) {
+    this.controller = controller;
+  }
 
-  boolean isIdle() { return workerCount == 0 && waiters.isEmpty(); }
+  boolean isIdle() {
+    return workerCount == 0 && waiters.isEmpty();
+  }
 
-  GatePermit getOldestWaiter() { return waiters.iterator().next(); }
+  GatePermit getOldestWaiter() {
+    return waiters.iterator().next();
+  }
 }

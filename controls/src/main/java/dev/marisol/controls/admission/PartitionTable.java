@@ -10,9 +10,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares a gate's workers between its partitions, max-min fairly: a free worker goes to the waiting partition that holds the fewest. Not thread-safe.
+ * Shares a gate's workers between its partitions, max-min fairly: a free worker goes to the waiting
+ * partition that holds the fewest. Not thread-safe.
  *
- * <p>That alone would make a fast route wait for a slow one's completion. So under an adaptive limit a partition below its equal share starts at once, up to twice the limit in all. A fixed limit is never exceeded; instead no partition may take its last tenth.
+ * <p>That alone would make a fast route wait for a slow one's completion. So under an adaptive
+ * limit a partition below its equal share starts at once if others hold more than theirs, up to
+ * twice the limit in all. A fixed limit is never exceeded; instead no partition may take its last
+ * tenth.
  */
 final class PartitionTable {
   /** Further names share the default partition. */
@@ -36,17 +40,24 @@ final class PartitionTable {
   }
 
   Partition getPartition(String name) {
-    boolean hasRoom = partitionsByName.size() < MAX_PARTITION_COUNT || partitionsByName.containsKey(name);
-    return partitionsByName.computeIfAbsent(hasRoom ? name : AdmissionRequest.DEFAULT_PARTITION, unused -> new Partition(controllerFactory.get()));
+    boolean hasRoom =
+        partitionsByName.size() < MAX_PARTITION_COUNT || partitionsByName.containsKey(name);
+    return partitionsByName.computeIfAbsent(
+        hasRoom ? name : AdmissionRequest.DEFAULT_PARTITION,
+        unused -> new Partition(controllerFactory.get()));
   }
 
   List<AdmissionController> getControllers() {
     return partitionsByName.values().stream().map(partition -> partition.controller).toList();
   }
 
-  int getWorkerCount() { return workerCount; }
+  int getWorkerCount() {
+    return workerCount;
+  }
 
-  int getWaitingCount() { return waitingCount; }
+  int getWaitingCount() {
+    return waitingCount;
+  }
 
   void addWorkers(Partition partition, int count) {
     partition.workerCount += count;
@@ -68,12 +79,21 @@ final class PartitionTable {
 
   boolean hasFreeWorker(Partition partition, int limit) {
     if (bounds.isFixed()) {
-      int reserve = partitionsByName.size() > 1 && limit > 1 ? Math.max(1, limit / FIXED_RESERVE_DIVISOR) : 0;
+      int reserve =
+          partitionsByName.size() > 1 && limit > 1 ? Math.max(1, limit / FIXED_RESERVE_DIVISOR) : 0;
       return workerCount < limit && partition.workerCount < limit - reserve;
     }
+    if (workerCount < limit) {
+      return true;
+    }
     int activeCount = activePartitions.size() + (partition.isIdle() ? 1 : 0);
-    return workerCount < limit
-        || (partition.workerCount < Math.max(1, limit / activeCount) && workerCount < Math.min(2L * limit, bounds.max()));
+    int equalShare = (limit - 1) / activeCount + 1;
+    return partition.workerCount < equalShare
+        && workerCount < Math.min(2L * limit, bounds.max())
+        && activePartitions.stream()
+                .mapToInt(other -> Math.min(other.workerCount, equalShare))
+                .sum()
+            < limit;
   }
 
   /** Returns the waiter that gets the next worker, or null if none may start. */
@@ -91,10 +111,18 @@ final class PartitionTable {
   }
 
   Set<Partition> findBacklogged(long nowNanos) {
-    List<Partition> waiting = activePartitions.stream().filter(partition -> !partition.waiters.isEmpty()).toList();
-    long maxDelayNanos = waiting.stream().mapToLong(partition -> nowNanos - partition.getOldestWaiter().arrivalNanos).max().orElse(0);
+    List<Partition> waiting =
+        activePartitions.stream().filter(partition -> !partition.waiters.isEmpty()).toList();
+    long maxDelayNanos =
+        waiting.stream()
+            .mapToLong(partition -> nowNanos - partition.getOldestWaiter().arrivalNanos)
+            .max()
+            .orElse(0);
     return waiting.stream()
-        .filter(partition -> nowNanos - partition.getOldestWaiter().arrivalNanos >= maxDelayNanos / BACKLOG_RATIO)
+        .filter(
+            partition ->
+                nowNanos - partition.getOldestWaiter().arrivalNanos
+                    >= maxDelayNanos / BACKLOG_RATIO)
         .collect(Collectors.toSet());
   }
 

@@ -10,24 +10,27 @@ public final class ReleasingProxy {
   private ReleasingProxy() {}
 
   /**
-   * Returns a {@code type} that forwards to {@code target}, and closes {@code permit} after each call whose method name {@code isReleasing} accepts, even if the call throws.
+   * Returns a {@code type} that forwards to {@code target}, and closes {@code permit} after each
+   * call whose method name {@code isReleasing} accepts, even if the call throws.
    */
-  public static <T> T create(Class<T> type, T target, Permit permit, Predicate<String> isReleasing) {
-    InvocationHandler handler = (proxy, method, arguments) -> {
-      if (method.getDeclaringClass() == Object.class && method.getName().equals("equals")) {
-        return proxy == arguments[0];
-      }
-      boolean releasesPermit = isReleasing.test(method.getName());
-      try {
-        return method.invoke(target, arguments);
-      } catch (InvocationTargetException e) {
-        throw e.getTargetException();
-      } finally {
-        if (releasesPermit) {
-          permit.close();
-        }
-      }
-    };
+  public static <T> T create(
+      Class<T> type, T target, Permit permit, Predicate<String> isReleasing) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (method.getDeclaringClass() == Object.class && method.getName().equals("equals")) {
+            return proxy == arguments[0];
+          }
+          boolean releasesPermit = isReleasing.test(method.getName());
+          try {
+            return method.invoke(target, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          } finally {
+            if (releasesPermit) {
+              permit.close();
+            }
+          }
+        };
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

@@ -3,9 +3,11 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.Deadline;
 
 /**
- * Decides whether a request waited too long for a server thread. Refusals are fast, so they drain a queue that the gate cannot reorder or bound. Not thread-safe.
+ * Decides whether a request waited too long for a server thread. Refusals are fast, so they drain a
+ * queue that the gate cannot reorder or bound. Not thread-safe.
  *
- * <p>As in CoDel (Nichols and Jacobson, 2012), a queue that was recently empty is a burst and gets a longer limit than a standing one.
+ * <p>As in CoDel (Nichols and Jacobson, 2012), a queue that was recently empty is a burst and gets
+ * a longer limit than a standing one.
  */
 final class ServerQueueMonitor {
   /** A delay up to this is scheduling latency, not a queue. */
@@ -28,7 +30,8 @@ final class ServerQueueMonitor {
       lastEmptyNanos = nowNanos;
       return true;
     }
-    Deadline deadlineOnArrival = Deadline.of(() -> 0, 0, request.context().deadline().getTimeoutNanos());
+    Deadline deadlineOnArrival =
+        Deadline.of(() -> 0, 0, request.context().deadline().getTimeoutNanos());
     double limitNanos = limit.getLimitNanos(request.context().priority(), deadlineOnArrival, 0);
     boolean isBurst = nowNanos - lastEmptyNanos < MAX_BURST_NANOS;
     return (double) request.serverQueueNanos() <= limitNanos * (isBurst ? BURST_FACTOR : 1);

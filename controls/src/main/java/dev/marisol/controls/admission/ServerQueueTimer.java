@@ -3,7 +3,9 @@ package dev.marisol.controls.admission;
 import java.util.concurrent.Executor;
 
 /**
- * Measures how long a request waits for a server thread, which is before any filter sees it. On virtual threads, a CPU-bound service queues nowhere else. Wrap the server's executor, and the adapters pass the delay to their gate and subtract it from the deadline.
+ * Measures how long a request waits for a server thread, which is before any filter sees it. On
+ * virtual threads, a CPU-bound service queues nowhere else. Wrap the server's executor, and the
+ * adapters pass the delay to their gate and subtract it from the deadline.
  */
 public final class ServerQueueTimer {
   private static final ThreadLocal<Long> DELAY_NANOS = ThreadLocal.withInitial(() -> 0L);
@@ -11,7 +13,9 @@ public final class ServerQueueTimer {
   private ServerQueueTimer() {}
 
   /** Returns an executor that times each task's wait in {@code executor}. */
-  public static Executor wrapExecutor(Executor executor) { return task -> executor.execute(wrapTask(task)); }
+  public static Executor wrapExecutor(Executor executor) {
+    return task -> executor.execute(wrapTask(task));
+  }
 
   /** Returns a task that records the time from now until it runs. */
   public static Runnable wrapTask(Runnable task) {
@@ -27,7 +31,8 @@ public final class ServerQueueTimer {
   }
 
   /**
-   * Returns the wait of this thread's task, or 0 if it is not timed. Later calls return 0, since the task may go on to serve further requests of its connection.
+   * Returns the wait of this thread's task, or 0 if it is not timed. Later calls return 0, since
+   * the task may go on to serve further requests of its connection.
    */
   public static long takeDelayNanos() {
     long delayNanos = DELAY_NANOS.get();

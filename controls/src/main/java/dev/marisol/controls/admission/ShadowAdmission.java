@@ -5,9 +5,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The observe-only mode of a gate. Every request runs at once, while a shadow of it passes through the queue, to be counted as admitted or shed. Thread-safe.
+ * The observe-only mode of a gate. Every request runs at once, while a shadow of it passes through
+ * the queue, to be counted as admitted or shed. Thread-safe.
  *
- * <p>A request that starts within the limit runs as it would if the limit were enforced, so its shadow holds a worker until it ends. Any other may be slowed by contention that the limit would prevent, so its shadow holds a worker for its partition's mean service time.
+ * <p>A request that starts within the limit runs as it would if the limit were enforced, so its
+ * shadow holds a worker until it ends. Any other may be slowed by contention that the limit would
+ * prevent, so its shadow holds a worker for its partition's mean service time.
  */
 final class ShadowAdmission {
   private final GateQueue queue;
@@ -23,7 +26,8 @@ final class ShadowAdmission {
   Permit observeRequest(AdmissionRequest request) {
     boolean isWithinLimit = inFlightCount.incrementAndGet() <= queue.getLimit();
     CompletableFuture<Permit> decision = queue.submitRequest(request);
-    if (decision.getNow(null) instanceof GatePermit shadow && (isWithinLimit || getServiceTimeNanos(shadow) == 0)) {
+    if (decision.getNow(null) instanceof GatePermit shadow
+        && (isWithinLimit || getServiceTimeNanos(shadow) == 0)) {
       return new NotifyingPermit(shadow, inFlightCount::decrementAndGet);
     }
     var unused = decision.thenAccept(this::simulateService);
@@ -32,13 +36,17 @@ final class ShadowAdmission {
 
   private void simulateService(Permit permit) {
     if (permit instanceof GatePermit shadow) {
-      scheduler.schedule(getServiceTimeNanos(shadow), () -> {
-        // Not a service time sample: timer latency would accumulate in the mean.
-        shadow.controllerPermit.discard();
-        shadow.close();
-      });
+      scheduler.schedule(
+          getServiceTimeNanos(shadow),
+          () -> {
+            // Not a service time sample: timer latency would accumulate in the mean.
+            shadow.controllerPermit.discard();
+            shadow.close();
+          });
     }
   }
 
-  private static long getServiceTimeNanos(GatePermit shadow) { return shadow.partition.controller.getServiceTimeNanos(); }
+  private static long getServiceTimeNanos(GatePermit shadow) {
+    return shadow.partition.controller.getServiceTimeNanos();
+  }
 }

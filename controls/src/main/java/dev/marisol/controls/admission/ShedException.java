@@ -15,7 +15,11 @@ public class ShedException extends RuntimeException {
 
   /** Creates an exception with a message such as {@code shed: queue_delay}. */
   public ShedException(ShedReason reason) {
-    super("shed: " + reason.getName(), null, /* enableSuppression= */ true, /* writableStackTrace= */ false);
+    super(
+        "shed: " + reason.getName(),
+        null,
+        /* enableSuppression= */ true,
+        /* writableStackTrace= */ false);
     this.reason = reason;
   }
 
@@ -30,5 +34,7 @@ public class ShedException extends RuntimeException {
   }
 
   /** Returns why the call was refused. */
-  public ShedReason getReason() { return reason; }
+  public ShedReason getReason() {
+    return reason;
+  }
 }

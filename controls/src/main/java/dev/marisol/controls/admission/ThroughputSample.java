@@ -5,17 +5,21 @@ record ThroughputSample(double completionCount, double durationNanos) {
   static final ThroughputSample EMPTY = new ThroughputSample(0, 0);
 
   ThroughputSample addSample(ThroughputSample other) {
-    return new ThroughputSample(completionCount + other.completionCount, durationNanos + other.durationNanos);
+    return new ThroughputSample(
+        completionCount + other.completionCount, durationNanos + other.durationNanos);
   }
 
   /** Returns a sample of the same throughput that weighs at most {@code maxCount} completions. */
   ThroughputSample limitCount(double maxCount) {
-    return completionCount <= maxCount ? this : new ThroughputSample(maxCount, durationNanos * maxCount / completionCount);
+    return completionCount <= maxCount
+        ? this
+        : new ThroughputSample(maxCount, durationNanos * maxCount / completionCount);
   }
 
   /** Returns the logarithm of this throughput over that of {@code baseline}. */
   double computeGain(ThroughputSample baseline) {
-    return StrictMath.log(completionCount / durationNanos * baseline.durationNanos / baseline.completionCount);
+    return StrictMath.log(
+        completionCount / durationNanos * baseline.durationNanos / baseline.completionCount);
   }
 
   /** Returns the variance that {@link #computeGain} has if completions are a Poisson process. */

@@ -1,11 +1,14 @@
 package dev.marisol.controls.admission;
 
+import java.util.Collections;
 import java.util.Set;
 
 /**
  * Cuts a saturated gate's completions into batches for its {@link LimitEstimator}. Not thread-safe.
  *
- * <p>A batch holds a multiple of the limit, so that requests which start and end together do not bias it. Only the partitions that were backlogged when the saturation began are counted: the others complete at their arrival rate whatever the limit is.
+ * <p>A batch holds a multiple of the limit, so that requests which start and end together do not
+ * bias it. Only the partitions that were backlogged when the saturation began are counted: the
+ * others complete at their arrival rate whatever the limit is.
  */
 final class ThroughputSampler {
   private static final int MIN_BATCH_SIZE = 8;
@@ -26,6 +29,7 @@ final class ThroughputSampler {
   /** Completions to skip, of requests that started under the previous limit. */
   private int warmUpCount;
 
+  private int uncheckedCount;
   private long batchStartNanos;
   private int completionCount;
   private int contendedCount;
@@ -50,13 +54,10 @@ final class ThroughputSampler {
   /** Records a completion, after its worker was released and before that is granted again. */
   void recordCompletion(Partition partition, long nowNanos) {
     boolean isContended = partitions.getWaitingCount() > 0;
-    if (measuredPartitions.isEmpty() && isContended) {
-      startMeasurement(partitions.findBacklogged(nowNanos));
+    if (isContended && (measuredPartitions.isEmpty() || ++uncheckedCount >= estimator.getLimit())) {
+      selectPartitions(nowNanos);
     }
     if (!measuredPartitions.contains(partition)) {
-      if (!partition.waiters.isEmpty() && measuredPartitions.stream().allMatch(Partition::isIdle)) {
-        stopMeasurement();
-      }
       return;
     }
     if (warmUpCount > 0) {
@@ -66,18 +67,33 @@ final class ThroughputSampler {
     }
     completionCount++;
     contendedCount += isContended ? 1 : 0;
-    if (completionCount >= MIN_BATCH_SIZE && completionCount % estimator.getLimit() == 0 && nowNanos - batchStartNanos >= MIN_BATCH_NANOS) {
+    if (completionCount >= MIN_BATCH_SIZE
+        && completionCount % estimator.getLimit() == 0
+        && nowNanos - batchStartNanos >= MIN_BATCH_NANOS) {
       finishBatch(nowNanos);
     }
   }
 
+  /** Starts again if the backlog has moved to other partitions, or spread to twice as many. */
+  private void selectPartitions(long nowNanos) {
+    uncheckedCount = 0;
+    Set<Partition> backlogged = partitions.findBacklogged(nowNanos);
+    if (backlogged.size() >= 2 * measuredPartitions.size()
+        || Collections.disjoint(backlogged, measuredPartitions)) {
+      stopMeasurement();
+      startMeasurement(backlogged);
+    }
+  }
+
   private void finishBatch(long nowNanos) {
-    if (contendedCount < MIN_CONTENDED_SHARE * completionCount && (double) shedCount < MIN_SHED_RATIO * completionCount) {
+    if (contendedCount < MIN_CONTENDED_SHARE * completionCount
+        && (double) shedCount < MIN_SHED_RATIO * completionCount) {
       stopMeasurement();
       return;
     }
     int previousLimit = estimator.getLimit();
-    estimator.recordBatch(new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos)));
+    estimator.recordBatch(
+        new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos)));
     warmUpCount = estimator.getLimit() == previousLimit ? 0 : previousLimit;
     startBatch(nowNanos);
   }

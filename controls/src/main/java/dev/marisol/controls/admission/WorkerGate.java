@@ -12,9 +12,14 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /**
- * A {@link ConcurrencyLimit} with a deadline-aware queue in front of it. The queue that would form inside a connection pool or a CPU's run queue forms here, where an {@link AdmissionController} for each partition measures and bounds it. Thread-safe.
+ * A {@link ConcurrencyLimit} with a deadline-aware queue in front of it. The queue that would form
+ * inside a connection pool or a CPU's run queue forms here, where an {@link AdmissionController}
+ * for each partition measures and bounds it. Thread-safe.
  *
- * <p>A request counts once: as admitted when it starts, or as shed. One that is cancelled in the queue counts as neither. In {@link Mode#OBSERVE_ONLY} no request waits, and the statistics estimate what enforcement would do. In {@link Mode#OFF}, and for {@link Priority#EXEMPT}, nothing is counted.
+ * <p>A request counts once: as admitted when it starts, or as shed. One that is cancelled in the
+ * queue counts as neither. In {@link Mode#OBSERVE_ONLY} no request waits, and the statistics
+ * estimate what enforcement would do. In {@link Mode#OFF}, and for {@link Priority#EXEMPT}, nothing
+ * is counted.
  */
 public final class WorkerGate implements AdmissionStatistics {
   /** Abandoned work may hold its worker for at least this many mean service times. */
@@ -34,26 +39,37 @@ public final class WorkerGate implements AdmissionStatistics {
   }
 
   /** Creates a gate with an adaptive limit and the defaults of {@link Builder}. */
-  public WorkerGate() { this(builder()); }
+  public WorkerGate() {
+    this(builder());
+  }
 
   /** Creates a gate that lets at most {@code workerCount} requests run at once. */
-  public WorkerGate(int workerCount) { this(builder().limit(ConcurrencyLimit.ofFixed(workerCount))); }
+  public WorkerGate(int workerCount) {
+    this(builder().limit(ConcurrencyLimit.ofFixed(workerCount)));
+  }
 
   private WorkerGate(Builder builder) {
     this.scheduler = builder.scheduler;
-    this.queue = new GateQueue(builder.limit, builder.maxWaitingCount, builder.queueDelayLimit, scheduler);
+    this.queue =
+        new GateQueue(builder.limit, builder.maxWaitingCount, builder.queueDelayLimit, scheduler);
     this.shadow = new ShadowAdmission(queue, scheduler);
     this.abandonedWorkTimeoutNanos = builder.abandonedWorkTimeout.toNanos();
   }
 
   /** Returns a builder with the defaults. */
-  public static Builder builder() { return new Builder(); }
+  public static Builder builder() {
+    return new Builder();
+  }
 
   /** Calls {@link #acquire(AdmissionRequest)} for the default partition. */
-  public Permit acquire(RequestContext context) throws InterruptedException { return acquire(new AdmissionRequest(context)); }
+  public Permit acquire(RequestContext context) throws InterruptedException {
+    return acquire(new AdmissionRequest(context));
+  }
 
   /**
-   * Returns a refusal at once, or blocks until a worker is free and returns a started permit. A request whose deadline expires in the queue is refused then. Close the permit on every path. Until then, the {@link CurrentPermit} of another gate is suspended.
+   * Returns a refusal at once, or blocks until a worker is free and returns a started permit. A
+   * request whose deadline expires in the queue is refused then. Close the permit on every path.
+   * Until then, the {@link CurrentPermit} of another gate is suspended.
    *
    * @throws InterruptedException if interrupted while waiting, in which case nothing is held
    */
@@ -77,10 +93,15 @@ public final class WorkerGate implements AdmissionStatistics {
   }
 
   /** Calls {@link #acquireAsync(AdmissionRequest)} for the default partition. */
-  public CompletableFuture<Permit> acquireAsync(RequestContext context) { return acquireAsync(new AdmissionRequest(context)); }
+  public CompletableFuture<Permit> acquireAsync(RequestContext context) {
+    return acquireAsync(new AdmissionRequest(context));
+  }
 
   /**
-   * Returns a future of a refusal or a started permit, without blocking. It completes on the thread that frees the worker, or on the scheduler's, so its callbacks must not block. Cancelling this future, not one derived from it, leaves the queue. If {@code cancel} returns false the permit was delivered and must be closed.
+   * Returns a future of a refusal or a started permit, without blocking. It completes on the thread
+   * that frees the worker, or on the scheduler's, so its callbacks must not block. Cancelling this
+   * future, not one derived from it, leaves the queue. If {@code cancel} returns false the permit
+   * was delivered and must be closed.
    */
   public CompletableFuture<Permit> acquireAsync(AdmissionRequest request) {
     return switch (request.context().priority().equals(Priority.EXEMPT) ? Mode.OFF : mode) {
@@ -111,35 +132,65 @@ public final class WorkerGate implements AdmissionStatistics {
   }
 
   /**
-   * Marks a permit whose caller has left while its work may still run. The work keeps its worker until it closes the permit. In case it never does, the permit is discarded after the {@link Builder#abandonedWorkTimeout}.
+   * Marks a permit whose caller has left while its work may still run. The work keeps its worker
+   * until it closes the permit. In case it never does, the permit is discarded after the {@link
+   * Builder#abandonedWorkTimeout}.
    */
   public void abandonPermit(Permit permit) {
-    scheduler.schedule(Math.max(abandonedWorkTimeoutNanos, ABANDONED_SERVICE_TIMES * getServiceTimeNanos()), permit::discard);
+    scheduler.schedule(
+        Math.max(abandonedWorkTimeoutNanos, ABANDONED_SERVICE_TIMES * getServiceTimeNanos()),
+        permit::discard);
   }
 
   /** Returns the current concurrency limit. */
-  public int getLimit() { return queue.getLimit(); }
+  public int getLimit() {
+    return queue.getLimit();
+  }
 
-  @Override public long getAdmittedCount() { return queue.getAdmittedCount(); }
+  @Override
+  public long getAdmittedCount() {
+    return queue.getAdmittedCount();
+  }
 
-  @Override public long getShedCount(ShedReason reason) { return queue.getShedCount(reason); }
+  @Override
+  public long getShedCount(ShedReason reason) {
+    return queue.getShedCount(reason);
+  }
 
-  @Override public int getWaitingCount() { return (int) readControllers(AdmissionController::getWaitingCount).sum(); }
+  @Override
+  public int getWaitingCount() {
+    return (int) readControllers(AdmissionController::getWaitingCount).sum();
+  }
 
-  @Override public int getRunningCount() { return (int) readControllers(AdmissionController::getRunningCount).sum(); }
+  @Override
+  public int getRunningCount() {
+    return (int) readControllers(AdmissionController::getRunningCount).sum();
+  }
 
   /** Returns the longest predicted queue delay of any partition. */
-  @Override public long getQueueDelayNanos() { return readControllers(AdmissionController::getQueueDelayNanos).max().orElse(0); }
+  @Override
+  public long getQueueDelayNanos() {
+    return readControllers(AdmissionController::getQueueDelayNanos).max().orElse(0);
+  }
 
   /** Returns the longest mean service time of any partition, or 0 before the first sample. */
-  @Override public long getServiceTimeNanos() { return readControllers(AdmissionController::getServiceTimeNanos).max().orElse(0); }
+  @Override
+  public long getServiceTimeNanos() {
+    return readControllers(AdmissionController::getServiceTimeNanos).max().orElse(0);
+  }
 
-  @Override public Mode getMode() { return mode; }
+  @Override
+  public Mode getMode() {
+    return mode;
+  }
 
   /** Changes the mode for requests that arrive from now on. */
-  public void setMode(Mode mode) { this.mode = Objects.requireNonNull(mode, "mode"); }
+  public void setMode(Mode mode) {
+    this.mode = Objects.requireNonNull(mode, "mode");
+  }
 
-  private static Permit awaitDecision(CompletableFuture<Permit> decision) throws InterruptedException {
+  private static Permit awaitDecision(CompletableFuture<Permit> decision)
+      throws InterruptedException {
     try {
       return decision.get();
     } catch (InterruptedException e) {
@@ -152,7 +203,9 @@ public final class WorkerGate implements AdmissionStatistics {
     }
   }
 
-  private LongStream readControllers(ToLongFunction<AdmissionController> getter) { return queue.getControllers().stream().mapToLong(getter); }
+  private LongStream readControllers(ToLongFunction<AdmissionController> getter) {
+    return queue.getControllers().stream().mapToLong(getter);
+  }
 
   /** The settings of a gate. Not thread-safe. */
   public static final class Builder {
@@ -165,37 +218,53 @@ public final class WorkerGate implements AdmissionStatistics {
     private Builder() {}
 
     /** Sets how many requests may run at once. The default is {@link ConcurrencyLimit#ADAPTIVE}. */
-    public Builder limit(ConcurrencyLimit limit) { this.limit = Objects.requireNonNull(limit, "limit"); return this; }
+    public Builder limit(ConcurrencyLimit limit) {
+      this.limit = Objects.requireNonNull(limit, "limit");
+      return this;
+    }
 
     /**
-     * Sets how many requests may wait, unless the queue is predicted to drain within 50 ms. The last fifth is for critical requests. The default, 100, is half of Jetty's and Tomcat's threads.
+     * Sets how many requests may wait, unless the queue is predicted to drain within 50 ms. The
+     * last fifth is for critical requests. The default, 100, is half of Jetty's and Tomcat's
+     * threads.
      */
     public Builder maxWaitingCount(int maxWaitingCount) {
       if (maxWaitingCount < 1) {
-        throw new IllegalArgumentException("maxWaitingCount must be at least 1, got " + maxWaitingCount);
+        throw new IllegalArgumentException(
+            "maxWaitingCount must be at least 1, got " + maxWaitingCount);
       }
       this.maxWaitingCount = maxWaitingCount;
       return this;
     }
 
     /** Sets how long a queue each priority may join. */
-    public Builder queueDelayLimit(QueueDelayLimit queueDelayLimit) { this.queueDelayLimit = Objects.requireNonNull(queueDelayLimit, "queueDelayLimit"); return this; }
+    public Builder queueDelayLimit(QueueDelayLimit queueDelayLimit) {
+      this.queueDelayLimit = Objects.requireNonNull(queueDelayLimit, "queueDelayLimit");
+      return this;
+    }
 
     /**
-     * Sets how long asynchronous work keeps its worker after its caller has left, if it never reports its end. The default is 5 s. Ten mean service times apply if they are longer.
+     * Sets how long asynchronous work keeps its worker after its caller has left, if it never
+     * reports its end. The default is 5 s. Ten mean service times apply if they are longer.
      */
     public Builder abandonedWorkTimeout(Duration abandonedWorkTimeout) {
       if (abandonedWorkTimeout.isNegative()) {
-        throw new IllegalArgumentException("abandonedWorkTimeout must not be negative, got " + abandonedWorkTimeout);
+        throw new IllegalArgumentException(
+            "abandonedWorkTimeout must not be negative, got " + abandonedWorkTimeout);
       }
       this.abandonedWorkTimeout = abandonedWorkTimeout;
       return this;
     }
 
     /** Sets the clock and timers. The default is {@link Scheduler#SYSTEM}. */
-    public Builder scheduler(Scheduler scheduler) { this.scheduler = Objects.requireNonNull(scheduler, "scheduler"); return this; }
+    public Builder scheduler(Scheduler scheduler) {
+      this.scheduler = Objects.requireNonNull(scheduler, "scheduler");
+      return this;
+    }
 
     /** Returns a new gate in {@link Mode#ENFORCE}. */
-    public WorkerGate build() { return new WorkerGate(this); }
+    public WorkerGate build() {
+      return new WorkerGate(this);
+    }
   }
 }

@@ -7,9 +7,13 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Random;
 
-/** A service behind an adaptive gate on a simulated clock, with Poisson arrivals and a 1 s timeout. */
+/**
+ * A service behind an adaptive gate on a simulated clock, with Poisson arrivals and a 1 s timeout.
+ */
 final class SimulatedService {
-  /** The resource that limits the service. {@code capacity} is its highest throughput per second. */
+  /**
+   * The resource that limits the service. {@code capacity} is its highest throughput per second.
+   */
   enum Model {
     POOL(10, 400),
     SMALL_POOL(2, 400),
@@ -25,7 +29,10 @@ final class SimulatedService {
     final int poolSize;
     final double capacity;
 
-    Model(int poolSize, double capacity) { this.poolSize = poolSize; this.capacity = capacity; }
+    Model(int poolSize, double capacity) {
+      this.poolSize = poolSize;
+      this.capacity = capacity;
+    }
   }
 
   /** The outcomes of the requests that arrived in one call of {@link #offerLoad}. */
@@ -34,7 +41,9 @@ final class SimulatedService {
     int answeredCount;
     int shedCount;
 
-    double getShedShare() { return (double) shedCount / offeredCount; }
+    double getShedShare() {
+      return (double) shedCount / offeredCount;
+    }
   }
 
   private final ManualClock clock = new ManualClock();
@@ -46,13 +55,18 @@ final class SimulatedService {
   double slowdownFactor = 1;
   int routeCount = 1;
 
-  SimulatedService(Model model, long seed) { this.model = model; this.random = new Random(seed); }
+  SimulatedService(Model model, long seed) {
+    this.model = model;
+    this.random = new Random(seed);
+  }
 
   Counts offerLoad(double loadFactor, int seconds) {
     Counts counts = new Counts();
     long endNanos = clock.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     while (clock.nanoTime() < endNanos) {
-      clock.advanceTo(clock.nanoTime() + (long) (1e9 * random.nextExponential() / (loadFactor * model.capacity)));
+      clock.advanceTo(
+          clock.nanoTime()
+              + (long) (1e9 * random.nextExponential() / (loadFactor * model.capacity)));
       submitRequest(counts);
     }
     return counts;
@@ -61,21 +75,29 @@ final class SimulatedService {
   private void submitRequest(Counts counts) {
     counts.offeredCount++;
     boolean isSlowRoute = model == Model.MIXED_ROUTES && random.nextInt(10) == 0;
-    RequestContext context = RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)));
+    RequestContext context =
+        RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)));
     String route = isSlowRoute ? "slow" : "route-" + random.nextInt(routeCount);
-    var unused = gate.acquireAsync(new AdmissionRequest(context, route, 0)).thenAccept(permit -> {
-      if (!permit.isGranted()) {
-        counts.shedCount++;
-        return;
-      }
-      poolQueue.add(() -> clock.schedule((long) (1e6 * slowdownFactor * drawServiceMillis(isSlowRoute)), () -> {
-        busyCount--;
-        counts.answeredCount += context.deadline().isExpired() ? 0 : 1;
-        startQueuedWork();
-        permit.close();
-      }));
-      startQueuedWork();
-    });
+    var unused =
+        gate.acquireAsync(new AdmissionRequest(context, route, 0))
+            .thenAccept(
+                permit -> {
+                  if (!permit.isGranted()) {
+                    counts.shedCount++;
+                    return;
+                  }
+                  poolQueue.add(
+                      () ->
+                          clock.schedule(
+                              (long) (1e6 * slowdownFactor * drawServiceMillis(isSlowRoute)),
+                              () -> {
+                                busyCount--;
+                                counts.answeredCount += context.deadline().isExpired() ? 0 : 1;
+                                startQueuedWork();
+                                permit.close();
+                              }));
+                  startQueuedWork();
+                });
   }
 
   private void startQueuedWork() {
@@ -88,9 +110,11 @@ final class SimulatedService {
   private double drawServiceMillis(boolean isSlowRoute) {
     double jitter = 0.95 + 0.1 * random.nextDouble();
     return switch (model) {
-      case POOL, SMALL_POOL, SLOW_SMALL_POOL, LARGE_POOL -> jitter * 1000 * model.poolSize / model.capacity;
+      case POOL, SMALL_POOL, SLOW_SMALL_POOL, LARGE_POOL ->
+          jitter * 1000 * model.poolSize / model.capacity;
       case EXPONENTIAL -> 25 * random.nextExponential();
-      case HEAVY_TAILED, HEAVY_TAILED_LARGE_POOL -> 25 * Math.exp(1.5 * random.nextGaussian() - 1.5 * 1.5 / 2);
+      case HEAVY_TAILED, HEAVY_TAILED_LARGE_POOL ->
+          25 * Math.exp(1.5 * random.nextGaussian() - 1.5 * 1.5 / 2);
       case RETROGRADE -> jitter * 9.6 * (1 + Math.pow(busyCount / 8.0, 3) / 2);
       case MIXED_ROUTES -> jitter * (isSlowRoute ? 200 : 2);
       case UNLIMITED -> jitter * 25;

@@ -1,11 +1,9 @@
 package dev.marisol.controls.admission;
-import static org.assertj.core.api.Assertions.withinPercentage;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
 
 import static dev.marisol.controls.RequestContext.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
@@ -16,18 +14,25 @@ import dev.marisol.controls.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class WorkerGateTest {
-  
+
   private final ManualClock clock = new ManualClock();
 
-private final WorkerGate gate = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).maxWaitingCount(5).scheduler(clock).build();
+  private final WorkerGate gate =
+      WorkerGate.builder()
+          .limit(ConcurrencyLimit.ofFixed(1))
+          .maxWaitingCount(5)
+          .scheduler(clock)
+          .build();
   private final List<Integer> startOrder = new CopyOnWriteArrayList<>();
   private final List<FutureTask<Boolean>> waiters = new ArrayList<>();
 
@@ -51,13 +56,14 @@ private final WorkerGate gate = WorkerGate.builder().limit(ConcurrencyLimit.ofFi
 
   @Test
   void countsAWaiterThatExpiresOnlyAsShed() throws Exception {
-gate.acquire(DEFAULT);
-CompletableFuture<Permit> decision = gate.acquireAsync(DEFAULT.withDeadline(clock.createDeadline(Duration.ofMillis(50))));
+    gate.acquire(DEFAULT);
+    CompletableFuture<Permit> decision =
+        gate.acquireAsync(DEFAULT.withDeadline(clock.createDeadline(Duration.ofMillis(50))));
 
-clock.advance(Duration.ofMillis(50));
+    clock.advance(Duration.ofMillis(50));
 
-assertThat(decision.get().getShedReason()).isEqualTo(ShedReason.DEADLINE_EXPIRED);
-assertThat(gate.getAdmittedCount()).isEqualTo(1);
+    assertThat(decision.get().getShedReason()).isEqualTo(ShedReason.DEADLINE_EXPIRED);
+    assertThat(gate.getAdmittedCount()).isEqualTo(1);
     assertThat(gate.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(1);
     assertThat(gate.getWaitingCount()).isZero();
   }
@@ -83,100 +89,130 @@ assertThat(gate.getAdmittedCount()).isEqualTo(1);
 
   @Test
   void observeOnlyDelaysNothingAndCountsWhatEnforcementSheds() {
-long enforcedShedCount = countShedsAtThreeTimesCapacity(Mode.ENFORCE);
+    long enforcedShedCount = countShedsAtThreeTimesCapacity(Mode.ENFORCE);
 
-assertThat(enforcedShedCount).isGreaterThan(900);
-assertThat(countShedsAtThreeTimesCapacity(Mode.OBSERVE_ONLY)).isCloseTo(enforcedShedCount, withinPercentage(2));
-}
+    assertThat(enforcedShedCount).isGreaterThan(900);
+    assertThat(countShedsAtThreeTimesCapacity(Mode.OBSERVE_ONLY))
+        .isCloseTo(enforcedShedCount, withinPercentage(2));
+  }
 
-private long countShedsAtThreeTimesCapacity(Mode mode) {
-WorkerGate loaded = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(10)).scheduler(clock).build();
-loaded.setMode(mode);
-for (int index = 0; index < 1500; index++) {
-CompletableFuture<Permit> decision = loaded.acquireAsync(DEFAULT);
-if (mode == Mode.OBSERVE_ONLY) { assertThat(decision).isCompletedWithValueMatching(Permit::isGranted); }
-var unused = decision.thenAccept(permit -> clock.schedule(30_000_000, permit::close));
-clock.advance(Duration.ofMillis(1));
-}
-clock.advance(Duration.ofSeconds(10));
-long shedCount = Stream.of(ShedReason.values()).mapToLong(loaded::getShedCount).sum();
-assertThat(loaded.getAdmittedCount() + shedCount).isEqualTo(1500);
-assertThat(loaded.getRunningCount()).isZero();
-return shedCount;
-}
+  private long countShedsAtThreeTimesCapacity(Mode mode) {
+    WorkerGate loaded =
+        WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(10)).scheduler(clock).build();
+    loaded.setMode(mode);
+    for (int index = 0; index < 1500; index++) {
+      CompletableFuture<Permit> decision = loaded.acquireAsync(DEFAULT);
+      if (mode == Mode.OBSERVE_ONLY) {
+        assertThat(decision).isCompletedWithValueMatching(Permit::isGranted);
+      }
+      var unused = decision.thenAccept(permit -> clock.schedule(30_000_000, permit::close));
+      clock.advance(Duration.ofMillis(1));
+    }
+    clock.advance(Duration.ofSeconds(10));
+    long shedCount = Stream.of(ShedReason.values()).mapToLong(loaded::getShedCount).sum();
+    assertThat(loaded.getAdmittedCount() + shedCount).isEqualTo(1500);
+    assertThat(loaded.getRunningCount()).isZero();
+    return shedCount;
+  }
 
-@Test void cancelledRequestLeavesTheQueueAtOnce() throws Exception {
-Permit holder = gate.acquire(DEFAULT);
-CompletableFuture<Permit> cancelled = gate.acquireAsync(DEFAULT);
-CompletableFuture<Permit> next = gate.acquireAsync(DEFAULT);
+  @Test
+  void cancelledRequestLeavesTheQueueAtOnce() throws Exception {
+    Permit holder = gate.acquire(DEFAULT);
+    CompletableFuture<Permit> cancelled = gate.acquireAsync(DEFAULT);
+    CompletableFuture<Permit> next = gate.acquireAsync(DEFAULT);
 
-cancelled.cancel(false);
+    cancelled.cancel(false);
 
-assertThat(gate.getWaitingCount()).isEqualTo(1);
-holder.close();
-assertThat(next).isCompletedWithValueMatching(Permit::isGranted);
-}
+    assertThat(gate.getWaitingCount()).isEqualTo(1);
+    holder.close();
+    assertThat(next).isCompletedWithValueMatching(Permit::isGranted);
+  }
 
-@Test void abandonedWorkKeepsItsWorkerUntilTheTimeout() throws Exception {
-gate.abandonPermit(gate.acquire(DEFAULT));
+  @Test
+  void abandonedWorkKeepsItsWorkerUntilTheTimeout() throws Exception {
+    gate.abandonPermit(gate.acquire(DEFAULT));
 
-clock.advance(Duration.ofMillis(4999));
-assertThat(gate.getRunningCount()).isEqualTo(1);
-clock.advance(Duration.ofMillis(1));
-assertThat(gate.getRunningCount()).isZero();
-}
+    clock.advance(Duration.ofMillis(4999));
+    assertThat(gate.getRunningCount()).isEqualTo(1);
+    clock.advance(Duration.ofMillis(1));
+    assertThat(gate.getRunningCount()).isZero();
+  }
 
-@Test void longQueueOfInlineCallbacksDoesNotOverflowTheStack() throws Exception {
-WorkerGate deep = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).maxWaitingCount(100_000).scheduler(clock).build();
-Permit holder = deep.acquire(DEFAULT);
-for (int index = 0; index < 50_000; index++) { var unused = deep.acquireAsync(DEFAULT).thenAccept(Permit::close); }
+  @Test
+  void longQueueOfInlineCallbacksDoesNotOverflowTheStack() throws Exception {
+    WorkerGate deep =
+        WorkerGate.builder()
+            .limit(ConcurrencyLimit.ofFixed(1))
+            .maxWaitingCount(100_000)
+            .scheduler(clock)
+            .build();
+    Permit holder = deep.acquire(DEFAULT);
+    for (int index = 0; index < 50_000; index++) {
+      var unused = deep.acquireAsync(DEFAULT).thenAccept(Permit::close);
+    }
 
-holder.close();
-clock.advance(Duration.ZERO);
+    holder.close();
+    clock.advance(Duration.ZERO);
 
-assertThat(deep.getAdmittedCount()).isEqualTo(50_001);
-}
+    assertThat(deep.getAdmittedCount()).isEqualTo(50_001);
+  }
 
-@Test void slowRouteDoesNotHoldEveryWorker() {
-for (ConcurrencyLimit limit : List.of(ConcurrencyLimit.ADAPTIVE, ConcurrencyLimit.ofFixed(10))) {
-WorkerGate shared = WorkerGate.builder().limit(limit).scheduler(clock).build();
-AdmissionRequest read = new AdmissionRequest(DEFAULT, "read", 0);
-shared.acquireAsync(read).join().close();
-for (int index = 0; index < 30; index++) { var unused = shared.acquireAsync(new AdmissionRequest(DEFAULT, "upload", 0)); }
+  @Test
+  void slowRouteDoesNotHoldEveryWorker() {
+    for (ConcurrencyLimit limit :
+        List.of(ConcurrencyLimit.ADAPTIVE, ConcurrencyLimit.ofFixed(10))) {
+      WorkerGate shared = WorkerGate.builder().limit(limit).scheduler(clock).build();
+      AdmissionRequest read = new AdmissionRequest(DEFAULT, "read", 0);
+      shared.acquireAsync(read).join().close();
+      for (int index = 0; index < 30; index++) {
+        var unused = shared.acquireAsync(new AdmissionRequest(DEFAULT, "upload", 0));
+      }
 
-assertThat(shared.getWaitingCount()).isPositive();
-assertThat(shared.acquireAsync(read)).isCompletedWithValueMatching(Permit::isGranted);
-assertThat(shared.getRunningCount()).isLessThanOrEqualTo(limit.max());
-} }
+      assertThat(shared.getWaitingCount()).isPositive();
+      assertThat(shared.acquireAsync(read)).isCompletedWithValueMatching(Permit::isGranted);
+      assertThat(shared.getRunningCount()).isLessThanOrEqualTo(limit.max());
+    }
+  }
 
-@Test void shedsAStandingServerQueueButNotABurst() throws Exception {
-AdmissionRequest delayed = new AdmissionRequest(DEFAULT, "", Duration.ofMillis(300).toNanos());
-try (Permit permit = gate.acquire(delayed)) { assertThat(permit.isGranted()).isTrue(); }
+  @Test
+  void shedsAStandingServerQueueButNotABurst() throws Exception {
+    AdmissionRequest delayed = new AdmissionRequest(DEFAULT, "", Duration.ofMillis(300).toNanos());
+    try (Permit permit = gate.acquire(delayed)) {
+      assertThat(permit.isGranted()).isTrue();
+    }
 
-clock.advance(Duration.ofSeconds(1));
+    clock.advance(Duration.ofSeconds(1));
 
-assertThat(gate.acquire(delayed).getShedReason()).isEqualTo(ShedReason.QUEUE_DELAY);
-}
+    assertThat(gate.acquire(delayed).getShedReason()).isEqualTo(ShedReason.QUEUE_DELAY);
+  }
 
-@Test void requestInsideAnInnerGateLendsItsOuterWorker() throws Exception {
-WorkerGate outer = WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
-Permit miss = outer.acquire(DEFAULT);
-CompletableFuture<Permit> hit = outer.acquireAsync(DEFAULT);
-assertThat(hit).isNotDone();
+  @Test
+  void requestInsideAnInnerGateLendsItsOuterWorker() throws Exception {
+    WorkerGate outer =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
+    Permit miss = outer.acquire(DEFAULT);
+    CompletableFuture<Permit> hit = outer.acquireAsync(DEFAULT);
+    assertThat(hit).isNotDone();
 
-try (RequestContext.Scope unused = CurrentPermit.attach(miss)) { assertThat(gate.<Boolean, RuntimeException>runCall(hit::isDone)).isTrue(); }
+    try (RequestContext.Scope unused = CurrentPermit.attach(miss)) {
+      assertThat(gate.<Boolean, RuntimeException>runCall(hit::isDone)).isTrue();
+    }
 
-hit.get().close();
-CompletableFuture<Permit> next = outer.acquireAsync(DEFAULT);
-assertThat(next).isNotDone();
-miss.close();
-assertThat(next).isDone();
-}
+    hit.get().close();
+    CompletableFuture<Permit> next = outer.acquireAsync(DEFAULT);
+    assertThat(next).isNotDone();
+    miss.close();
+    assertThat(next).isDone();
+  }
 
   @Test
   void keepsEveryWorkerThroughTimeoutsInterruptsAndRepeatedReleases() throws Exception {
     int workerCount = 8;
-    WorkerGate wideGate = WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(workerCount)).maxWaitingCount(16).build();
+    WorkerGate wideGate =
+        WorkerGate.builder()
+            .limit(ConcurrencyLimit.ofFixed(workerCount))
+            .maxWaitingCount(16)
+            .build();
     AtomicInteger activeCount = new AtomicInteger();
 
     Threads.runConcurrently(
