@@ -122,6 +122,10 @@ public final class StoreService implements Service {
     }
   }
 
+  Replica getReplica() {
+    return replica;
+  }
+
   private void handleQuery(RiderRequest query, RequestContext context, Responder responder) {
     metrics.increment(Metric.STORE_ARRIVALS);
     if (!context.isRetry()) {

@@ -37,7 +37,7 @@ final class RandomShardFaults {
   void applyFaults(int faultCount) {
     for (int index = 0; index < faultCount; index++) {
       long maxDelayMillis = random.nextBoolean() ? 20 : 800;
-      shard.world.runFor(random.nextLong(MILLISECONDS.toNanos(maxDelayMillis)));
+      shard.runForNanos(random.nextLong(MILLISECONDS.toNanos(maxDelayMillis)));
       int leader = shard.findLeader();
       applyFault(leader >= 0 && random.nextBoolean() ? leader : random.nextInt(shard.replicaCount));
     }

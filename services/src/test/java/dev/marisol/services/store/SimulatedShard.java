@@ -14,13 +14,14 @@ import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
-import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.replication.RaftInvariants;
 import dev.marisol.services.store.replication.ReplicationCodec;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
@@ -43,6 +44,9 @@ final class SimulatedShard {
 
   final SimulatedWorld world;
   final int replicaCount;
+  final RaftInvariants invariants;
+  private final HeldLinks heldLinks = new HeldLinks();
+  private final StoreService[] services;
   private final Topology topology;
   private final int shardIndex;
   private final int snapshotInterval;
@@ -62,6 +66,8 @@ final class SimulatedShard {
     this.shardIndex = shardIndex;
     this.snapshotInterval = snapshotInterval;
     this.metrics = new Metrics[replicaCount];
+    this.services = new StoreService[replicaCount];
+    this.invariants = new RaftInvariants(replicaCount, replica -> getNode(replica).isRunning() ? services[replica].getReplica() : null);
     Environment clientEnvironment = world.getNode(0).start();
     for (int replica = 0; replica < replicaCount; replica++) {
       clients.add(new RpcClient(clientEnvironment, getNodeIndex(replica)));
@@ -88,7 +94,7 @@ final class SimulatedShard {
             process.random(),
             new Environment.Replication(
                 replication.loop(),
-                new EncodingTransport(replication.transport(), new ReplicationCodec()),
+                new EncodingTransport(heldLinks.decorateTransport(replica, replication.loop(), replication.transport()), new ReplicationCodec()),
                 replication.storage()));
     ChainSettings settings =
         new ChainSettings(
@@ -116,6 +122,7 @@ final class SimulatedShard {
             snapshotInterval);
     new RpcServer(process.loop(), service, () -> 0).listen(process.transport());
     process.loop().execute(service::start);
+    services[replica] = service;
   }
 
   /** Kills the replica, passes its files through {@code damage} and starts it again. */
@@ -134,17 +141,29 @@ final class SimulatedShard {
     getNode(sender).setBlockedDestinations(blockedNodes.get(sender));
   }
 
+  /** See {@link HeldLinks}. */
+  void holdLink(int sender, int receiver) {
+    heldLinks.holdLink(sender, receiver);
+  }
+
+  void healLink(int sender, int receiver) {
+    blockedNodes.get(sender).remove(getNodeIndex(receiver));
+    getNode(sender).setBlockedDestinations(blockedNodes.get(sender));
+    heldLinks.releaseLink(sender, receiver);
+  }
+
   void isolate(int replica) {
-    for (int peer = 0; peer < replicaCount; peer++) {
-      blockLink(replica, peer);
-      blockLink(peer, replica);
+    for (int other = 0; other < replicaCount; other++) {
+      blockLink(replica, other);
+      blockLink(other, replica);
     }
   }
 
   void healLinks() {
     for (int replica = 0; replica < replicaCount; replica++) {
-      blockedNodes.get(replica).clear();
-      getNode(replica).setBlockedDestinations(Set.of());
+      for (int other = 0; other < replicaCount; other++) {
+        healLink(replica, other);
+      }
     }
   }
 
@@ -172,11 +191,25 @@ final class SimulatedShard {
   }
 
   void runForMillis(long millis) {
-    world.runFor(MILLISECONDS.toNanos(millis));
+    runForNanos(MILLISECONDS.toNanos(millis));
+  }
+
+  void runForNanos(long nanos) {
+    runUntil(() -> false, nanos);
+  }
+
+  /** Runs the world, checks the invariants after every event, and returns {@code condition}. */
+  boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
+    return world.runUntil(
+        () -> {
+          invariants.verifyInvariants();
+          return condition.getAsBoolean();
+        },
+        timeoutNanos);
   }
 
   void waitUntil(String description, long timeoutMillis, BooleanSupplier condition) {
-    assertThat(world.runUntil(condition, MILLISECONDS.toNanos(timeoutMillis)))
+    assertThat(runUntil(condition, MILLISECONDS.toNanos(timeoutMillis)))
         .as("%s within %d ms, seed %d", description, timeoutMillis, world.getSeed())
         .isTrue();
   }

@@ -27,9 +27,9 @@ class StoreElectionTest {
     PAUSE(290, (shard, leader) -> shard.getNode(leader).pause()),
     PARTITION(290, SimulatedShard::isolate),
     OUTBOUND_PARTITION(
-        290, (shard, leader) -> forEachReplica(shard, peer -> shard.blockLink(leader, peer))),
+        290, (shard, leader) -> forEachReplica(shard, other -> shard.blockLink(leader, other))),
     INBOUND_PARTITION(
-        420, (shard, leader) -> forEachReplica(shard, peer -> shard.blockLink(peer, leader)));
+        420, (shard, leader) -> forEachReplica(shard, other -> shard.blockLink(other, leader)));
 
     private final long limitMillis;
 
@@ -187,7 +187,7 @@ class StoreElectionTest {
     SplittableRandom random = new SplittableRandom(seed);
     new CheckedWorkload(shard, random.split());
     int leader = shard.waitForLeader();
-    shard.world.runFor(random.nextLong(MILLISECONDS.toNanos(100)));
+    shard.runForNanos(random.nextLong(MILLISECONDS.toNanos(100)));
     test.accept(shard, leader);
   }
 

@@ -2,7 +2,6 @@ package dev.marisol.services.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,32 +15,18 @@ class StoreRandomFaultsTest {
     long firstSeed = Long.getLong("marisol.firstSeed", 0);
     LongStream.range(firstSeed, firstSeed + Long.getLong("marisol.seedCount", 25))
         .parallel()
-        .forEach(seed -> runSchedule(seed, replicaCount));
+        .forEach(seed -> FaultSchedule.MIXED.runSeed(seed, replicaCount));
   }
 
   /** In these seeds the only complete log was on a replica two terms behind the others. */
   @ParameterizedTest
   @ValueSource(longs = {2452, 3844})
   void electsCompleteReplicaFromEarlierTerm(long seed) {
-    runSchedule(seed, 5);
+    FaultSchedule.MIXED.runSeed(seed, 5);
   }
 
   @Test
   void replaysSeedExactly() {
-    assertThat(runSchedule(7, 5)).isEqualTo(runSchedule(7, 5)).isNotEqualTo(runSchedule(8, 5));
-  }
-
-  /** Returns the number of simulated events. */
-  private static long runSchedule(long seed, int replicaCount) {
-    SplittableRandom random = new SplittableRandom(seed);
-    SimulatedShard shard = new SimulatedShard(seed, replicaCount);
-    CheckedWorkload workload = new CheckedWorkload(shard, random.split());
-    try {
-      new RandomShardFaults(shard, workload, random.split()).applyFaults(80);
-      workload.verifyFinalState();
-    } catch (RuntimeException | AssertionError failure) {
-      throw new AssertionError("seed " + seed + " with " + replicaCount + " replicas", failure);
-    }
-    return shard.world.getEventCount();
+    assertThat(FaultSchedule.MIXED.runSeed(7, 5)).isEqualTo(FaultSchedule.MIXED.runSeed(7, 5)).isNotEqualTo(FaultSchedule.MIXED.runSeed(8, 5));
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import io.microraft.impl.state.RaftState;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
@@ -90,6 +91,14 @@ final class RaftSession implements Leader {
     node.start();
     running = true;
     publishStatus();
+  }
+
+  RaftState getState() {
+    return node.state();
+  }
+
+  boolean isRecovered() {
+    return elections.isRecovered();
   }
 
   void onTick() {

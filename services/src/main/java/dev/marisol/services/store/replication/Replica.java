@@ -78,6 +78,10 @@ public final class Replica {
     return directory;
   }
 
+  @Nullable RaftSession getSession() {
+    return session;
+  }
+
   private void onTick() {
     context.loop().schedule(TICK_NANOS, this::onTick);
     if (session != null) {
