@@ -20,7 +20,7 @@ final class ReadBarrier {
   private static final long MIN_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(3);
 
   /** Rounds slower than this overlap, so that a read waits for one round trip and not for two. */
-  private static final long MAX_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+  private static final long MAX_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
   /** Bounds memory while the replication loop is blocked. */
   private static final int MAX_WAITING_READS = 65_536;
@@ -43,8 +43,7 @@ final class ReadBarrier {
   private long lastStartNanos;
 
   /**
-   * {@code roundStarter} starts a round and runs its argument on {@code loop} on success, at least
-   * once.
+   * {@code roundStarter} starts a round and runs its argument on {@code loop} on success.
    */
   ReadBarrier(EventLoop loop, Consumer<Runnable> roundStarter) {
     this.loop = loop;

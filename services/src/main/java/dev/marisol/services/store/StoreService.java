@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.controls.RequestContext;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class StoreService implements Service {
   /** Log entries between snapshots. A snapshot writes only the bookings since the previous one. */
   private static final int SNAPSHOT_INTERVAL = 8192;
+
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
 
   private final Topology topology;
   private final ReplicaIdentity identity;
@@ -92,6 +95,7 @@ public final class StoreService implements Service {
               replication,
               new SplittableRandom(environment.random().nextLong()),
               snapshotInterval,
+() -> TICK_NANOS,
               status -> queryLoop.execute(() -> applyStatus(status)));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

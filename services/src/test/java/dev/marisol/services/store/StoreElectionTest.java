@@ -123,8 +123,8 @@ class StoreElectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, 1", "200, 1", "250, 1", "400, 2"})
-  void electsAtMostOnceWhenEveryLinkBecomesSlow(int latencyMillis, int expectedTerm) {
+  @ValueSource(ints = {100, 200, 250, 300, 400, 1000})
+  void holdsNoElectionWhenEveryLinkBecomesSlow(int latencyMillis) {
     forEachLoadedShard(
         (shard, firstLeader) -> {
           forEachReplica(
@@ -132,7 +132,7 @@ class StoreElectionTest {
           shard.runForMillis(10L * latencyMillis);
           int leader = shard.waitForLeader();
           shard.runForMillis(2000);
-          assertLeads(shard, leader, expectedTerm);
+          assertLeads(shard, leader, 1);
         });
   }
 
@@ -152,7 +152,7 @@ class StoreElectionTest {
   }
 
   @Test
-  void suspendedLeaderStepsDownWhenSuccessorNeedsItsVote() {
+  void recoversWhenEveryMajorityNeedsSuspendedLeader() {
     forEachLoadedShard(
         (shard, leader) -> {
           for (int offset = 1; offset <= shard.replicaCount / 2; offset++) {
@@ -165,6 +165,18 @@ class StoreElectionTest {
           shard.waitUntil("a leader", 500, () -> shard.findLeader() >= 0);
           shard.bookSeats(shard.findLeader(), 100_000, 1);
         });
+  }
+
+  @Test
+  void suspendedLeaderVotesForSuccessorThatNeedsIt() {
+    SimulatedShard shard = new SimulatedShard(1, 5);
+    assertThat(shard.waitForLeader()).isZero();
+    shard.getNode(3).kill();
+    shard.getNode(4).kill();
+    shard.blockLink(0, 2);
+    shard.blockLink(2, 0);
+    shard.waitUntil("a successor", 700, () -> shard.findLeader() == 1);
+    shard.bookSeats(1, 0, 1);
   }
 
   @Test

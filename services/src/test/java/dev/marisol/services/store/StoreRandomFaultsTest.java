@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
@@ -10,12 +11,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Set {@code marisol.firstSeed} and {@code marisol.seedCount} to replay a seed or to run more. */
 class StoreRandomFaultsTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 3, 5})
-  void staysLinearizableAndConverges(int replicaCount) {
+  @CsvSource({"MIXED, 1", "MIXED, 3", "MIXED, 5", "RECOVERY, 3", "RECOVERY, 5"})
+  void staysLinearizableAndConverges(FaultSchedule schedule, int replicaCount) {
     long firstSeed = Long.getLong("marisol.firstSeed", 0);
     LongStream.range(firstSeed, firstSeed + Long.getLong("marisol.seedCount", 25))
         .parallel()
-        .forEach(seed -> FaultSchedule.MIXED.runSeed(seed, replicaCount));
+        .forEach(seed -> schedule.runSeed(seed, replicaCount));
   }
 
   /** In these seeds the only complete log was on a replica two terms behind the others. */

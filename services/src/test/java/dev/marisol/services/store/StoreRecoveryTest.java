@@ -1,5 +1,8 @@
 package dev.marisol.services.store;
 
+import java.util.ArrayList;
+import dev.marisol.runtime.rpc.CallFailure;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +76,77 @@ class StoreRecoveryTest {
     assertAllBookingsExist(shard);
   }
 
+  @Test
+  void preVoteForEarlierProcessDoesNotElectUnrecoveredReplica() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    assertThat(shard.waitForLeader()).isZero();
+    Map<String, byte[]> oldFiles = shard.getDisk(1).copyFiles();
+    shard.blockLink(0, 2);
+    shard.bookSeats(0, 0, BOOKING_COUNT);
+    shard.holdLink(1, 2);
+    shard.getNode(0).pause();
+    shard.runForMillis(500);
+    shard.getNode(1).kill();
+    shard.getNode(0).resume();
+    shard.restart(1, files -> oldFiles);
+    shard.waitUntil("an open gate", 1000, () -> shard.getTerm(1) > 0);
+    shard.getNode(0).pause();
+    shard.runForMillis(100);
+    shard.healLink(1, 2);
+    shard.runForMillis(3000);
+    assertThat(shard.isLeader(1) || shard.isLeader(2)).isFalse();
+
+    shard.getNode(0).resume();
+    shard.healLinks();
+    assertAllBookingsExist(shard);
+  }
+
+  @Test
+  void acknowledgementOfWipedReplicaDoesNotCompleteMajority() {
+    SimulatedShard shard = new SimulatedShard(1, 5);
+    assertThat(shard.waitForLeader()).isZero();
+    IntStream.of(2, 3, 4).forEach(replica -> shard.blockLink(0, replica));
+    List<Object> outcomes = new ArrayList<>();
+    shard.send(0, new BookSeat(0, "alice", 1, 12), SimulatedShard.CALL_TIMEOUT_NANOS, outcomes::add);
+    shard.runForMillis(10);
+    shard.blockLink(0, 1);
+    shard.blockLink(1, 0);
+    shard.restart(1, files -> Map.of());
+    shard.runForMillis(60);
+    shard.blockLink(2, 1);
+    shard.healLink(0, 2);
+    shard.runForMillis(100);
+    assertThat(outcomes).isEmpty();
+
+    shard.restart(0, files -> Map.of());
+    shard.healLink(0, 1);
+    shard.healLink(1, 0);
+    shard.runForMillis(3000);
+    assertThat(outcomes).containsExactly(CallFailure.CONNECTION_LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft.log", "bookings.log"})
+  void onlyReplicaRefusesMissingFileBeforeFirstSnapshot(String name) {
+    SimulatedShard shard = new SimulatedShard(1, 1);
+    shard.bookSeats(shard.waitForLeader(), 0, 1);
+    shard.getNode(0).kill();
+    Map<String, byte[]> files = shard.getDisk(0).copyFiles();
+    files.remove(name);
+    shard.getDisk(0).restoreFiles(files);
+    assertThatThrownBy(() -> shard.start(0)).hasMessageContaining(name + " is missing");
+  }
+
+  @Test
+  void onlyReplicaSurvivesKillDuringFirstStart() {
+    for (int delayMicros = 0; delayMicros < 5000; delayMicros += 100) {
+      SimulatedShard shard = new SimulatedShard(1, 1);
+      shard.runForNanos(1000L * delayMicros);
+      shard.restart(0, files -> files);
+      shard.bookSeats(shard.waitForLeader(), 0, 1);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5})
   void powerLossOfEveryReplicaKeepsAcknowledgedBookings(int replicaCount) {
@@ -112,6 +186,7 @@ class StoreRecoveryTest {
     shard.getNode(4).kill();
     shard.restart(3, files -> Map.of());
     shard.waitForBookingCount(3, BOOKING_COUNT);
+    assertThat(shard.getTerm(3)).isEqualTo(1);
     shard.getNode(0).kill();
     assertAllBookingsExist(shard);
   }

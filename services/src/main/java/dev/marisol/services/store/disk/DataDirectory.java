@@ -80,10 +80,11 @@ public final class DataDirectory {
               .formatted(LEDGER_NAME, ledger.getLastLogIndex(), shardPosition.index()));
     }
     log.setTerm(term, replica);
+    // The log comes first, so that a ledger without a log is never the result of a crash.
+    log.compact();
     ledgerFile.beginRewrite();
     savedBookingCount = 0;
     saveLedger();
-    log.compact();
   }
 
   /** Makes the whole ledger durable. */
@@ -114,6 +115,12 @@ public final class DataDirectory {
           .formatted(LEDGER_NAME, ledger.countBookings(), expectedCount);
     }
     long lastIndex = log.getLastPosition().index();
+    if (ledgerFile.exists() && !logFile.exists()) {
+      return RaftLogFile.NAME + " is missing";
+    }
+    if (lastIndex > 0 && !ledgerFile.exists()) {
+      return LEDGER_NAME + " is missing";
+    }
     if (!logIntact || (lastIndex == 0 && ledger.countBookings() > 0)) {
       return RaftLogFile.NAME + " is valid only up to index " + lastIndex;
     }

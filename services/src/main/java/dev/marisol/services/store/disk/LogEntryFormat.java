@@ -14,14 +14,19 @@ public final class LogEntryFormat {
     NEW_TERM
   }
 
+  private static final byte NEW_TERM_TAG = 0;
+  private static final byte BOOK_SEAT_TAG = 1;
+
   private LogEntryFormat() {}
 
   public static void writeEntry(LogEntry entry, ByteBuf output) {
     output.writeLong(entry.getIndex()).writeInt(entry.getTerm());
     if (entry.getOperation() instanceof BookSeat request) {
-      BookingFormat.writeRequest(request, output.writeBoolean(true));
+      BookingFormat.writeRequest(request, output.writeByte(BOOK_SEAT_TAG));
+    } else if (entry.getOperation() instanceof Marker marker) {
+      output.writeByte(switch (marker) { case NEW_TERM -> NEW_TERM_TAG; });
     } else {
-      output.writeBoolean(false);
+      throw new IllegalArgumentException("no format for the operation " + entry.getOperation());
     }
   }
 
@@ -29,7 +34,16 @@ public final class LogEntryFormat {
     return new DefaultLogEntryOrBuilder()
         .setIndex(input.readLong())
         .setTerm(input.readInt())
-        .setOperation(input.readBoolean() ? BookingFormat.readRequest(input) : Marker.NEW_TERM)
+        .setOperation(readOperation(input))
         .build();
+  }
+
+  private static Object readOperation(ByteBuf input) {
+    byte tag = input.readByte();
+    return switch (tag) {
+      case NEW_TERM_TAG -> Marker.NEW_TERM;
+      case BOOK_SEAT_TAG -> BookingFormat.readRequest(input);
+      default -> throw new IllegalArgumentException("unknown operation tag " + tag);
+    };
   }
 }

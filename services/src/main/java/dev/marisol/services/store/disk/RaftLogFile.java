@@ -22,6 +22,7 @@ public final class RaftLogFile {
   private final RecordFile file;
   private final List<LogEntry> entries = new ArrayList<>();
   private Snapshot snapshot = Snapshot.NONE;
+  private boolean hasSnapshotRecord;
   private int term;
   private int vote = -1;
 
@@ -62,13 +63,18 @@ public final class RaftLogFile {
     writeEntry(entry);
   }
 
+  public boolean isSynced() {
+    return file.isSynced();
+  }
+
   public void sync() throws IOException {
     file.sync();
   }
 
   /** Loads the valid prefix of the file, and returns false if the file is corrupt. */
   boolean load() throws IOException {
-    return file.readRecords(this::replayRecord);
+    // The snapshot record is written atomically with the header, so it cannot be torn.
+    return file.readRecords(this::replayRecord) && (hasSnapshotRecord || !file.exists());
   }
 
   /** Replaces the log up to {@code newSnapshot}, and the rest too unless it follows from there. */
@@ -118,7 +124,10 @@ public final class RaftLogFile {
         term = input.readInt();
         vote = input.readByte();
       }
-      case SNAPSHOT_RECORD -> setSnapshot(Snapshot.readFrom(input));
+      case SNAPSHOT_RECORD -> {
+ setSnapshot(Snapshot.readFrom(input));
+ hasSnapshotRecord = true;
+}
       case ENTRY_RECORD -> addEntry(LogEntryFormat.readEntry(input));
       default -> throw new IllegalArgumentException("unknown record type " + type);
     }

@@ -29,6 +29,10 @@ final class RecordFile {
     this.identity = identity;
   }
 
+  boolean exists() throws IOException {
+    return storage.listFiles().contains(name);
+  }
+
   /**
    * Passes {@code reader} each payload after the header, up to the first invalid record. A reader
    * rejects a payload by throwing what {@link MessageCodec#decode} throws.
@@ -36,7 +40,7 @@ final class RecordFile {
    * @return false if the file is corrupt; true if it is absent, complete or has a torn tail
    */
   boolean readRecords(Consumer<ByteBuf> reader) throws IOException {
-    if (!storage.listFiles().contains(name)) {
+    if (!exists()) {
       return true;
     }
     ByteBuf file = Unpooled.wrappedBuffer(storage.readFile(name));
@@ -88,9 +92,13 @@ final class RecordFile {
         offset + 8, computeChecksum(unsyncedRecords, offset + PREFIX_BYTES, length));
   }
 
+  boolean isSynced() {
+    return !unsyncedRecords.isReadable();
+  }
+
   /** Makes the buffered records durable with one write. After a failure the object is unusable. */
   void sync() throws IOException {
-    if (!unsyncedRecords.isReadable()) {
+    if (isSynced()) {
       return;
     }
     byte[] bytes = ByteBufUtil.getBytes(unsyncedRecords);

@@ -12,10 +12,10 @@ public record Snapshot(LogPosition position, int bookingCount) {
   static final Snapshot NONE = new Snapshot(LogPosition.EMPTY, 0);
 
   public void writeTo(ByteBuf output) {
-    output.writeInt(position.term()).writeLong(position.index()).writeInt(bookingCount);
+    position.writeTo(output).writeInt(bookingCount);
   }
 
   public static Snapshot readFrom(ByteBuf input) {
-    return new Snapshot(new LogPosition(input.readInt(), input.readLong()), input.readInt());
+    return new Snapshot(LogPosition.readFrom(input), input.readInt());
   }
 }

@@ -2,74 +2,62 @@ package dev.marisol.services.store.replication;
 
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.RaftLogFile;
-import dev.marisol.services.store.disk.ReplicaIdentity;
-import io.microraft.RaftEndpoint;
+import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
+import dev.marisol.services.store.replication.ReplicationMessage.TakeOver;
+import dev.marisol.services.store.replication.ReplicationMessage.Vote;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
-import io.microraft.model.message.PreVoteRequest;
-import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
-import io.microraft.model.message.VoteRequest;
-import java.util.random.RandomGenerator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a replica that does not lead campaigns, and which vote requests MicroRaft sees.
+ * The one place that decides whether this replica campaigns, votes or leads. MicroRaft sees no
+ * election message; it only stores the term, the vote and the role. {@link CampaignTimer} decides
+ * when to campaign, which has no bearing on safety.
  *
- * <p>Timeouts count ticks, so a stall of this replica counts as one tick and not as a silent
- * leader. Every candidacy needs its own pre-vote, and a voter first adopts the requester's term. So
- * a candidate is at most one term ahead of a majority, and an isolated replica never raises its
- * term.
+ * <p>A candidacy needs a pre-vote during which the leader stayed silent. So an isolated replica
+ * never raises its term, and latency that delays the leader's messages delays a pre-vote for
+ * longer.
  */
 final class Elections {
-  private static final int LEADER_TIMEOUT_TICKS = 8;
-  private static final int MIN_VOTE_TIMEOUT_TICKS = 3;
-  private static final int MAX_VOTE_TIMEOUT_TICKS = 128;
-
-  /** The interval at which the followers of a lost leader begin to campaign, one after another. */
-  private static final int TURN_TICKS = 2;
-
-  /** How long a replica yields to a better candidate, which may be unable to reach a majority. */
-  private static final int MAX_YIELD_TICKS = 80;
-
-  /** The head start of replica {@code shard % replicaCount}, which spreads leaders over hosts. */
-  private static final int START_DELAY_TICKS = 40;
-
   private final RaftNodeImpl node;
   private final RaftState state;
   private final RaftLogFile log;
-  private final ReplicaIdentity identity;
-
-  private final RandomGenerator random;
+  private final ReplicaContext context;
+  private final RaftCalls calls;
+  private final CampaignTimer timer;
+  private final Set<Member> voters = new HashSet<>();
   private LogPosition requiredPosition;
-  private int silentTicks;
-  private int campaignDelayTicks;
-  private int voteTimeoutTicks = MIN_VOTE_TIMEOUT_TICKS;
-  private int lastVoteTerm;
 
-  /** A request that arrived since the last message of the leader, which may turn out to be lost. */
-  private @Nullable PreVoteRequest deferredPreVote;
+  /** Counts the leader's requests and this replica's votes. Either cancels earlier pre-votes. */
+  private long progressCount;
+
+  /** Answers a request that arrived since the last message of the leader, which may be lost. */
+  private @Nullable Runnable deferredPreVote;
 
   Elections(
       RaftNodeImpl node,
       RaftLogFile log,
-      ReplicaIdentity identity,
-      LogPosition requiredPosition,
-      RandomGenerator random) {
+      ReplicaContext context,
+      RaftCalls calls,
+      CampaignTimer timer,
+      LogPosition requiredPosition) {
     this.node = node;
     this.state = node.state();
     this.log = log;
-    this.identity = identity;
+    this.context = context;
+    this.calls = calls;
+    this.timer = timer;
     this.requiredPosition = requiredPosition;
-    this.random = random;
-    this.lastVoteTerm = state.term();
-    this.campaignDelayTicks = countTurnsAfter(identity.shard() - 1) == 0 ? 0 : START_DELAY_TICKS;
   }
 
-  /** Returns whether the log has reached the position that the start-up gate requires. */
+  /** Returns whether the log has ever reached the position that the start-up gate requires. */
   boolean isRecovered() {
-    return isComplete(log.getLastPosition());
+    return !log.getLastPosition().isBehind(requiredPosition);
   }
 
   /** Adopts a later result of the start-up gate if it requires less. */
@@ -79,134 +67,175 @@ final class Elections {
     }
   }
 
-  /** Returns the ticks since the last message from a leader or the last vote. */
-  int getSilentTicks() {
-    return silentTicks;
-  }
-
   void onTick() {
-    silentTicks++;
-    if (state.leader() != null) {
-      if (silentTicks > LEADER_TIMEOUT_TICKS) {
-        suspectLeader(state.leader());
+    timer.onTick();
+    if (state.leader() instanceof Member leader) {
+      if (timer.isLeaderOverdue()) {
+        suspectLeader(leader);
       }
-    } else if (campaignDelayTicks > 0) {
-      campaignDelayTicks--;
-    } else {
-      startElection();
+    } else if (timer.countDown()) {
+      requestPreVotes();
     }
   }
 
-  /** Begins an election if {@code peer} is the leader. Taking turns avoids split votes. */
-  void suspectLeader(RaftEndpoint peer) {
-    if (!peer.equals(state.leader())) {
+  /** Begins an election if {@code member} is the leader. */
+  void suspectLeader(Member member) {
+    if (!member.equals(state.leader())) {
       return;
     }
-    node.leader(null);
-    campaignDelayTicks = TURN_TICKS * countTurnsAfter(Member.getReplica(peer));
+    state.leader(null);
+    timer.waitForTurnAfter(member.replica());
     if (deferredPreVote != null) {
-      node.handle(deferredPreVote);
+      deferredPreVote.run();
+      deferredPreVote = null;
     }
-    if (campaignDelayTicks == 0) {
-      startElection();
+    if (timer.isDue()) {
+      requestPreVotes();
     }
   }
 
   /** Handles an append or snapshot request. */
-  void handleLeaderRequest(RaftMessage request) {
+  void handleLeaderRequest(RaftMessage request, boolean hasQuorum) {
+    if (isRecovered()) {
+      // A leader may now truncate the required entry, but never a committed one.
+      requiredPosition = LogPosition.EMPTY;
+    }
+    boolean hadLeader = state.leader() != null;
     node.handle(request);
-    if (request.getTerm() == state.term()) {
-      resetTimeouts();
-    }
-  }
-
-  /** Makes this new leader let others campaign first if it steps down, as it may be cut off. */
-  void beginLeadership() {
-    resetTimeouts();
-    campaignDelayTicks = LEADER_TIMEOUT_TICKS;
-  }
-
-  private void resetTimeouts() {
-    silentTicks = 0;
-    campaignDelayTicks = 0;
-    voteTimeoutTicks = MIN_VOTE_TIMEOUT_TICKS;
-    deferredPreVote = null;
-  }
-
-  void handlePreVoteRequest(PreVoteRequest request) {
-    int requesterTerm = request.getTerm() - 1;
-    if (requesterTerm > state.term()) {
-      node.toFollower(requesterTerm);
-    }
-    LogPosition position = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
-    if (!isComplete(position)) {
+    if (request.getTerm() != state.term()) {
       return;
     }
-    if (state.leader() == null) {
-      node.handle(request);
-      if (isBetterCandidate(request.getSender(), position) && silentTicks < MAX_YIELD_TICKS) {
-        campaignDelayTicks = Math.max(campaignDelayTicks, TURN_TICKS);
-      }
+    if (hasQuorum) {
+      progressCount++;
+      deferredPreVote = null;
+      timer.onLeaderHeard();
+    } else if (hadLeader) {
+      suspectLeader((Member) request.getSender());
     } else {
-      deferredPreVote = request;
+      state.leader(null);
     }
   }
 
-  void handlePreVoteResponse(PreVoteResponse response) {
-    // MicroRaft would count a grant for the previous candidacy, or after the leader is back. It
-    // would ignore a later term, which blocks the shard if this replica has the only complete log.
-    if (response.getTerm() > state.term() + 1) {
-      node.toFollower(response.getTerm());
-    } else if (response.getTerm() > state.term()
-        && response.isGranted()
-        && state.leader() == null
-        && campaignDelayTicks == 0) {
-      if (state.role() == RaftRole.CANDIDATE) {
-        node.toFollower(state.term());
-        state.initPreCandidateState();
-      }
-      node.handle(response);
-      delayCampaignAfterVote();
+  /** {@code hasLeader} is false on a leader that has no quorum, whose successor may need it. */
+  void handleVoteRequest(RequestVote request, boolean hasLeader, Consumer<Vote> onVote) {
+    boolean isNewTerm = request.term() > state.term();
+    if (isNewTerm) {
+      node.toFollower(request.term());
+    }
+    if (!request.isPreVote()) {
+      onVote.accept(castVote(request));
+    } else if (hasLeader && request.term() == state.term() && !isNewTerm) {
+      deferredPreVote = () -> onVote.accept(castPreVote(request));
+    } else {
+      onVote.accept(castPreVote(request));
     }
   }
 
-  void handleVoteRequest(VoteRequest request) {
-    if (isComplete(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()))) {
-      node.handle(request);
-      delayCampaignAfterVote();
+  /** Campaigns without a pre-vote, since the leader has stopped serving for that purpose. */
+  void handleTakeOver(TakeOver request) {
+    if (request.term() == state.term() && request.position().equals(log.getLastPosition())) {
+      becomeCandidate();
     }
   }
 
-  private boolean isComplete(LogPosition position) {
-    return !position.isBehind(requiredPosition);
-  }
-
-  /** Breaks the tie when round trips are longer than turns, so that campaigns overlap. */
-  private boolean isBetterCandidate(RaftEndpoint peer, LogPosition position) {
-    return position.equals(log.getLastPosition())
-        ? Member.getReplica(peer) < identity.replica()
-        : log.getLastPosition().isBehind(position);
-  }
-
-  /** Returns how many replicas lie between {@code replica} and this one, in cyclic order. */
-  private int countTurnsAfter(int replica) {
-    return Math.floorMod(identity.replica() - replica - 1, identity.replicaCount());
-  }
-
-  /** Asks for pre-votes. A candidate stays one meanwhile, since its votes may only be slow. */
-  private void startElection() {
-    if (isRecovered()) {
-      node.preCandidate();
+  /** Discards the votes of a candidacy, if there is one, and asks every member for its vote. */
+  void requestVotes() {
+    voters.clear();
+    if (state.role() != RaftRole.CANDIDATE) {
+      return;
+    }
+    for (Member member : context.members().getOthers()) {
+      calls.sendRequest(
+          member,
+          createRequest(false),
+          (result, isCountable) -> {
+            if (isCountable && result == Vote.GRANTED && state.role() == RaftRole.CANDIDATE) {
+              voters.add(member);
+              if (completesMajority(voters)) {
+                node.toLeader();
+              }
+            }
+          });
     }
   }
 
-  /** Gives a new candidacy time to finish, and twice as much if the previous one did not. */
-  private void delayCampaignAfterVote() {
-    if (state.votedEndpoint() != null && state.term() > lastVoteTerm) {
-      lastVoteTerm = state.term();
-      silentTicks = 0;
-      campaignDelayTicks = voteTimeoutTicks + random.nextInt(voteTimeoutTicks);
-      voteTimeoutTicks = Math.min(2 * voteTimeoutTicks, MAX_VOTE_TIMEOUT_TICKS);
+  private boolean mayCampaign() {
+    return isRecovered();
+  }
+
+  private boolean mayVoteFor(RequestVote request) {
+    return request.term() == state.term()
+        && !request.position().isBehind(requiredPosition)
+        && !request.position().isBehind(log.getLastPosition());
+  }
+
+  /** Checks the log for a repeated vote too, as the candidate may have restarted with less. */
+  private Vote castVote(RequestVote request) {
+    if (!mayVoteFor(request)) {
+      return Vote.NONE;
     }
+    Member candidate = new Member(request.sender());
+    if (state.votedEndpoint() == null) {
+      state.grantVote(request.term(), candidate);
+      recordVote();
+    }
+    return candidate.equals(state.votedEndpoint()) ? Vote.GRANTED : Vote.NONE;
+  }
+
+  private Vote castPreVote(RequestVote request) {
+    if (!mayVoteFor(request)) {
+      return Vote.NONE;
+    }
+    // Breaks the tie when round trips are longer than turns, so that campaigns overlap.
+    if (!request.position().equals(log.getLastPosition())
+        || request.sender() < context.identity().replica()) {
+      timer.yieldTurn();
+    }
+    return Vote.GRANTED;
+  }
+
+  /** A candidate stays one meanwhile, since its votes may only be slow. */
+  private void requestPreVotes() {
+    if (!mayCampaign()) {
+      return;
+    }
+    long initialProgressCount = progressCount;
+    Set<Member> preVoters = new HashSet<>();
+    for (Member member : context.members().getOthers()) {
+      calls.sendRequest(
+          member,
+          createRequest(true),
+          // A pre-vote promises nothing, so a restart cannot invalidate it.
+          (result, isCountable) -> {
+            if (result == Vote.GRANTED && progressCount == initialProgressCount && timer.isDue()) {
+              preVoters.add(member);
+              if (completesMajority(preVoters)) {
+                becomeCandidate();
+              }
+            }
+          });
+    }
+  }
+
+  private void becomeCandidate() {
+    if (mayCampaign()) {
+      state.toCandidate();
+      recordVote();
+      requestVotes();
+    }
+  }
+
+  private void recordVote() {
+    progressCount++;
+    timer.onVoted();
+  }
+
+  private boolean completesMajority(Set<Member> others) {
+    return others.size() + 1 >= context.identity().getMajority();
+  }
+
+  private RequestVote createRequest(boolean isPreVote) {
+    return new RequestVote(
+        context.identity().replica(), state.term(), log.getLastPosition(), isPreVote);
   }
 }

@@ -4,18 +4,18 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Timer;
-import dev.marisol.runtime.EventLoop;
-import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.replication.ReplicationMessage.Append;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
-import io.microraft.RaftEndpoint;
+import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
+import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
+import dev.marisol.services.store.replication.ReplicationMessage.Result;
+import dev.marisol.services.store.replication.ReplicationMessage.SnapshotProgress;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
-import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
-import io.microraft.model.message.AppendEntriesSuccessResponse;
-import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.InstallSnapshotRequest;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +25,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the followers that complete a majority get each request at once. The others are standbys,
  * which get their entries in batches with the heartbeats and so rarely wake or sync. While a
- * response is overdue, there are no standbys.
+ * response is overdue, there are no standbys, and new entries do not wait for it.
  *
- * <p>A leader without a quorum is suspended before it steps down: it sends nothing, so that the
- * followers can elect another, and resumes its term if their responses were only delayed.
+ * <p>A leader without a quorum is suspended: it does not serve, and its requests allow the
+ * followers to elect another. It resumes its term if their responses were only delayed.
  */
 final class Followers {
   /** Longer than a follower's timeout, because a response needs a round trip and a sync. */
   private static final int QUORUM_TIMEOUT_TICKS = 13;
 
-  private static final int MAX_SUSPENSION_TICKS = 10;
+  private static final int QUORUM_LOSS_TICKS = 10;
 
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(5);
   private static final int HEDGE_DURATION_TICKS = 4;
@@ -48,59 +48,88 @@ final class Followers {
     int silentTicks;
     boolean sentSinceTick;
     boolean resending;
+    long lastSentIndex;
     @Nullable Timer hedgeTimer;
 
     Follower(Member member, boolean standby) {
       this.member = member;
       this.standby = standby;
     }
-  }
 
-  private final RaftNodeImpl node;
-  private final EventLoop loop;
-  private final int majority;
-  private final Map<RaftEndpoint, Follower> followers = new LinkedHashMap<>();
-  private final Runnable onSuspended;
-  private int hedgeTicks = HEDGE_DURATION_TICKS;
-  private int suspendedTicks;
-
-  Followers(RaftNodeImpl node, EventLoop loop, ReplicaIdentity identity, Runnable onSuspended) {
-    this.onSuspended = onSuspended;
-    this.node = node;
-    this.loop = loop;
-    this.majority = identity.getMajority();
-    // Standbys are those that would campaign last, since their logs are the shortest.
-    for (int offset = 1; offset < identity.replicaCount(); offset++) {
-      Member member = new Member((identity.replica() + offset) % identity.replicaCount());
-      followers.put(member, new Follower(member, offset >= majority));
+    boolean isResponsive() {
+      return silentTicks < QUORUM_TIMEOUT_TICKS;
     }
   }
 
-  /** Ends any suspension, and gives the next responses {@code extraTicks} more time. */
-  void reset(int extraTicks) {
-    suspendedTicks = 0;
+  private final RaftNodeImpl node;
+  private final ReplicaContext context;
+  private final RaftCalls calls;
+  private final SnapshotTransfer snapshotTransfer;
+  private final ReadIndexRounds rounds;
+  private final Map<Member, Follower> followers = new LinkedHashMap<>();
+  private int hedgeTicks = HEDGE_DURATION_TICKS;
+  private int suspendedTicks;
+  private boolean isPipelineScheduled;
+
+  Followers(
+      RaftNodeImpl node, ReplicaContext context, RaftCalls calls, SnapshotTransfer snapshotTransfer) {
+    this.node = node;
+    this.context = context;
+    this.calls = calls;
+    this.snapshotTransfer = snapshotTransfer;
+    this.rounds = new ReadIndexRounds(context.identity());
+    // Standbys are those that would campaign last, since their logs are the shortest.
+    for (Member member : context.members().getOthers()) {
+      boolean standby = followers.size() + 1 >= context.identity().getMajority();
+      followers.put(member, new Follower(member, standby));
+    }
+  }
+
+  boolean isLeading() {
+    return node.getStatus() == RaftNodeStatus.ACTIVE && node.state().role() == RaftRole.LEADER;
+  }
+
+  boolean isSuspended() {
+    return suspendedTicks > 0;
+  }
+
+  /** Returns whether the suspension has lasted so long that a successor may need this pre-vote. */
+  boolean hasLostQuorum() {
+    return suspendedTicks > QUORUM_LOSS_TICKS;
+  }
+
+  /** Returns whether {@code member} responds, and one request would bring it up to date. */
+  boolean isCaughtUp(Member member) {
+    Follower follower = getFollower(member);
+    return follower.isResponsive()
+        && getLastIndex() - getState(follower).matchIndex() < ReplicationCodec.MAX_BATCH_SIZE / 2;
+  }
+
+  /** Begins a term, whose first responses get {@code extraTicks} more time. */
+  void beginTerm(int extraTicks) {
     followers.values().forEach(follower -> follower.silentTicks = -extraTicks);
   }
 
-  /** Checks the quorum, and with one leaves no follower idle for over two ticks. */
+  void endTerm() {
+    suspendedTicks = 0;
+    rounds.cancelRounds();
+  }
+
+  /** Checks the quorum, and leaves no follower idle for over two ticks. */
   void onTick() {
     hedgeTicks = Math.max(0, hedgeTicks - 1);
     int responsiveCount = 1;
     for (Follower follower : followers.values()) {
-      if (follower.silentTicks < QUORUM_TIMEOUT_TICKS) {
+      if (follower.isResponsive()) {
         follower.silentTicks++;
         responsiveCount++;
       }
     }
-    if (responsiveCount < majority) {
-      suspendOrStepDown();
-      return;
-    }
-    if (isSuspended()) {
-      reset(suspendedTicks);
-    }
+    boolean wasSuspended = isSuspended();
+    suspendedTicks = responsiveCount < context.identity().getMajority() ? Math.min(suspendedTicks, QUORUM_LOSS_TICKS) + 1 : 0;
     for (Follower follower : followers.values()) {
-      if (follower.sentSinceTick) {
+      // Equal logs let the first follower win, instead of each that is behind wasting its turn.
+      if (follower.sentSinceTick && isSuspended() == wasSuspended) {
         follower.sentSinceTick = false;
       } else {
         resendEntries(follower);
@@ -108,64 +137,101 @@ final class Followers {
     }
   }
 
-  private void suspendOrStepDown() {
-    if (!isSuspended()) {
-      // Equal logs let the first follower win, instead of each that is behind wasting its turn.
-      followers.values().forEach(this::resendEntries);
-    }
-    suspendedTicks++;
-    if (suspendedTicks == 1) {
-      followers.values().forEach(follower -> follower.sentSinceTick = false);
-      onSuspended.run();
-    } else if (suspendedTicks > MAX_SUSPENSION_TICKS) {
-      node.toFollower(node.state().term());
+  /** Sends MicroRaft's request, unless a later one can replace it. */
+  void sendAppend(Member member, AppendEntriesRequest request) {
+    Follower follower = getFollower(member);
+    int entryCount = request.getLogEntries().size();
+    // Without a flow control number, a request only announces the commit index.
+    boolean awaited = request.getFlowControlSequenceNumber() != 0;
+    if (follower.resending
+        || (awaited && (isActive(follower) || entryCount >= CATCH_UP_BATCH_SIZE))) {
+      follower.sentSinceTick = true;
+      follower.lastSentIndex = request.getPreviousLogIndex() + entryCount;
+      sendRequest(follower, new Append(request, !isSuspended()));
     }
   }
 
-  boolean isSuspended() {
-    return suspendedTicks > 0;
+  void sendSnapshot(Member member, InstallSnapshotRequest request) {
+    Follower follower = getFollower(member);
+    follower.sentSinceTick = true;
+    sendRequest(follower, snapshotTransfer.createOffer(member, request, !isSuspended()));
   }
 
-  /** Returns whether to send an append or snapshot request now. A later request replaces it. */
-  boolean admitRequest(RaftEndpoint peer, RaftMessage request) {
-    if (isSuspended()) {
-      return false;
+  /** MicroRaft holds a new entry until the previous request is answered, however slow the link. */
+  void onEntryAppended() {
+    if (!isPipelineScheduled && followers.values().stream().anyMatch(this::hasHeldEntries)) {
+      isPipelineScheduled = true;
+      context.loop().schedule(HEDGE_DELAY_NANOS, this::sendHeldEntries);
     }
-    Follower follower = getFollower(peer);
-    if (request instanceof AppendEntriesRequest append) {
-      // Without a flow control number, a request only announces the commit index.
-      boolean awaited = append.getFlowControlSequenceNumber() != 0;
-      boolean deferrable =
-          follower.standby
-              && hedgeTicks == 0
-              && append.getLogEntries().size() < CATCH_UP_BATCH_SIZE;
-      if (!follower.resending && (!awaited || deferrable)) {
-        return false;
+  }
+
+  /** Sends {@code member} the entries after those that are already on their way to it. */
+  void sendNewEntries(Member member) {
+    Follower follower = getFollower(member);
+    FollowerState state = getState(follower);
+    long nextIndex = state.nextIndex();
+    boolean sentSinceTick = follower.sentSinceTick;
+    state.nextIndex(Math.max(nextIndex, Math.min(follower.lastSentIndex, getLastIndex()) + 1));
+    resendEntries(follower);
+    // The next heartbeat must still repeat every entry that is not acknowledged.
+    state.nextIndex(nextIndex);
+    follower.sentSinceTick = sentSinceTick;
+  }
+
+  /** Runs {@code onConfirmed} once a majority has proved that this replica led after this call. */
+  void confirmLeadership(Runnable onConfirmed) {
+    rounds.beginRound(onConfirmed);
+    for (Follower follower : followers.values()) {
+      if (isActive(follower)) {
+        sendRequest(follower, new ReadTerm());
       }
     }
-    if (!follower.standby && follower.hedgeTimer == null) {
-      follower.hedgeTimer = loop.schedule(HEDGE_DELAY_NANOS, () -> activateStandbys(follower));
-    }
-    follower.sentSinceTick = true;
-    return true;
   }
 
-  /** Handles a successful append or the progress of a snapshot. */
-  void handleResponse(RaftMessage response) {
-    if (!isCurrent(response)) {
-      return;
+  /** Asks again for the acknowledgement of every entry that is not committed. */
+  void discardAcknowledgements() {
+    if (isLeading()) {
+      for (Follower follower : followers.values()) {
+        FollowerState state = getState(follower);
+        state.matchIndex(Math.min(state.matchIndex(), node.state().commitIndex()));
+        resendEntries(follower);
+      }
     }
-    RaftEndpoint peer = response.getSender();
-    // A follower that is still catching up cannot complete a majority.
-    recordResponse(
-        getFollower(peer),
-        response instanceof AppendEntriesSuccessResponse success
-            && success.getLastLogIndex() >= node.state().commitIndex());
-    node.handle(response);
-    // MicroRaft would hold entries appended during a ReadIndex round until the next heartbeat.
-    if (isCurrent(response)
-        && getState(peer).nextIndex() <= node.state().log().lastLogOrSnapshotIndex()) {
-      node.sendAppendEntriesRequest(peer);
+  }
+
+  private void sendRequest(Follower follower, ReplicationMessage request) {
+    if (!follower.standby && follower.hedgeTimer == null) {
+      follower.hedgeTimer =
+          context.loop().schedule(HEDGE_DELAY_NANOS, () -> activateStandbys(follower));
+    }
+    long round = rounds.getLastRound();
+    calls.sendRequest(
+        follower.member,
+        request,
+        (result, isCountable) -> {
+          follower.silentTicks = 0;
+          if (isCountable) {
+            applyResult(follower, result);
+          }
+          if (isLeading()) {
+            cancelHedge(follower);
+            rounds.confirmRound(follower.member.replica(), round);
+          }
+        });
+  }
+
+  private void applyResult(Follower follower, Result result) {
+    if (result instanceof AppendSuccess success) {
+      node.handle(success.response());
+      // MicroRaft sends nothing after a response that repeats the match index.
+      if (isLeading() && getState(follower).nextIndex() <= getLastIndex()) {
+        node.sendAppendEntriesRequest(follower.member);
+      }
+    } else if (result instanceof AppendRejection rejection) {
+      applyRejection(follower, rejection);
+    } else if (result instanceof SnapshotProgress progress) {
+      snapshotTransfer.recordProgress(progress);
+      node.handle(progress.response());
     }
   }
 
@@ -173,25 +239,19 @@ final class Followers {
    * Resumes from the follower's commit index. MicroRaft alone would step back one entry per round
    * trip, and never below a match index that the follower has lost with its disk.
    */
-  void handleRejection(AppendRejection rejection) {
-    AppendEntriesFailureResponse response = rejection.response();
-    if (!isCurrent(response)) {
-      node.handle(response);
-      return;
-    }
-    Follower follower = getFollower(response.getSender());
-    recordResponse(follower, false);
-    FollowerState state = getState(follower.member);
-    if (response.getExpectedNextIndex() == state.nextIndex()) {
+  private void applyRejection(Follower follower, AppendRejection rejection) {
+    FollowerState state = getState(follower);
+    if (rejection.response().getExpectedNextIndex() == state.nextIndex()) {
       state.matchIndex(rejection.commitIndex());
       state.nextIndex(rejection.commitIndex() + 1);
       resendEntries(follower);
     }
   }
 
-  private static void recordResponse(Follower follower, boolean upToDate) {
-    follower.silentTicks = 0;
-    if (upToDate && follower.hedgeTimer != null) {
+  private void cancelHedge(Follower follower) {
+    // A follower that is still catching up cannot complete a majority.
+    if (follower.hedgeTimer != null
+        && getState(follower).matchIndex() >= node.state().commitIndex()) {
       follower.hedgeTimer.cancel();
       follower.hedgeTimer = null;
     }
@@ -206,26 +266,39 @@ final class Followers {
     }
   }
 
+  private void sendHeldEntries() {
+    isPipelineScheduled = false;
+    for (Follower follower : followers.values()) {
+      if (isLeading() && hasHeldEntries(follower)) {
+        sendNewEntries(follower.member);
+      }
+    }
+  }
+
+  private boolean hasHeldEntries(Follower follower) {
+    return isActive(follower) && follower.isResponsive() && follower.lastSentIndex < getLastIndex();
+  }
+
+  private boolean isActive(Follower follower) {
+    return !follower.standby || hedgeTicks > 0;
+  }
+
   private void resendEntries(Follower follower) {
-    getState(follower.member).resetRequestBackoff();
+    getState(follower).resetRequestBackoff();
     follower.resending = true;
     node.sendAppendEntriesRequest(follower.member);
     follower.resending = false;
   }
 
-  boolean isLeading() {
-    return node.getStatus() == RaftNodeStatus.ACTIVE && node.state().role() == RaftRole.LEADER;
+  private long getLastIndex() {
+    return node.state().log().lastLogOrSnapshotIndex();
   }
 
-  private boolean isCurrent(RaftMessage response) {
-    return isLeading() && response.getTerm() == node.state().term();
+  private Follower getFollower(Member member) {
+    return requireNonNull(followers.get(member));
   }
 
-  private Follower getFollower(RaftEndpoint peer) {
-    return requireNonNull(followers.get(peer));
-  }
-
-  private FollowerState getState(RaftEndpoint peer) {
-    return node.state().leaderState().getFollowerState(peer);
+  private FollowerState getState(Follower follower) {
+    return node.state().leaderState().getFollowerState(follower.member);
   }
 }

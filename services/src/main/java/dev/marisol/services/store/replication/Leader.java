@@ -21,8 +21,10 @@ public interface Leader {
 
   /**
    * Runs {@code onConfirmed} once the ledger holds every booking committed before this call. If the
-   * replica stops leading first, a new {@link ReplicaStatus} is published instead. It may run
-   * twice.
+   * replica stops leading first, a new {@link ReplicaStatus} is published instead.
    */
   void confirmLeadership(Runnable onConfirmed);
+
+  /** Makes {@code replica} the leader, unless it is silent or far behind. */
+  void transferLeadership(int replica);
 }

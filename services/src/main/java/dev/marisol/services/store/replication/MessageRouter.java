@@ -1,95 +1,96 @@
 package dev.marisol.services.store.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.RpcClient;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.store.replication.ReplicationMessage.Append;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
-import dev.marisol.services.store.replication.ReplicationMessage.Consensus;
+import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
+import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
+import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
+import dev.marisol.services.store.replication.ReplicationMessage.Result;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
-import dev.marisol.services.store.replication.ReplicationMessage.SnapshotProgress;
 import dev.marisol.services.store.replication.ReplicationMessage.StepDown;
-import io.microraft.RaftEndpoint;
-import io.microraft.impl.RaftNodeImpl;
+import dev.marisol.services.store.replication.ReplicationMessage.TakeOver;
+import dev.marisol.services.store.replication.ReplicationMessage.Vote;
+import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
-import io.microraft.model.message.PreVoteRequest;
-import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
-import io.microraft.model.message.VoteRequest;
-import io.microraft.model.message.VoteResponse;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/** Translates between MicroRaft's messages and {@link ReplicationMessage}s, in both directions. */
+/** Dispatches the requests of other members, and the messages that MicroRaft sends. */
 final class MessageRouter {
-  private final RaftNodeImpl node;
-  private final Peers peers;
+  private final RaftState state;
+  private final RaftCalls calls;
   private final Elections elections;
   private final Followers followers;
   private final SnapshotTransfer snapshotTransfer;
 
+  /** Present while MicroRaft handles a leader's request, which is when it responds. */
+  private @Nullable Responder leaderResponder;
+
   MessageRouter(
-      RaftNodeImpl node,
-      Peers peers,
+      RaftState state,
+      RaftCalls calls,
       Elections elections,
       Followers followers,
       SnapshotTransfer snapshotTransfer) {
-    this.node = node;
-    this.peers = peers;
+    this.state = state;
+    this.calls = calls;
     this.elections = elections;
     this.followers = followers;
     this.snapshotTransfer = snapshotTransfer;
   }
 
-  void sendMessage(RaftEndpoint peer, RaftMessage message) {
-    RpcClient client = peers.getClient(peer);
-    if (message instanceof AppendEntriesRequest) {
-      if (followers.admitRequest(peer, message)) {
-        client.send(new Consensus(message));
-      }
+  void sendMessage(Member member, RaftMessage message) {
+    if (message instanceof AppendEntriesRequest request) {
+      followers.sendAppend(member, request);
     } else if (message instanceof InstallSnapshotRequest request) {
-      if (followers.admitRequest(peer, request)) {
-        client.send(snapshotTransfer.createOffer(peer, request));
-      }
+      followers.sendSnapshot(member, request);
+    } else if (message instanceof AppendEntriesSuccessResponse response) {
+      respondToLeader(new AppendSuccess(response));
     } else if (message instanceof AppendEntriesFailureResponse response) {
-      client.send(new AppendRejection(response, node.state().commitIndex()));
+      respondToLeader(new AppendRejection(response, state.commitIndex()));
     } else if (message instanceof InstallSnapshotResponse response) {
-      client.send(snapshotTransfer.createProgress(response));
+      respondToLeader(snapshotTransfer.createProgress(response));
     } else {
-      client.send(new Consensus(message));
+      throw new IllegalArgumentException("MicroRaft must not send " + message);
     }
   }
 
-  void receiveMessage(Message message) throws IOException {
-    if (message instanceof Consensus consensus) {
-      receiveConsensus(consensus.message());
-    } else if (message instanceof AppendRejection rejection) {
-      followers.handleRejection(rejection);
-    } else if (message instanceof SnapshotOffer offer) {
-      elections.handleLeaderRequest(
-          snapshotTransfer.acceptOffer(offer, node.state().commitIndex()));
-    } else if (message instanceof SnapshotProgress progress) {
-      snapshotTransfer.recordProgress(progress);
-      followers.handleResponse(progress.response());
-    } else if (message instanceof StepDown stepDown && stepDown.term() == node.state().term()) {
+  void receiveRequest(Message request, Responder responder) throws IOException {
+    if (request instanceof Append append) {
+      handleLeaderRequest(append.request(), append.hasQuorum(), responder);
+    } else if (request instanceof ReadTerm) {
+      calls.sendResponse(responder, Vote.NONE);
+    } else if (request instanceof SnapshotOffer offer) {
+      handleLeaderRequest(
+          snapshotTransfer.acceptOffer(offer, state.commitIndex()), offer.hasQuorum(), responder);
+    } else if (request instanceof RequestVote voteRequest) {
+      elections.handleVoteRequest(
+          voteRequest,
+          state.leader() != null && !followers.hasLostQuorum(),
+          vote -> calls.sendResponse(responder, vote));
+    } else if (request instanceof TakeOver takeOver) {
+      elections.handleTakeOver(takeOver);
+    } else if (request instanceof StepDown stepDown && stepDown.term() == state.term()) {
       elections.suspectLeader(new Member(stepDown.sender()));
     }
   }
 
-  private void receiveConsensus(RaftMessage message) {
-    if (message instanceof AppendEntriesRequest) {
-      elections.handleLeaderRequest(message);
-    } else if (message instanceof AppendEntriesSuccessResponse) {
-      followers.handleResponse(message);
-    } else if (message instanceof PreVoteRequest request) {
-      elections.handlePreVoteRequest(request);
-    } else if (message instanceof PreVoteResponse response) {
-      elections.handlePreVoteResponse(response);
-    } else if (message instanceof VoteRequest request) {
-      elections.handleVoteRequest(request);
-    } else if (message instanceof VoteResponse) {
-      node.handle(message);
-    }
+  private void handleLeaderRequest(RaftMessage request, boolean hasQuorum, Responder responder) {
+    leaderResponder = responder;
+    elections.handleLeaderRequest(request, hasQuorum);
+    leaderResponder = null;
+  }
+
+  private void respondToLeader(Result result) {
+    calls.sendResponse(requireNonNull(leaderResponder), result);
   }
 }

@@ -1,5 +1,7 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
+import java.util.function.LongConsumer;
 import io.microraft.impl.state.RaftState;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
@@ -14,7 +16,6 @@ import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import dev.marisol.services.store.replication.ReplicationMessage.StepDown;
-import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNodeStatus;
 import io.microraft.exception.IndeterminateStateException;
@@ -26,7 +27,6 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.persistence.RestoredRaftState;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -46,8 +46,13 @@ final class RaftSession implements Leader {
   private final Runnable onFailure;
   private final BookingStateMachine stateMachine;
   private final RaftNodeImpl node;
+  private final RaftStoreAdapter store;
+  private final RestartDetector restarts;
+  private final RaftCalls calls;
+  private final CampaignTimer campaignTimer;
   private final Elections elections;
   private final Followers followers;
+  private final LeadershipTransfer transfer;
   private final MessageRouter router;
   private ReplicaStatus status = ReplicaStatus.withoutLeader(0);
   private int leadingTerm = NOT_LEADING;
@@ -65,7 +70,7 @@ final class RaftSession implements Leader {
     this.gate = gate;
     this.onStatus = onStatus;
     this.onFailure = onFailure;
-    RaftStoreAdapter store = new RaftStoreAdapter(directory);
+    store = new RaftStoreAdapter(directory, context.loop());
     RestoredRaftState restoredState = store.restoreState(context.identity());
     stateMachine = new BookingStateMachine(directory.getLedger());
     node =
@@ -76,16 +81,18 @@ final class RaftSession implements Leader {
             new OutboundTransport(),
             () -> context.loop().schedule(0, () -> runStep(this::flushLog)),
             context.snapshotInterval());
-    elections =
-        new Elections(
-            node, directory.getLog(), context.identity(), requiredPosition, context.random());
-    followers = new Followers(node, context.loop(), context.identity(), this::announceSuspension);
+    restarts = new RestartDetector(gate.getDiskState().incarnation(), this::discardPromises);
+    calls = new RaftCalls(node, context.members(), restarts, task -> runStep(task::run));
+    campaignTimer = new CampaignTimer(context.identity(), context.random());
+    elections = new Elections(node, directory.getLog(), context, calls, campaignTimer, requiredPosition);
     SnapshotTransfer snapshotTransfer =
         new SnapshotTransfer(directory, restoredState.getInitialGroupMembers());
-    router = new MessageRouter(node, context.peers(), elections, followers, snapshotTransfer);
+    followers = new Followers(node, context, calls, snapshotTransfer);
+    transfer = new LeadershipTransfer(context.members(), followers, directory.getLog());
+    router = new MessageRouter(node.state(), calls, elections, followers, snapshotTransfer);
   }
 
-  /** Starts MicroRaft. Its first pre-vote is dropped, as {@link Elections} has not asked for it. */
+  /** Starts MicroRaft. The pre-vote that it sends is dropped, and nothing ever answers it. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed start terminates the node.
   void start() {
     node.start();
@@ -101,37 +108,55 @@ final class RaftSession implements Leader {
     return elections.isRecovered();
   }
 
+  boolean hasLeader() {
+    return status.leaderReplica() != StoreMessage.NO_LEADER;
+  }
+
   void onTick() {
     // The required entry may never have been committed, and its only holder may have lost it since.
-    if (!elections.isRecovered() && node.state().leader() == null) {
-      StartupGate.Bounds bounds = gate.poll();
+    if (!elections.isRecovered()) {
+      StartupGate.Bounds bounds = gate.findBounds();
       if (bounds != null) {
         elections.lowerRequiredPosition(bounds.position());
       }
     }
+    transfer.onTick();
     runStep(followers.isLeading() ? followers::onTick : elections::onTick);
   }
 
-  void receiveMessage(Message message) {
-    runStep(() -> router.receiveMessage(message));
+  void receiveRequest(Message request, Responder responder) {
+    runStep(() -> router.receiveRequest(request, responder));
   }
 
-  void suspectLeader(Member peer) {
-    runStep(() -> elections.suspectLeader(peer));
+  void suspectLeader(Member member) {
+    runStep(() -> elections.suspectLeader(member));
   }
 
   /** Syncs the log first, so that the asker never requires a position that a crash could erase. */
   void answerProbe(Probe probe, Responder responder) {
     runStep(
         () -> {
-          boolean recovered = elections.isRecovered();
-          if (recovered && probe.minTerm() > node.state().term()) {
-            node.toFollower(probe.minTerm());
-          }
+          restarts.recordProbe(probe);
           RaftLogFile log = directory.getLog();
           log.sync();
-          responder.reply(new ProbeReply(log.getTerm(), log.getLastPosition(), recovered));
+          responder.reply(new ProbeReply(gate.getDiskState().incarnation(), log.getTerm(), log.getLastPosition(), isRecovered()));
         });
+  }
+
+  void measureLatency(LongConsumer onMeasured) {
+    long startNanos = context.loop().nanoTime();
+    Set<Member> responders = new HashSet<>();
+    for (Member member : context.members().getOthers()) {
+      calls.sendRequest(
+          member,
+          new ReadTerm(),
+          (result, isCountable) -> {
+            responders.add(member);
+            if (responders.size() + 1 == context.identity().getMajority()) {
+              onMeasured.accept(context.loop().nanoTime() - startNanos + store.getSyncNanos());
+            }
+          });
+    }
   }
 
   @Override
@@ -150,43 +175,27 @@ final class RaftSession implements Leader {
         .whenComplete(
             (result, failure) ->
                 onResult.accept(failure == null ? result.getResult() : Refusal.OUTCOME_UNKNOWN));
-    publishStatus();
+    runStep(followers::onEntryAppended);
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The query fails only with a change of status.
   public void confirmLeadership(Runnable onConfirmed) {
-    if (status.leader() != null && node.state().leaderState().queryState().liveQueriesCount() > 0) {
-      confirmByProbes(onConfirmed);
+    // A serving leader has committed an entry of its term, and applies each entry as it commits.
+    if (status.leader() != null) {
+      followers.confirmLeadership(onConfirmed);
     }
-    node.query(
-            BookingStateMachine.NO_OPERATION,
-            QueryPolicy.LINEARIZABLE,
-            Optional.empty(),
-            Optional.empty())
-        .thenRun(onConfirmed);
   }
 
-  /**
-   * Runs a ReadIndex round beside MicroRaft's, which allows only one at a time. A majority that is
-   * still in this term proves that no later leader had committed anything when the round began.
-   */
-  private void confirmByProbes(Runnable onConfirmed) {
-    int term = status.term();
-    Set<Member> confirmingPeers = new HashSet<>();
-    context
-        .peers()
-        .probeAll(
-            0,
-            (peer, reply) -> {
-              // A replica that has not recovered may report the term of an old disk.
-              if (reply.recovered() && reply.term() == term) {
-                confirmingPeers.add(peer);
-                if (confirmingPeers.size() + 1 == context.identity().getMajority()) {
-                  onConfirmed.run();
-                }
-              }
-            });
+  @Override
+  public void transferLeadership(int replica) {
+    if (status.leader() != null) {
+      runStep(() -> transfer.beginTransfer(new Member(replica)));
+    }
+  }
+
+  private void discardPromises() {
+    elections.requestVotes();
+    followers.discardAcknowledgements();
   }
 
   /**
@@ -209,13 +218,6 @@ final class RaftSession implements Leader {
     }
   }
 
-  /** Lets the followers campaign at once, and callers resend their bookings to a successor. */
-  private void announceSuspension() {
-    context.peers().broadcast(new StepDown(context.identity().replica(), leadingTerm));
-    node.state()
-        .invalidateFuturesFrom(node.state().commitIndex() + 1, new IndeterminateStateException());
-  }
-
   private void runStep(Step step) {
     if (!running) {
       return;
@@ -236,17 +238,25 @@ final class RaftSession implements Leader {
     int self = context.identity().replica();
     if (followers.isLeading() && leadingTerm == NOT_LEADING) {
       leadingTerm = term;
-      followers.reset(elections.getSilentTicks());
-      elections.beginLeadership();
+      followers.beginTerm(campaignTimer.getSilentTicks());
+      campaignTimer.onElected();
     } else if (!followers.isLeading() && leadingTerm != NOT_LEADING) {
-      context.peers().broadcast(new StepDown(self, leadingTerm));
+      StepDown stepDown = new StepDown(self, leadingTerm);
+      context.members().getOthers().forEach(member -> context.members().send(member, stepDown));
       leadingTerm = NOT_LEADING;
-      followers.reset(0);
+      followers.endTerm();
+      transfer.endTransfer();
+    }
+    transfer.advanceTransfer(node.state().commitIndex());
+    if (followers.isSuspended()) {
+      // Lets callers resend their bookings to a successor.
+      node.state().invalidateFuturesFrom(node.state().commitIndex() + 1, new IndeterminateStateException());
     }
     running = node.getStatus() == RaftNodeStatus.ACTIVE;
     int leaderReplica = Member.getReplica(node.state().leader());
     if (!running
         || followers.isSuspended()
+|| transfer.isInProgress()
         || (followers.isLeading() && !node.canQueryLinearizable())) {
       leaderReplica = StoreMessage.NO_LEADER;
     }
@@ -261,15 +271,15 @@ final class RaftSession implements Leader {
 
   private final class OutboundTransport implements io.microraft.transport.Transport {
     @Override
-    public void send(RaftEndpoint peer, RaftMessage message) {
+    public void send(RaftEndpoint member, RaftMessage message) {
       if (running) {
-        router.sendMessage(peer, message);
+        router.sendMessage((Member) member, message);
       }
     }
 
     @Override
-    public boolean isReachable(RaftEndpoint peer) {
-      return !context.peers().getClient(peer).isDown();
+    public boolean isReachable(RaftEndpoint member) {
+      return !context.members().isDisconnected((Member) member);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.RaftLogFile;
@@ -25,10 +26,19 @@ import java.util.stream.IntStream;
 final class RaftStoreAdapter implements RaftStore {
   private final DataDirectory directory;
   private final RaftLogFile log;
+  private final EventLoop loop;
+  private long lastSyncNanos;
+  private long previousSyncNanos;
 
-  RaftStoreAdapter(DataDirectory directory) {
+  RaftStoreAdapter(DataDirectory directory, EventLoop loop) {
+    this.loop = loop;
     this.directory = directory;
     this.log = directory.getLog();
+  }
+
+  /** Returns the shorter of the last two syncs of entries, so that one stall does not count. */
+  long getSyncNanos() {
+    return Math.min(lastSyncNanos, previousSyncNanos);
   }
 
   RestoredRaftState restoreState(ReplicaIdentity identity) {
@@ -88,7 +98,12 @@ final class RaftStoreAdapter implements RaftStore {
 
   @Override
   public void flush() throws IOException {
-    log.sync();
+    if (!log.isSynced()) {
+      long startNanos = loop.nanoTime();
+      log.sync();
+      previousSyncNanos = lastSyncNanos;
+      lastSyncNanos = loop.nanoTime() - startNanos;
+    }
   }
 
   /** Does nothing: the entries or the snapshot that cause a truncation also perform it. */

@@ -1,7 +1,8 @@
 package dev.marisol.services.store.replication;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
@@ -27,18 +28,20 @@ import org.slf4j.LoggerFactory;
  * over from what it can read, as a restarted process would.
  */
 public final class Replica {
-  /** The unit of every timeout in this package. */
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
-
   private static final int RETRY_DELAY_TICKS = 40;
+  private static final long MIN_REPORTED_WAIT_NANOS = SECONDS.toNanos(1);
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private final Environment.Replication environment;
   private final ReplicaContext context;
   private final Consumer<ReplicaStatus> statusListener;
+  private final LongSupplier tickNanos;
   private volatile DataDirectory directory;
+  private volatile boolean isRecovered;
+  private volatile int awaitedReplicas;
+  private long lastHealthyNanos;
 
-  // At most one is present. With neither, the replica is waiting to reload its directory.
+  // Without a gate, the replica is waiting to reload its directory.
   private @Nullable StartupGate gate;
   private @Nullable RaftSession session;
   private int retryDelayTicks;
@@ -47,6 +50,7 @@ public final class Replica {
    * Loads the data directory.
    *
    * @param random for the exclusive use of the replication loop
+   * @param tickNanos the unit of every timeout in this package; called on the replication loop
    * @param statusListener called on the replication loop
    * @throws DataDirectoryException if the replica must not start from this directory
    */
@@ -56,19 +60,22 @@ public final class Replica {
       Environment.Replication environment,
       RandomGenerator random,
       int snapshotInterval,
+ LongSupplier tickNanos,
       Consumer<ReplicaStatus> statusListener)
       throws IOException {
     this.environment = environment;
+    this.tickNanos = tickNanos;
     this.statusListener = statusListener;
     this.directory = DataDirectory.load(environment.storage(), identity);
-    Peers peers = new Peers(identity, topology, environment, random, this::suspectLeader);
+    Members members = new Members(identity, topology, environment, random, this::suspectLeader);
     this.context =
-        new ReplicaContext(identity, environment.loop(), peers, random, snapshotInterval);
+        new ReplicaContext(identity, environment.loop(), members, random, snapshotInterval);
   }
 
   /** Starts listening and probing. Called on the replication loop. */
   public void start() {
     new RpcServer(context.loop(), this::handleMessage, () -> 0).listen(environment.transport());
+    lastHealthyNanos = context.loop().nanoTime();
     gate = createGate();
     onTick();
   }
@@ -78,24 +85,61 @@ public final class Replica {
     return directory;
   }
 
+  /** Returns whether the replica has passed its start-up gate and caught up. Thread-safe. */
+  public boolean isRecovered() {
+    return isRecovered;
+  }
+
+  /**
+   * Returns a bit for each replica that does not answer, once this one has had no leader for a
+   * second. Thread-safe.
+   */
+  public int getAwaitedReplicas() {
+    return awaitedReplicas;
+  }
+
+  /**
+   * Passes {@code onMeasured} what a commit would take if this replica led: a round trip to a
+   * majority plus a sync. Called on the replication loop. Without a majority it passes nothing.
+   */
+  public void measureLatency(LongConsumer onMeasured) {
+    if (session != null) {
+      session.measureLatency(onMeasured);
+    }
+  }
+
   @Nullable RaftSession getSession() {
     return session;
   }
 
   private void onTick() {
-    context.loop().schedule(TICK_NANOS, this::onTick);
-    if (session != null) {
-      session.onTick();
-    } else if (retryDelayTicks > 0) {
+    context.loop().schedule(tickNanos.getAsLong(), this::onTick);
+    isRecovered = session != null && session.isRecovered();
+    if (retryDelayTicks > 0) {
       retryDelayTicks--;
     } else if (gate == null) {
       reloadDirectory();
     } else {
-      StartupGate.Bounds bounds = gate.poll();
-      if (bounds != null) {
-        startSession(gate, bounds);
+      probeWithoutLeader(gate);
+      if (session != null) {
+        session.onTick();
+      } else {
+        StartupGate.Bounds bounds = gate.findBounds();
+        if (bounds != null) {
+          startSession(gate, bounds);
+        }
       }
     }
+  }
+
+  private void probeWithoutLeader(StartupGate currentGate) {
+    long nowNanos = context.loop().nanoTime();
+    if (session != null && session.hasLeader()) {
+      lastHealthyNanos = nowNanos;
+    } else {
+      currentGate.probeMembers();
+    }
+    awaitedReplicas = nowNanos - lastHealthyNanos < MIN_REPORTED_WAIT_NANOS ? 0 : currentGate.findAbsentReplicas();
   }
 
   private void handleMessage(Message message, RequestContext callContext, Responder responder) {
@@ -103,31 +147,24 @@ public final class Replica {
       if (session != null) {
         session.answerProbe(probe, responder);
       } else if (gate != null) {
-        responder.reply(readDiskState());
+        responder.reply(gate.getDiskState());
       }
     } else if (session != null) {
-      session.receiveMessage(message);
+      session.receiveRequest(message, responder);
     }
   }
 
-  private void suspectLeader(Member peer) {
+  private void suspectLeader(Member member) {
     if (session != null) {
-      session.suspectLeader(peer);
+      session.suspectLeader(member);
     }
-  }
-
-  private ProbeReply readDiskState() {
-    RaftLogFile log = directory.getLog();
-    return new ProbeReply(log.getTerm(), log.getLastPosition(), false);
   }
 
   private StartupGate createGate() {
-    return new StartupGate(
-        context.loop(), context.peers(), context.identity().getMajority(), readDiskState());
+    return new StartupGate(context, directory.getLog());
   }
 
   private void startSession(StartupGate openGate, StartupGate.Bounds bounds) {
-    gate = null;
     try {
       directory.rewriteFiles(bounds.term(), bounds.position());
     } catch (IOException | DataDirectoryException failure) {
@@ -152,6 +189,7 @@ public final class Replica {
   /** Answers probes from the disk at once, but waits before the next attempt to write to it. */
   private void reloadDirectory() {
     retryDelayTicks = RETRY_DELAY_TICKS;
+    gate = null;
     try {
       directory = DataDirectory.load(environment.storage(), context.identity());
       gate = createGate();

@@ -12,6 +12,6 @@ import java.util.random.RandomGenerator;
 record ReplicaContext(
     ReplicaIdentity identity,
     EventLoop loop,
-    Peers peers,
+    Members members,
     RandomGenerator random,
     int snapshotInterval) {}

@@ -1,12 +1,21 @@
 package dev.marisol.services.store.replication;
 
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import dev.marisol.services.store.replication.ReplicationMessage.Append;
+import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
+import dev.marisol.services.store.replication.ReplicationMessage.Response;
+import dev.marisol.services.store.replication.ReplicationMessage.Result;
+import dev.marisol.services.store.replication.ReplicationMessage.Vote;
+import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
+import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
+import dev.marisol.services.store.replication.ReplicationMessage.TakeOver;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
-import dev.marisol.services.store.replication.ReplicationMessage.Consensus;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
@@ -26,34 +35,45 @@ public final class ReplicationCodec implements MessageCodec {
   /** The most log entries or bookings in one message, which keeps it under 256 KiB. */
   static final int MAX_BATCH_SIZE = 2048;
 
-  private static final byte CONSENSUS = 0;
-  private static final byte APPEND_REJECTION = 1;
-  private static final byte SNAPSHOT_OFFER = 2;
+  private static final byte APPEND = 0;
+  private static final byte RESPONSE = 1;
+  private static final byte READ_TERM = 2;
+  private static final byte SNAPSHOT_OFFER = 3;
+  private static final byte REQUEST_VOTE = 4;
+  private static final byte STEP_DOWN = 5;
+  private static final byte TAKE_OVER = 6;
+  private static final byte PROBE = 7;
+  private static final byte PROBE_REPLY = 8;
+
+  private static final byte VOTE = 0;
+  private static final byte APPEND_SUCCESS = 1;
+  private static final byte APPEND_REJECTION = 2;
   private static final byte SNAPSHOT_PROGRESS = 3;
-  private static final byte STEP_DOWN = 4;
-  private static final byte PROBE = 5;
-  private static final byte PROBE_REPLY = 6;
 
   @Override
   public void encode(Message message, ByteBuf output) {
-    if (message instanceof Consensus consensus) {
-      RaftMessageFormat.writeMessage(consensus.message(), output.writeByte(CONSENSUS));
-    } else if (message instanceof AppendRejection rejection) {
-      RaftMessageFormat.writeMessage(rejection.response(), output.writeByte(APPEND_REJECTION));
-      output.writeLong(rejection.commitIndex());
+    if (message instanceof Append append) {
+      RaftMessageFormat.writeMessage(append.request(), output.writeByte(APPEND));
+      output.writeBoolean(append.hasQuorum());
+    } else if (message instanceof Response response) {
+      output.writeByte(RESPONSE).writeLong(response.generation()).writeInt(response.term());
+      writeResult(response.result(), output);
+    } else if (message instanceof ReadTerm) {
+      output.writeByte(READ_TERM);
     } else if (message instanceof SnapshotOffer offer) {
       writeOffer(offer, output.writeByte(SNAPSHOT_OFFER));
-    } else if (message instanceof SnapshotProgress progress) {
-      RaftMessageFormat.writeMessage(progress.response(), output.writeByte(SNAPSHOT_PROGRESS));
-      output.writeInt(progress.bookingCount());
+    } else if (message instanceof RequestVote request) {
+      output.writeByte(REQUEST_VOTE).writeByte(request.sender()).writeInt(request.term());
+      request.position().writeTo(output).writeBoolean(request.isPreVote());
     } else if (message instanceof StepDown stepDown) {
       output.writeByte(STEP_DOWN).writeByte(stepDown.sender()).writeInt(stepDown.term());
+    } else if (message instanceof TakeOver takeOver) {
+      takeOver.position().writeTo(output.writeByte(TAKE_OVER).writeInt(takeOver.term()));
     } else if (message instanceof Probe probe) {
-      output.writeByte(PROBE).writeInt(probe.minTerm());
+      output.writeByte(PROBE).writeByte(probe.sender()).writeLong(probe.incarnation());
     } else if (message instanceof ProbeReply reply) {
-      output.writeByte(PROBE_REPLY).writeInt(reply.term());
-      output.writeInt(reply.position().term()).writeLong(reply.position().index());
-      output.writeBoolean(reply.recovered());
+      output.writeByte(PROBE_REPLY).writeLong(reply.incarnation()).writeInt(reply.term());
+      reply.position().writeTo(output).writeBoolean(reply.recovered());
     } else {
       throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
     }
@@ -63,20 +83,17 @@ public final class ReplicationCodec implements MessageCodec {
   public Message decode(ByteBuf input) {
     byte tag = input.readByte();
     return switch (tag) {
-      case CONSENSUS -> new Consensus(RaftMessageFormat.readMessage(input));
-      case APPEND_REJECTION ->
-          new AppendRejection(
-              readResponse(AppendEntriesFailureResponse.class, input), input.readLong());
+      case APPEND -> new Append(readMessage(AppendEntriesRequest.class, input), input.readBoolean());
+      case RESPONSE -> new Response(input.readLong(), input.readInt(), readResult(input));
+      case READ_TERM -> new ReadTerm();
       case SNAPSHOT_OFFER -> readOffer(input);
-      case SNAPSHOT_PROGRESS ->
-          new SnapshotProgress(readResponse(InstallSnapshotResponse.class, input), input.readInt());
+      case REQUEST_VOTE ->
+          new RequestVote(input.readByte(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
       case STEP_DOWN -> new StepDown(input.readByte(), input.readInt());
-      case PROBE -> new Probe(input.readInt());
+      case TAKE_OVER -> new TakeOver(input.readInt(), LogPosition.readFrom(input));
+      case PROBE -> new Probe(input.readByte(), input.readLong());
       case PROBE_REPLY ->
-          new ProbeReply(
-              input.readInt(),
-              new LogPosition(input.readInt(), input.readLong()),
-              input.readBoolean());
+          new ProbeReply(input.readLong(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };
   }
@@ -99,7 +116,36 @@ public final class ReplicationCodec implements MessageCodec {
     return batch;
   }
 
-  private static <T extends RaftMessage> T readResponse(Class<T> type, ByteBuf input) {
+  private static void writeResult(Result result, ByteBuf output) {
+    if (result instanceof Vote vote) {
+      output.writeByte(VOTE).writeBoolean(vote == Vote.GRANTED);
+    } else if (result instanceof AppendSuccess success) {
+      RaftMessageFormat.writeMessage(success.response(), output.writeByte(APPEND_SUCCESS));
+    } else if (result instanceof AppendRejection rejection) {
+      RaftMessageFormat.writeMessage(rejection.response(), output.writeByte(APPEND_REJECTION));
+      output.writeLong(rejection.commitIndex());
+    } else if (result instanceof SnapshotProgress progress) {
+      RaftMessageFormat.writeMessage(progress.response(), output.writeByte(SNAPSHOT_PROGRESS));
+      output.writeInt(progress.bookingCount());
+    } else {
+      throw new IllegalArgumentException("no wire format for " + result.getClass().getName());
+    }
+  }
+
+  private static Result readResult(ByteBuf input) {
+    byte tag = input.readByte();
+    return switch (tag) {
+      case VOTE -> input.readBoolean() ? Vote.GRANTED : Vote.NONE;
+      case APPEND_SUCCESS -> new AppendSuccess(readMessage(AppendEntriesSuccessResponse.class, input));
+      case APPEND_REJECTION ->
+          new AppendRejection(readMessage(AppendEntriesFailureResponse.class, input), input.readLong());
+      case SNAPSHOT_PROGRESS ->
+          new SnapshotProgress(readMessage(InstallSnapshotResponse.class, input), input.readInt());
+      default -> throw new IllegalArgumentException("unknown result tag " + tag);
+    };
+  }
+
+  private static <T extends RaftMessage> T readMessage(Class<T> type, ByteBuf input) {
     RaftMessage message = RaftMessageFormat.readMessage(input);
     if (!type.isInstance(message)) {
       throw new IllegalArgumentException("expected " + type.getSimpleName() + ", got " + message);
@@ -109,7 +155,7 @@ public final class ReplicationCodec implements MessageCodec {
 
   private static void writeOffer(SnapshotOffer offer, ByteBuf output) {
     output.writeByte(offer.sender()).writeInt(offer.term());
-    output.writeLong(offer.querySequenceNumber()).writeLong(offer.flowControlSequenceNumber());
+    output.writeBoolean(offer.hasQuorum()).writeLong(offer.flowControlSequenceNumber());
     offer.snapshot().writeTo(output);
     writeBatch(offer.bookings(), BookingFormat::writeBooking, output.writeInt(offer.firstIndex()));
   }
@@ -118,8 +164,7 @@ public final class ReplicationCodec implements MessageCodec {
     return new SnapshotOffer(
         input.readByte(),
         input.readInt(),
-        input.readLong(),
-        input.readLong(),
+input.readBoolean(), input.readLong(),
         Snapshot.readFrom(input),
         input.readInt(),
         readBatch(BookingFormat::readBooking, input));

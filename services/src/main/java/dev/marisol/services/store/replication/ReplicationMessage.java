@@ -5,50 +5,80 @@ import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.ledger.SavedBooking;
 import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotResponse;
-import io.microraft.model.message.RaftMessage;
 import java.util.List;
 
-/** What the replicas of a shard exchange. Only {@link Probe} has a reply. */
+/**
+ * What the replicas of a shard exchange. {@link Probe} is answered by {@link ProbeReply}, {@link
+ * StepDown} and {@link TakeOver} by nothing, and the other requests by {@link Response}.
+ */
 sealed interface ReplicationMessage extends Message {
-  /** An append request or success response, or a vote or pre-vote request or response. */
-  record Consensus(RaftMessage message) implements ReplicationMessage {}
-
-  /** A failed append, with the follower's commit index, up to which the two logs match. */
-  record AppendRejection(AppendEntriesFailureResponse response, long commitIndex)
-      implements ReplicationMessage {}
+  /** Entries or a heartbeat. Without {@code hasQuorum}, the follower may campaign all the same. */
+  record Append(AppendEntriesRequest request, boolean hasQuorum) implements ReplicationMessage {}
 
   /** The leader's snapshot, with the ledger's next {@code bookings} from {@code firstIndex} on. */
   record SnapshotOffer(
       int sender,
       int term,
-      long querySequenceNumber,
+      boolean hasQuorum,
       long flowControlSequenceNumber,
       Snapshot snapshot,
       int firstIndex,
       List<SavedBooking> bookings)
       implements ReplicationMessage {}
 
-  /** The response of a follower whose ledger is still shorter than the offered snapshot. */
-  record SnapshotProgress(InstallSnapshotResponse response, int bookingCount)
+  /**
+   * A request for a vote in the sender's {@code term}, or for a pre-vote in the next.
+   *
+   * @param position the end of the sender's log
+   */
+  record RequestVote(int sender, int term, LogPosition position, boolean isPreVote)
       implements ReplicationMessage {}
 
-  /**
-   * The leader of {@code term} has stopped serving, so its followers need not wait for a timeout.
-   */
+  /** A request for an empty response, which needs no sync. */
+  record ReadTerm() implements ReplicationMessage {}
+
+  /** The leader of {@code term} has stopped, so its followers need not wait for a timeout. */
   record StepDown(int sender, int term) implements ReplicationMessage {}
 
-  /**
-   * A request of the start-up gate or of a ReadIndex round. A recovered peer first raises its term
-   * to {@code minTerm}.
-   */
-  record Probe(int minTerm) implements ReplicationMessage {}
+  /** The leader of {@code term}, whose log ends at {@code position}, names its successor. */
+  record TakeOver(int term, LogPosition position) implements ReplicationMessage {}
+
+  /** A request of the start-up gate. {@code incarnation} is unique to one start of the sender. */
+  record Probe(int sender, long incarnation) implements ReplicationMessage {}
 
   /**
    * A replica's durable state.
    *
    * @param recovered whether it has passed its own gate and has caught up since
    */
-  record ProbeReply(int term, LogPosition position, boolean recovered)
+  record ProbeReply(long incarnation, int term, LogPosition position, boolean recovered)
       implements ReplicationMessage {}
+
+  /**
+   * The reply of a replica that runs Raft.
+   *
+   * @param generation see {@link RestartDetector}
+   */
+  record Response(long generation, int term, Result result) implements ReplicationMessage {}
+
+  /** The part of a {@link Response} that depends on the request. */
+  sealed interface Result {}
+
+  /** The result of a {@link RequestVote}, or {@code NONE} for a {@link ReadTerm}. */
+  enum Vote implements Result {
+    GRANTED,
+    NONE
+  }
+
+  record AppendSuccess(AppendEntriesSuccessResponse response) implements Result {}
+
+  /** A failed append, with the follower's commit index, up to which the two logs match. */
+  record AppendRejection(AppendEntriesFailureResponse response, long commitIndex)
+      implements Result {}
+
+  /** The result from a follower whose ledger is still shorter than the offered snapshot. */
+  record SnapshotProgress(InstallSnapshotResponse response, int bookingCount) implements Result {}
 }

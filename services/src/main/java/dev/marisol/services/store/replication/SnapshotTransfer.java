@@ -38,7 +38,7 @@ final class SnapshotTransfer {
     this.membersView = membersView;
   }
 
-  SnapshotOffer createOffer(RaftEndpoint follower, InstallSnapshotRequest request) {
+  SnapshotOffer createOffer(RaftEndpoint follower, InstallSnapshotRequest request, boolean hasQuorum) {
     Snapshot snapshot = directory.getLog().getSnapshot();
     Integer reportedCount = reportedCounts.remove(follower);
     int firstIndex = reportedCount == null ? snapshot.bookingCount() : reportedCount;
@@ -46,7 +46,7 @@ final class SnapshotTransfer {
     return new SnapshotOffer(
         Member.getReplica(request.getSender()),
         request.getTerm(),
-        request.getQuerySequenceNumber(),
+        hasQuorum,
         request.getFlowControlSequenceNumber(),
         snapshot,
         firstIndex,
@@ -86,7 +86,6 @@ final class SnapshotTransfer {
         .setSnapshotChunk(complete ? RaftStoreAdapter.createChunk(position, membersView) : null)
         .setSnapshottedMembers(List.of(leader))
         .setGroupMembersView(membersView)
-        .setQuerySequenceNumber(offer.querySequenceNumber())
         .setFlowControlSequenceNumber(offer.flowControlSequenceNumber())
         .build();
   }
@@ -101,7 +100,6 @@ final class SnapshotTransfer {
         .setSender(new Member(offer.sender()))
         .setTerm(offer.term())
         .setLogEntries(List.of())
-        .setQuerySequenceNumber(offer.querySequenceNumber())
         .setFlowControlSequenceNumber(offer.flowControlSequenceNumber())
         .build();
   }

@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,6 +35,7 @@ class ReplicaTest {
             environment,
             new SplittableRandom(1),
             50,
+() -> MILLISECONDS.toNanos(25),
             statuses::add);
     environment.loop().execute(replica::start);
     world.runFor(SECONDS.toNanos(1));

@@ -25,12 +25,14 @@ class ReplicationCodecTest {
   void rejectsArbitraryBytesOrDecodesThemFaithfully(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     // Mostly zeros and ones, which are valid lengths and booleans, so decoding gets past them.
-    byte[] bytes = new byte[random.nextInt(7, 200)];
+    byte[] bytes = new byte[random.nextInt(20, 200)];
     for (int offset = 0; offset < bytes.length; offset++) {
       bytes[offset] = (byte) (random.nextInt(30) == 0 ? random.nextInt() : random.nextInt(3) / 2);
     }
-    bytes[0] = (byte) random.nextInt(8);
-    bytes[6] = (byte) random.nextInt(9);
+    bytes[0] = (byte) random.nextInt(10);
+    // The tags of a result and of the Raft message in it.
+    bytes[13] = (byte) random.nextInt(5);
+    bytes[19] = (byte) random.nextInt(5);
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
     Message message;
     try {
@@ -55,7 +57,7 @@ class ReplicationCodecTest {
   private static SnapshotOffer createOffer(int bookingCount) {
     SavedBooking booking = new SavedBooking(1, 2, new BookSeat(3, "x".repeat(64), 4, 2));
     Snapshot snapshot = new Snapshot(new LogPosition(5, 6), 7);
-    return new SnapshotOffer(1, 8, 9, 10, snapshot, 11, Collections.nCopies(bookingCount, booking));
+    return new SnapshotOffer(1, 8, true, 10, snapshot, 11, Collections.nCopies(bookingCount, booking));
   }
 
   private static ByteBuf encode(Message message) {

@@ -1,0 +1,90 @@
+package dev.marisol.services.store.replication;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.runtime.Environment;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.runtime.rpc.RpcClient;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.disk.ReplicaIdentity;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The connections to the other members of the Raft group. */
+final class Members {
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private final Map<Member, RpcClient> clients = new LinkedHashMap<>();
+
+  /** Creates the clients. {@code onDisconnected} receives a member whose connection has failed. */
+  Members(
+      ReplicaIdentity identity,
+      Topology topology,
+      Environment.Replication environment,
+      RandomGenerator random,
+      Consumer<Member> onDisconnected) {
+    for (int offset = 1; offset < identity.replicaCount(); offset++) {
+      Member member = new Member((identity.replica() + offset) % identity.replicaCount());
+      RpcClient.Listener listener =
+          new RpcClient.Listener() {
+            @Override
+            public void onDisconnected() {
+              onDisconnected.accept(member);
+            }
+          };
+      int nodeIndex = topology.getStoreIndex(identity.shard(), member.replica());
+      clients.put(
+          member,
+          new RpcClient(environment.loop(), environment.transport(), random, nodeIndex, listener));
+    }
+  }
+
+  /** Returns the other members in cyclic order, from the one after this replica. */
+  Set<Member> getOthers() {
+    return clients.keySet();
+  }
+
+  /**
+   * Sends {@code request}. A reply returns on the connection of its request, so {@code onReply}
+   * never gets the reply to another process. A failure is ignored, as every request is repeated.
+   */
+  <T extends ReplicationMessage> void call(
+      Member member, ReplicationMessage request, Class<T> replyType, Consumer<T> onReply) {
+    getClient(member)
+        .call(
+            request,
+            RequestContext.DEFAULT,
+            CALL_TIMEOUT_NANOS,
+            new ReplyHandler() {
+              @Override
+              public void onReply(Message reply) {
+                if (replyType.isInstance(reply)) {
+                  onReply.accept(replyType.cast(reply));
+                }
+              }
+
+              @Override
+              public void onFailure(CallFailure failure) {}
+            });
+  }
+
+  /** Sends a message that has no reply. */
+  void send(Member member, ReplicationMessage message) {
+    getClient(member).send(message);
+  }
+
+  boolean isDisconnected(Member member) {
+    return getClient(member).isDown();
+  }
+
+  private RpcClient getClient(Member member) {
+    return requireNonNull(clients.get(member));
+  }
+}

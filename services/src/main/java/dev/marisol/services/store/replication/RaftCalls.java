@@ -1,0 +1,58 @@
+package dev.marisol.services.store.replication;
+
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.store.replication.ReplicationMessage.Response;
+import dev.marisol.services.store.replication.ReplicationMessage.Result;
+import io.microraft.impl.RaftNodeImpl;
+import java.util.concurrent.Executor;
+
+/** The one path of a {@link RaftSession}'s requests and responses. */
+final class RaftCalls {
+  /** Receives a response, unless either side has left the term of the request. */
+  @FunctionalInterface
+  interface ResponseHandler {
+    /**
+     * Handles {@code result}.
+     *
+     * @param isCountable whether a vote or an acknowledgement may count toward a majority
+     */
+    void onResponse(Result result, boolean isCountable);
+  }
+
+  private final RaftNodeImpl node;
+  private final Members members;
+  private final RestartDetector restarts;
+  private final Executor sessionExecutor;
+
+  /** {@code sessionExecutor} runs a task at once, or drops it if the session has ended. */
+  RaftCalls(RaftNodeImpl node, Members members, RestartDetector restarts, Executor sessionExecutor) {
+    this.node = node;
+    this.members = members;
+    this.restarts = restarts;
+    this.sessionExecutor = sessionExecutor;
+  }
+
+  void sendRequest(Member member, ReplicationMessage request, ResponseHandler handler) {
+    int term = node.state().term();
+    long epoch = restarts.getEpoch();
+    members.call(
+        member,
+        request,
+        Response.class,
+        response ->
+            sessionExecutor.execute(
+                () -> {
+                  if (response.term() > node.state().term()) {
+                    node.toFollower(response.term());
+                  }
+                  restarts.recordGeneration(member, response.generation());
+                  if (term == node.state().term()) {
+                    handler.onResponse(response.result(), epoch == restarts.getEpoch());
+                  }
+                }));
+  }
+
+  void sendResponse(Responder responder, Result result) {
+    responder.reply(new Response(restarts.getGeneration(), node.state().term(), result));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.marisol.services.store.replication;
+
+import dev.marisol.services.store.replication.ReplicationMessage.Probe;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Detects that some member may have restarted, and so may have forgotten a vote or an
+ * acknowledgement that this replica still counts.
+ *
+ * <p>A replica learns of a restart from the start-up gate's probe, or from the response of a member
+ * that was probed: every response carries a generation, which changes when its sender starts or is
+ * first probed by an incarnation. Either begins a new epoch, and a majority counts only if all of
+ * its requests and responses lie in one epoch. So if a majority includes a promise of a dead
+ * process, each of its members had promised before it answered the gate of that process's
+ * successor, and the gate has learned of the promise.
+ */
+final class RestartDetector {
+  private final Map<Member, Long> incarnations = new HashMap<>();
+  private final Map<Member, Long> generations = new HashMap<>();
+  private final Runnable onNewEpoch;
+  private long generation;
+  private long epoch;
+
+  /** {@code onNewEpoch} must discard the votes and acknowledgements that were collected so far. */
+  RestartDetector(long incarnation, Runnable onNewEpoch) {
+    this.generation = incarnation;
+    this.onNewEpoch = onNewEpoch;
+  }
+
+  long getGeneration() {
+    return generation;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  /** Must precede the reply to {@code probe}. */
+  void recordProbe(Probe probe) {
+    if (replaceValue(incarnations, new Member(probe.sender()), probe.incarnation())) {
+      generation++;
+      beginEpoch();
+    }
+  }
+
+  /** Must precede any use of the response that carries {@code memberGeneration}. */
+  void recordGeneration(Member member, long memberGeneration) {
+    if (replaceValue(generations, member, memberGeneration)) {
+      beginEpoch();
+    }
+  }
+
+  private void beginEpoch() {
+    epoch++;
+    onNewEpoch.run();
+  }
+
+  /** Returns whether {@code value} is the first for {@code member}, or differs from its last. */
+  private static boolean replaceValue(Map<Member, Long> values, Member member, long value) {
+    Long previous = values.put(member, value);
+    return previous == null || previous != value;
+  }
+}
