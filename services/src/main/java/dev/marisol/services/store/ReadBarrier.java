@@ -42,9 +42,7 @@ final class ReadBarrier {
   private long confirmedRound;
   private long lastStartNanos;
 
-  /**
-   * {@code roundStarter} starts a round and runs its argument on {@code loop} on success.
-   */
+  /** {@code roundStarter} starts a round and runs its argument on {@code loop} on success. */
   ReadBarrier(EventLoop loop, Consumer<Runnable> roundStarter) {
     this.loop = loop;
     this.roundStarter = roundStarter;

@@ -1,7 +1,7 @@
 package dev.marisol.services.store;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
@@ -95,7 +95,7 @@ public final class StoreService implements Service {
               replication,
               new SplittableRandom(environment.random().nextLong()),
               snapshotInterval,
-() -> TICK_NANOS,
+              () -> TICK_NANOS,
               status -> queryLoop.execute(() -> applyStatus(status)));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

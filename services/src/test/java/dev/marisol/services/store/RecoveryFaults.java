@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 /**
  * Applies bursts of faults that favour messages which outlive a process, and faults during
  * recovery. A burst begins on a healthy shard, so that replicas hold each other's promises. It
- * restarts up to three replicas and changes links meanwhile. A step often ends at the event that changes a replica's
- * state. Only a minority of disks is damaged at a time.
+ * restarts up to three replicas and changes links meanwhile. A step often ends at the event that
+ * changes a replica's state. Only a minority of disks is damaged at a time.
  */
 final class RecoveryFaults {
   private final SimulatedShard shard;
@@ -100,7 +100,9 @@ final class RecoveryFaults {
 
   private void changeLinks() {
     if (random.nextBoolean()) {
-      shuffleReplicas().stream().filter(other -> other != leader).forEach(other -> shard.healLink(target, other));
+      shuffleReplicas().stream()
+          .filter(other -> other != leader)
+          .forEach(other -> shard.healLink(target, other));
     }
     // What this replica has told the target becomes outdated.
     int advancing = drawReplica();

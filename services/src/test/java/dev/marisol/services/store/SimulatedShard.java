@@ -14,8 +14,8 @@ import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
-import dev.marisol.services.protocol.BookingResult.Outcome;
 import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Outcome;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
@@ -67,7 +67,10 @@ final class SimulatedShard {
     this.snapshotInterval = snapshotInterval;
     this.metrics = new Metrics[replicaCount];
     this.services = new StoreService[replicaCount];
-    this.invariants = new RaftInvariants(replicaCount, replica -> getNode(replica).isRunning() ? services[replica].getReplica() : null);
+    this.invariants =
+        new RaftInvariants(
+            replicaCount,
+            replica -> getNode(replica).isRunning() ? services[replica].getReplica() : null);
     Environment clientEnvironment = world.getNode(0).start();
     for (int replica = 0; replica < replicaCount; replica++) {
       clients.add(new RpcClient(clientEnvironment, getNodeIndex(replica)));
@@ -94,7 +97,10 @@ final class SimulatedShard {
             process.random(),
             new Environment.Replication(
                 replication.loop(),
-                new EncodingTransport(heldLinks.decorateTransport(replica, replication.loop(), replication.transport()), new ReplicationCodec()),
+                new EncodingTransport(
+                    heldLinks.decorateTransport(
+                        replica, replication.loop(), replication.transport()),
+                    new ReplicationCodec()),
                 replication.storage()));
     ChainSettings settings =
         new ChainSettings(

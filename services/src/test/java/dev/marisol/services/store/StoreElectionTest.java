@@ -13,7 +13,6 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,7 +22,17 @@ class StoreElectionTest {
 
   enum LeaderLoss {
     KILL(60, (shard, leader) -> shard.getNode(leader).kill()),
-    FULL_DISK(100, (shard, leader) -> shard.getDisk(leader).setCapacityBytes(0)),
+    FULL_DISK(
+        60,
+        (shard, leader) -> {
+          shard.getDisk(leader).setCapacityBytes(0);
+          // A full disk fails only at its next write.
+          shard.send(
+              leader,
+              SimulatedShard.createRequest(100_001),
+              SimulatedShard.CALL_TIMEOUT_NANOS,
+              outcome -> {});
+        }),
     PAUSE(290, (shard, leader) -> shard.getNode(leader).pause()),
     PARTITION(290, SimulatedShard::isolate),
     OUTBOUND_PARTITION(

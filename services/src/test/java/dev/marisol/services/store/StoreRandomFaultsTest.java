@@ -1,11 +1,11 @@
 package dev.marisol.services.store;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Set {@code marisol.firstSeed} and {@code marisol.seedCount} to replay a seed or to run more. */
@@ -28,6 +28,8 @@ class StoreRandomFaultsTest {
 
   @Test
   void replaysSeedExactly() {
-    assertThat(FaultSchedule.MIXED.runSeed(7, 5)).isEqualTo(FaultSchedule.MIXED.runSeed(7, 5)).isNotEqualTo(FaultSchedule.MIXED.runSeed(8, 5));
+    assertThat(FaultSchedule.MIXED.runSeed(7, 5))
+        .isEqualTo(FaultSchedule.MIXED.runSeed(7, 5))
+        .isNotEqualTo(FaultSchedule.MIXED.runSeed(8, 5));
   }
 }

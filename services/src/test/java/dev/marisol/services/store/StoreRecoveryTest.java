@@ -1,11 +1,10 @@
 package dev.marisol.services.store;
 
-import java.util.ArrayList;
-import dev.marisol.runtime.rpc.CallFailure;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Outcome;
@@ -13,6 +12,7 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.tier.Metric;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -80,23 +80,25 @@ class StoreRecoveryTest {
   void preVoteForEarlierProcessDoesNotElectUnrecoveredReplica() {
     SimulatedShard shard = new SimulatedShard(1, 3);
     assertThat(shard.waitForLeader()).isZero();
-    Map<String, byte[]> oldFiles = shard.getDisk(1).copyFiles();
-    shard.blockLink(0, 2);
-    shard.bookSeats(0, 0, BOOKING_COUNT);
-    shard.holdLink(1, 2);
-    shard.getNode(0).pause();
+    // Only replica 0 may campaign in its first second, so it must not be the leader.
+    shard.restart(0, files -> files);
+    assertThat(shard.waitForLeader()).isEqualTo(1);
+    Map<String, byte[]> oldFiles = shard.getDisk(0).copyFiles();
+    shard.blockLink(1, 2);
+    shard.getNode(2).pause();
+    shard.bookSeats(1, 0, BOOKING_COUNT);
+    shard.getNode(1).pause();
     shard.runForMillis(500);
-    shard.getNode(1).kill();
-    shard.getNode(0).resume();
-    shard.restart(1, files -> oldFiles);
-    shard.waitUntil("an open gate", 1000, () -> shard.getTerm(1) > 0);
-    shard.getNode(0).pause();
-    shard.runForMillis(100);
-    shard.healLink(1, 2);
+    shard.getNode(0).kill();
+    shard.getNode(1).resume();
+    shard.restart(0, files -> oldFiles);
+    shard.runForMillis(5);
+    shard.getNode(1).pause();
+    shard.getNode(2).resume();
     shard.runForMillis(3000);
-    assertThat(shard.isLeader(1) || shard.isLeader(2)).isFalse();
+    assertThat(shard.isLeader(0) || shard.isLeader(2)).isFalse();
 
-    shard.getNode(0).resume();
+    shard.getNode(1).resume();
     shard.healLinks();
     assertAllBookingsExist(shard);
   }
@@ -107,7 +109,8 @@ class StoreRecoveryTest {
     assertThat(shard.waitForLeader()).isZero();
     IntStream.of(2, 3, 4).forEach(replica -> shard.blockLink(0, replica));
     List<Object> outcomes = new ArrayList<>();
-    shard.send(0, new BookSeat(0, "alice", 1, 12), SimulatedShard.CALL_TIMEOUT_NANOS, outcomes::add);
+    shard.send(
+        0, new BookSeat(0, "alice", 1, 12), SimulatedShard.CALL_TIMEOUT_NANOS, outcomes::add);
     shard.runForMillis(10);
     shard.blockLink(0, 1);
     shard.blockLink(1, 0);

@@ -24,7 +24,10 @@ public final class LogEntryFormat {
     if (entry.getOperation() instanceof BookSeat request) {
       BookingFormat.writeRequest(request, output.writeByte(BOOK_SEAT_TAG));
     } else if (entry.getOperation() instanceof Marker marker) {
-      output.writeByte(switch (marker) { case NEW_TERM -> NEW_TERM_TAG; });
+      output.writeByte(
+          switch (marker) {
+            case NEW_TERM -> NEW_TERM_TAG;
+          });
     } else {
       throw new IllegalArgumentException("no format for the operation " + entry.getOperation());
     }

@@ -1,6 +1,7 @@
 package dev.marisol.services.store.disk;
 
 import io.netty.buffer.ByteBuf;
+
 /** The term and index of a log's last entry, in Raft's order of being up to date. */
 public record LogPosition(int term, long index) implements Comparable<LogPosition> {
   public static final LogPosition EMPTY = new LogPosition(0, 0);

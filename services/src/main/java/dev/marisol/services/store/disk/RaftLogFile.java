@@ -125,9 +125,9 @@ public final class RaftLogFile {
         vote = input.readByte();
       }
       case SNAPSHOT_RECORD -> {
- setSnapshot(Snapshot.readFrom(input));
- hasSnapshotRecord = true;
-}
+        setSnapshot(Snapshot.readFrom(input));
+        hasSnapshotRecord = true;
+      }
       case ENTRY_RECORD -> addEntry(LogEntryFormat.readEntry(input));
       default -> throw new IllegalArgumentException("unknown record type " + type);
     }

@@ -72,7 +72,10 @@ final class Followers {
   private boolean isPipelineScheduled;
 
   Followers(
-      RaftNodeImpl node, ReplicaContext context, RaftCalls calls, SnapshotTransfer snapshotTransfer) {
+      RaftNodeImpl node,
+      ReplicaContext context,
+      RaftCalls calls,
+      SnapshotTransfer snapshotTransfer) {
     this.node = node;
     this.context = context;
     this.calls = calls;
@@ -126,7 +129,10 @@ final class Followers {
       }
     }
     boolean wasSuspended = isSuspended();
-    suspendedTicks = responsiveCount < context.identity().getMajority() ? Math.min(suspendedTicks, QUORUM_LOSS_TICKS) + 1 : 0;
+    suspendedTicks =
+        responsiveCount < context.identity().getMajority()
+            ? Math.min(suspendedTicks, QUORUM_LOSS_TICKS) + 1
+            : 0;
     for (Follower follower : followers.values()) {
       // Equal logs let the first follower win, instead of each that is behind wasting its turn.
       if (follower.sentSinceTick && isSuspended() == wasSuspended) {

@@ -25,7 +25,8 @@ final class RaftCalls {
   private final Executor sessionExecutor;
 
   /** {@code sessionExecutor} runs a task at once, or drops it if the session has ended. */
-  RaftCalls(RaftNodeImpl node, Members members, RestartDetector restarts, Executor sessionExecutor) {
+  RaftCalls(
+      RaftNodeImpl node, Members members, RestartDetector restarts, Executor sessionExecutor) {
     this.node = node;
     this.members = members;
     this.restarts = restarts;

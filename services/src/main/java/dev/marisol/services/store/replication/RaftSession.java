@@ -1,8 +1,5 @@
 package dev.marisol.services.store.replication;
 
-import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
-import java.util.function.LongConsumer;
-import io.microraft.impl.state.RaftState;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
@@ -15,6 +12,7 @@ import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
+import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
 import dev.marisol.services.store.replication.ReplicationMessage.StepDown;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNodeStatus;
@@ -23,12 +21,14 @@ import io.microraft.exception.RaftNodeFatalException;
 import io.microraft.exception.RaftStoreException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.persistence.RestoredRaftState;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** One run of Raft, from the opening of the start-up gate until a write fails. */
 final class RaftSession implements Leader {
@@ -84,7 +84,8 @@ final class RaftSession implements Leader {
     restarts = new RestartDetector(gate.getDiskState().incarnation(), this::discardPromises);
     calls = new RaftCalls(node, context.members(), restarts, task -> runStep(task::run));
     campaignTimer = new CampaignTimer(context.identity(), context.random());
-    elections = new Elections(node, directory.getLog(), context, calls, campaignTimer, requiredPosition);
+    elections =
+        new Elections(node, directory.getLog(), context, calls, campaignTimer, requiredPosition);
     SnapshotTransfer snapshotTransfer =
         new SnapshotTransfer(directory, restoredState.getInitialGroupMembers());
     followers = new Followers(node, context, calls, snapshotTransfer);
@@ -139,7 +140,12 @@ final class RaftSession implements Leader {
           restarts.recordProbe(probe);
           RaftLogFile log = directory.getLog();
           log.sync();
-          responder.reply(new ProbeReply(gate.getDiskState().incarnation(), log.getTerm(), log.getLastPosition(), isRecovered()));
+          responder.reply(
+              new ProbeReply(
+                  gate.getDiskState().incarnation(),
+                  log.getTerm(),
+                  log.getLastPosition(),
+                  isRecovered()));
         });
   }
 
@@ -250,13 +256,14 @@ final class RaftSession implements Leader {
     transfer.advanceTransfer(node.state().commitIndex());
     if (followers.isSuspended()) {
       // Lets callers resend their bookings to a successor.
-      node.state().invalidateFuturesFrom(node.state().commitIndex() + 1, new IndeterminateStateException());
+      node.state()
+          .invalidateFuturesFrom(node.state().commitIndex() + 1, new IndeterminateStateException());
     }
     running = node.getStatus() == RaftNodeStatus.ACTIVE;
     int leaderReplica = Member.getReplica(node.state().leader());
     if (!running
         || followers.isSuspended()
-|| transfer.isInProgress()
+        || transfer.isInProgress()
         || (followers.isLeading() && !node.canQueryLinearizable())) {
       leaderReplica = StoreMessage.NO_LEADER;
     }

@@ -1,8 +1,7 @@
 package dev.marisol.services.store.replication;
 
-import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
@@ -11,12 +10,12 @@ import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.DataDirectoryException;
-import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
-import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,7 +59,7 @@ public final class Replica {
       Environment.Replication environment,
       RandomGenerator random,
       int snapshotInterval,
- LongSupplier tickNanos,
+      LongSupplier tickNanos,
       Consumer<ReplicaStatus> statusListener)
       throws IOException {
     this.environment = environment;
@@ -139,7 +138,10 @@ public final class Replica {
     } else {
       currentGate.probeMembers();
     }
-    awaitedReplicas = nowNanos - lastHealthyNanos < MIN_REPORTED_WAIT_NANOS ? 0 : currentGate.findAbsentReplicas();
+    awaitedReplicas =
+        nowNanos - lastHealthyNanos < MIN_REPORTED_WAIT_NANOS
+            ? 0
+            : currentGate.findAbsentReplicas();
   }
 
   private void handleMessage(Message message, RequestContext callContext, Responder responder) {

@@ -1,27 +1,27 @@
 package dev.marisol.services.store.replication;
 
-import io.microraft.model.message.AppendEntriesSuccessResponse;
-import io.microraft.model.message.AppendEntriesRequest;
-import dev.marisol.services.store.replication.ReplicationMessage.Append;
-import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
-import dev.marisol.services.store.replication.ReplicationMessage.Response;
-import dev.marisol.services.store.replication.ReplicationMessage.Result;
-import dev.marisol.services.store.replication.ReplicationMessage.Vote;
-import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
-import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
-import dev.marisol.services.store.replication.ReplicationMessage.TakeOver;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.ledger.BookingFormat;
+import dev.marisol.services.store.replication.ReplicationMessage.Append;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
+import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
+import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
+import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
+import dev.marisol.services.store.replication.ReplicationMessage.Response;
+import dev.marisol.services.store.replication.ReplicationMessage.Result;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotProgress;
 import dev.marisol.services.store.replication.ReplicationMessage.StepDown;
+import dev.marisol.services.store.replication.ReplicationMessage.TakeOver;
+import dev.marisol.services.store.replication.ReplicationMessage.Vote;
 import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.RaftMessage;
 import io.netty.buffer.ByteBuf;
@@ -83,17 +83,20 @@ public final class ReplicationCodec implements MessageCodec {
   public Message decode(ByteBuf input) {
     byte tag = input.readByte();
     return switch (tag) {
-      case APPEND -> new Append(readMessage(AppendEntriesRequest.class, input), input.readBoolean());
+      case APPEND ->
+          new Append(readMessage(AppendEntriesRequest.class, input), input.readBoolean());
       case RESPONSE -> new Response(input.readLong(), input.readInt(), readResult(input));
       case READ_TERM -> new ReadTerm();
       case SNAPSHOT_OFFER -> readOffer(input);
       case REQUEST_VOTE ->
-          new RequestVote(input.readByte(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
+          new RequestVote(
+              input.readByte(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
       case STEP_DOWN -> new StepDown(input.readByte(), input.readInt());
       case TAKE_OVER -> new TakeOver(input.readInt(), LogPosition.readFrom(input));
       case PROBE -> new Probe(input.readByte(), input.readLong());
       case PROBE_REPLY ->
-          new ProbeReply(input.readLong(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
+          new ProbeReply(
+              input.readLong(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };
   }
@@ -136,9 +139,11 @@ public final class ReplicationCodec implements MessageCodec {
     byte tag = input.readByte();
     return switch (tag) {
       case VOTE -> input.readBoolean() ? Vote.GRANTED : Vote.NONE;
-      case APPEND_SUCCESS -> new AppendSuccess(readMessage(AppendEntriesSuccessResponse.class, input));
+      case APPEND_SUCCESS ->
+          new AppendSuccess(readMessage(AppendEntriesSuccessResponse.class, input));
       case APPEND_REJECTION ->
-          new AppendRejection(readMessage(AppendEntriesFailureResponse.class, input), input.readLong());
+          new AppendRejection(
+              readMessage(AppendEntriesFailureResponse.class, input), input.readLong());
       case SNAPSHOT_PROGRESS ->
           new SnapshotProgress(readMessage(InstallSnapshotResponse.class, input), input.readInt());
       default -> throw new IllegalArgumentException("unknown result tag " + tag);
@@ -164,7 +169,8 @@ public final class ReplicationCodec implements MessageCodec {
     return new SnapshotOffer(
         input.readByte(),
         input.readInt(),
-input.readBoolean(), input.readLong(),
+        input.readBoolean(),
+        input.readLong(),
         Snapshot.readFrom(input),
         input.readInt(),
         readBatch(BookingFormat::readBooking, input));

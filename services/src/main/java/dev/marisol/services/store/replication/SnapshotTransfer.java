@@ -38,7 +38,8 @@ final class SnapshotTransfer {
     this.membersView = membersView;
   }
 
-  SnapshotOffer createOffer(RaftEndpoint follower, InstallSnapshotRequest request, boolean hasQuorum) {
+  SnapshotOffer createOffer(
+      RaftEndpoint follower, InstallSnapshotRequest request, boolean hasQuorum) {
     Snapshot snapshot = directory.getLog().getSnapshot();
     Integer reportedCount = reportedCounts.remove(follower);
     int firstIndex = reportedCount == null ? snapshot.bookingCount() : reportedCount;

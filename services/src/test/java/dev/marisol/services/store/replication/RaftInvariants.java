@@ -130,10 +130,14 @@ public final class RaftInvariants {
       if (view == null) {
         continue;
       }
-      requireInvariant(view.recovered() || view.role() == RaftRole.FOLLOWER, "a replica campaigns or leads before it has recovered");
+      requireInvariant(
+          view.recovered() || view.role() == RaftRole.FOLLOWER,
+          "a replica campaigns or leads before it has recovered");
       if (view.role() == RaftRole.LEADER) {
         requireInvariant(
-            leadersByTerm.computeIfAbsent(view.term(), term -> view.session()).equals(view.session()),
+            leadersByTerm
+                .computeIfAbsent(view.term(), term -> view.session())
+                .equals(view.session()),
             "a term has two leaders");
         requireInvariant(
             view.hasEntry(commitsByTerm.floorEntry(view.term()).getValue()),

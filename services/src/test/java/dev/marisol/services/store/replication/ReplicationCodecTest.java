@@ -57,7 +57,8 @@ class ReplicationCodecTest {
   private static SnapshotOffer createOffer(int bookingCount) {
     SavedBooking booking = new SavedBooking(1, 2, new BookSeat(3, "x".repeat(64), 4, 2));
     Snapshot snapshot = new Snapshot(new LogPosition(5, 6), 7);
-    return new SnapshotOffer(1, 8, true, 10, snapshot, 11, Collections.nCopies(bookingCount, booking));
+    return new SnapshotOffer(
+        1, 8, true, 10, snapshot, 11, Collections.nCopies(bookingCount, booking));
   }
 
   private static ByteBuf encode(Message message) {
