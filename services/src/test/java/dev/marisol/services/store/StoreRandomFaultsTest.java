@@ -28,7 +28,8 @@ class StoreRandomFaultsTest {
 
   @Test
   void replaysSeedExactly() {
-    assertThat(FaultSchedule.MIXED.runSeed(7, 5))
+    long eventCount = FaultSchedule.MIXED.runSeed(7, 5);
+    assertThat(eventCount)
         .isEqualTo(FaultSchedule.MIXED.runSeed(7, 5))
         .isNotEqualTo(FaultSchedule.MIXED.runSeed(8, 5));
   }
