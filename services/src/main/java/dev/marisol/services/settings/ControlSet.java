@@ -33,7 +33,10 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
               Control.STALE_WHILE_REVALIDATE),
           PeerLimiter.RESILIENCE4J);
 
-  private static final List<ControlSet> NAMED_SETS = List.of(OFF, ON, INDUSTRY);
+  /** Starts as {@link #OFF}. The runner switches the nodes, but not the riders, to {@link #ON}. */
+public static final ControlSet RESCUE = new ControlSet("rescue", Set.of(), null);
+
+private static final List<ControlSet> NAMED_SETS = List.of(OFF, ON, INDUSTRY);
 
   /** A name is also the name of a run's directory. */
   private static final int MAX_NAME_LENGTH = 200;
@@ -57,7 +60,7 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
       throw new IllegalArgumentException(
           "controls must have at most " + MAX_NAME_LENGTH + " characters, got " + name.length());
     }
-    Matcher modifier = LAST_MODIFIER.matcher(name);
+    if (name.equals(RESCUE.name)) { return RESCUE; } Matcher modifier = LAST_MODIFIER.matcher(name);
     if (!modifier.matches()) {
       return parseBase(name);
     }
@@ -80,7 +83,12 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
     return new ControlSet(name, controls, peer);
   }
 
-  public static List<ControlSet> parseAll(String... names) {
+  /** As {@link #parse}, for a set that a running chain switches to. */
+public static ControlSet parseSwitchTarget(String name) {
+ if (name.equals(RESCUE.name)) { throw new IllegalArgumentException("'rescue' describes a whole run; switch to 'on' instead"); }
+ return parse(name); }
+
+public static List<ControlSet> parseAll(String... names) {
     return Arrays.stream(names).map(ControlSet::parse).toList();
   }
 
@@ -113,7 +121,7 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
 
   private static IllegalArgumentException createSyntaxError(String name) {
     return new IllegalArgumentException(
-        "unknown controls '%s'; expected one of %s or a peer in %s, optionally followed by -with-A+B or -without-A+B, where A and B are in %s"
+        "unknown controls '%s'; expected rescue, or one of %s or a peer in %s, optionally followed by -with-A+B or -without-A+B, where A and B are in %s"
             .formatted(
                 name,
                 NAMED_SETS,

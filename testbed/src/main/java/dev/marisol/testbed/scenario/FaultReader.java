@@ -158,7 +158,7 @@ final class FaultReader {
     return entry.get("factor").isAbsent() ? 1 : readFactor(entry);
   }
 
-  private static Duration readDuration(Field entry) {
+  static Duration readDuration(Field entry) {
     return entry.get("duration").readDuration(MIN_DURATION);
   }
 
@@ -166,7 +166,7 @@ final class FaultReader {
     return entry.get("factor").readDouble(MIN_FACTOR, MAX_FACTOR);
   }
 
-  private List<Target> readTargets(Field names) {
+  List<Target> readTargets(Field names) {
     return names.readOneOrMore().stream().map(this::readTarget).distinct().toList();
   }
 

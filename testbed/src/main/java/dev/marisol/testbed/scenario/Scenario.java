@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import java.util.function.BinaryOperator;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param duration the configured measured period; see {@link #getMeasuredDuration}
  * @param trigger null if only the faults make the trigger
  * @param faults in ascending order of start time
+ * @param actions in ascending order of start time
  * @param expectations by control set name, such as {@code off}
  * @param yaml the text of a self-contained scenario file that loads to an equal scenario
  */
@@ -39,7 +41,7 @@ public record Scenario(
     Cache cache,
     Store store,
     @Nullable Trigger trigger,
-    List<Fault> faults,
+    List<Fault> faults, List<Action> actions,
     Map<String, String> controlParameters,
     Map<String, Expectation> expectations,
     String yaml) {
@@ -122,13 +124,19 @@ public record Scenario(
     return trigger.explicit() ? bounds : Stream.concat(bounds, faultStarts);
   }
 
-  /** Returns the measured period of a run whose trigger ends at {@code triggerEnd}. */
+  /** Returns {@code triggerEnd}, or the scheduled end of the last action if that is later. */
+public Duration getRecoveryWindowStart(Duration triggerEnd) { return actions.stream().map(Action::getEnd).reduce(triggerEnd, BinaryOperator.maxBy(Comparator.naturalOrder())); }
+
+/** Returns the measured period of a run whose trigger ends at {@code triggerEnd}.  */
   public Duration getMeasuredDuration(Duration triggerEnd) {
-    Duration required = triggerEnd.plus(recoveryWindow).plus(FINAL_PERIOD);
+    Duration required = getRecoveryWindowStart(triggerEnd).plus(recoveryWindow).plus(FINAL_PERIOD);
     return required.compareTo(duration) > 0 ? required : duration;
   }
 
-  /** Returns the requests/s of a whole tier, or 0 if only the CPU limits it. */
+  /** Returns the control sets that the actions switch to. */
+public Stream<ControlSet> streamSwitchedControls() { return actions.stream().filter(Action.SetControls.class::isInstance).map(action -> ((Action.SetControls) action).controls()); }
+
+/** Returns the requests/s of a whole tier, or 0 if only the CPU limits it. */
   public double getCapacity(Tier tier) {
     return switch (tier) {
       case GATEWAY -> gateway.capacity();

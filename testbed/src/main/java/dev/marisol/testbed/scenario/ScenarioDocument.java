@@ -119,9 +119,9 @@ public final class ScenarioDocument {
     return RateCsvImport.describeFile(getRootField(), directory);
   }
 
-  /** Returns the document without its listed and random faults. */
+  /** Returns the document without its listed and random faults, and without its actions. */
   public ScenarioDocument withoutFaults() {
-    return withValue("faults", "[]", DEFAULTS_ORIGIN)
+    return withValue("faults", "[]", DEFAULTS_ORIGIN).withValue("actions", "[]", DEFAULTS_ORIGIN)
         .withValue("random_faults", "{}", DEFAULTS_ORIGIN);
   }
 

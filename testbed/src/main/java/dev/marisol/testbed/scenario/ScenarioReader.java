@@ -34,12 +34,13 @@ final class ScenarioReader {
 
   static Scenario readScenario(Field root) {
     root.get("format_version").readInt(FORMAT_VERSION, FORMAT_VERSION);
-    ScenarioReader reader = new ScenarioReader(root);
-    Scenario chain = reader.createScenario(List.of());
-    return reader.createScenario(FaultScheduleReader.readFaults(root.get("faults"), chain));
-  }
+    Scenario chain = readChain(root);
+return new ScenarioReader(root).createScenario(FaultScheduleReader.readFaults(root.get("faults"), chain), new ActionReader(root, chain).readActions()); }
 
-  private Scenario createScenario(List<Fault> faults) {
+/** Reads everything but the faults and the actions. */
+static Scenario readChain(Field root) { return new ScenarioReader(root).createScenario(List.of(), List.of()); }
+
+  private Scenario createScenario(List<Fault> faults, List<Action> actions) {
     Field rider = root.get("rider");
     Workload workload = readWorkload(root.get("workload"));
     Field description = root.get("description");
@@ -62,8 +63,7 @@ final class ScenarioReader {
         readCache(root.get("cache")),
         readStore(root.get("store")),
         Trigger.readTrigger(root.get("trigger"), workload.rateProfile(), !faults.isEmpty()),
-        faults,
-        ControlKeysReader.readParameters(root.get("control_parameters")),
+        faults, actions, ControlKeysReader.readParameters(root.get("control_parameters")),
         ControlKeysReader.readExpectations(root.get("expect")),
         YamlCodec.format(root.value()));
   }

@@ -37,6 +37,7 @@ random_faults:
   min_duration: 500ms
   max_duration: 5s
   types: [restart, flush, pause, partition, delay, slowdown, surge]
+actions: []
 
 variants: []
 # The empty mappings take keys of their own.
