@@ -34,9 +34,9 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
           PeerLimiter.RESILIENCE4J);
 
   /** Starts as {@link #OFF}. The runner switches the nodes, but not the riders, to {@link #ON}. */
-public static final ControlSet RESCUE = new ControlSet("rescue", Set.of(), null);
+  public static final ControlSet RESCUE = new ControlSet("rescue", Set.of(), null);
 
-private static final List<ControlSet> NAMED_SETS = List.of(OFF, ON, INDUSTRY);
+  private static final List<ControlSet> NAMED_SETS = List.of(OFF, ON, INDUSTRY);
 
   /** A name is also the name of a run's directory. */
   private static final int MAX_NAME_LENGTH = 200;
@@ -60,7 +60,10 @@ private static final List<ControlSet> NAMED_SETS = List.of(OFF, ON, INDUSTRY);
       throw new IllegalArgumentException(
           "controls must have at most " + MAX_NAME_LENGTH + " characters, got " + name.length());
     }
-    if (name.equals(RESCUE.name)) { return RESCUE; } Matcher modifier = LAST_MODIFIER.matcher(name);
+    if (name.equals(RESCUE.name)) {
+      return RESCUE;
+    }
+    Matcher modifier = LAST_MODIFIER.matcher(name);
     if (!modifier.matches()) {
       return parseBase(name);
     }
@@ -84,11 +87,14 @@ private static final List<ControlSet> NAMED_SETS = List.of(OFF, ON, INDUSTRY);
   }
 
   /** As {@link #parse}, for a set that a running chain switches to. */
-public static ControlSet parseSwitchTarget(String name) {
- if (name.equals(RESCUE.name)) { throw new IllegalArgumentException("'rescue' describes a whole run; switch to 'on' instead"); }
- return parse(name); }
+  public static ControlSet parseSwitchTarget(String name) {
+    if (name.equals(RESCUE.name)) {
+      throw new IllegalArgumentException("'rescue' describes a whole run; switch to 'on' instead");
+    }
+    return parse(name);
+  }
 
-public static List<ControlSet> parseAll(String... names) {
+  public static List<ControlSet> parseAll(String... names) {
     return Arrays.stream(names).map(ControlSet::parse).toList();
   }
 

@@ -1,28 +1,34 @@
 package dev.marisol.testbed.scenario;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.List;
-import java.util.function.Function;
 import dev.marisol.services.settings.ControlSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
 /** Reads the {@code actions} list. */
 final class ActionReader {
   static final int MAX_ACTIONS = 100;
 
   /** The keys that a running node can change. Riders' settings are not an operator's to change. */
-  static final List<String> SETTABLE_KEYS = List.of("gateway.timeout", "gateway.retries", "gateway.backoff", "booking.timeout", "booking.retries", "booking.backoff", "cache.ttl");
+  static final List<String> SETTABLE_KEYS =
+      List.of(
+          "gateway.timeout",
+          "gateway.retries",
+          "gateway.backoff",
+          "booking.timeout",
+          "booking.retries",
+          "booking.backoff",
+          "cache.ttl");
 
-  
   private final FaultReader faultReader;
 
   /** The document after the {@code set} actions that have been read. */
   private Field root;
 
-  
   ActionReader(Field root, Scenario chain) {
     this.root = root;
-    
+
     faultReader = new FaultReader(chain);
   }
 
@@ -40,10 +46,14 @@ final class ActionReader {
   List<Action> readActions() {
     Field list = root.get("actions");
     List<Field> entries = new ArrayList<>(list.readList());
-    if (entries.size() > MAX_ACTIONS) { throw list.createError("must have at most " + MAX_ACTIONS + " entries"); }
+    if (entries.size() > MAX_ACTIONS) {
+      throw list.createError("must have at most " + MAX_ACTIONS + " entries");
+    }
     entries.sort(Comparator.comparing(ActionReader::readStart));
     List<Action> actions = new ArrayList<>();
-    for (Field entry : entries) { actions.add(readAction(entry)); }
+    for (Field entry : entries) {
+      actions.add(readAction(entry));
+    }
     return List.copyOf(actions);
   }
 
@@ -53,9 +63,13 @@ final class ActionReader {
     Duration at = readStart(entry);
     return switch (type) {
       case SET_CONTROLS -> new Action.SetControls(at, readControls(entry.get("controls")));
-      case THROTTLE -> new Action.Throttle(at, FaultReader.readDuration(entry), entry.get("admit").readDouble(0, 1));
+      case THROTTLE ->
+          new Action.Throttle(
+              at, FaultReader.readDuration(entry), entry.get("admit").readDouble(0, 1));
       case SET -> readSetKey(entry, at);
-      case RESTART -> new Action.Restart(at, FaultReader.readDuration(entry), faultReader.readTargets(entry.get("target")));
+      case RESTART ->
+          new Action.Restart(
+              at, FaultReader.readDuration(entry), faultReader.readTargets(entry.get("target")));
     };
   }
 
@@ -72,9 +86,12 @@ final class ActionReader {
     try {
       return ControlSet.parseSwitchTarget(name);
     } catch (IllegalArgumentException e) {
-      throw new ScenarioException(field.value().origin() + ": " + field.path() + ": " + e.getMessage(), e);
+      throw new ScenarioException(
+          field.value().origin() + ": " + field.path() + ": " + e.getMessage(), e);
     }
   }
 
-  private static Duration readStart(Field entry) { return entry.get("at").readDuration(FaultScheduleReader.MIN_START); }
+  private static Duration readStart(Field entry) {
+    return entry.get("at").readDuration(FaultScheduleReader.MIN_START);
+  }
 }

@@ -1,6 +1,5 @@
 package dev.marisol.testbed.scenario;
 
-import java.util.function.BinaryOperator;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ public record Scenario(
     Cache cache,
     Store store,
     @Nullable Trigger trigger,
-    List<Fault> faults, List<Action> actions,
+    List<Fault> faults,
+    List<Action> actions,
     Map<String, String> controlParameters,
     Map<String, Expectation> expectations,
     String yaml) {
@@ -125,18 +126,26 @@ public record Scenario(
   }
 
   /** Returns {@code triggerEnd}, or the scheduled end of the last action if that is later. */
-public Duration getRecoveryWindowStart(Duration triggerEnd) { return actions.stream().map(Action::getEnd).reduce(triggerEnd, BinaryOperator.maxBy(Comparator.naturalOrder())); }
+  public Duration getRecoveryWindowStart(Duration triggerEnd) {
+    return actions.stream()
+        .map(Action::getEnd)
+        .reduce(triggerEnd, BinaryOperator.maxBy(Comparator.naturalOrder()));
+  }
 
-/** Returns the measured period of a run whose trigger ends at {@code triggerEnd}.  */
+  /** Returns the measured period of a run whose trigger ends at {@code triggerEnd}. */
   public Duration getMeasuredDuration(Duration triggerEnd) {
     Duration required = getRecoveryWindowStart(triggerEnd).plus(recoveryWindow).plus(FINAL_PERIOD);
     return required.compareTo(duration) > 0 ? required : duration;
   }
 
   /** Returns the control sets that the actions switch to. */
-public Stream<ControlSet> streamSwitchedControls() { return actions.stream().filter(Action.SetControls.class::isInstance).map(action -> ((Action.SetControls) action).controls()); }
+  public Stream<ControlSet> streamSwitchedControls() {
+    return actions.stream()
+        .filter(Action.SetControls.class::isInstance)
+        .map(action -> ((Action.SetControls) action).controls());
+  }
 
-/** Returns the requests/s of a whole tier, or 0 if only the CPU limits it. */
+  /** Returns the requests/s of a whole tier, or 0 if only the CPU limits it. */
   public double getCapacity(Tier tier) {
     return switch (tier) {
       case GATEWAY -> gateway.capacity();

@@ -121,7 +121,8 @@ public final class ScenarioDocument {
 
   /** Returns the document without its listed and random faults, and without its actions. */
   public ScenarioDocument withoutFaults() {
-    return withValue("faults", "[]", DEFAULTS_ORIGIN).withValue("actions", "[]", DEFAULTS_ORIGIN)
+    return withValue("faults", "[]", DEFAULTS_ORIGIN)
+        .withValue("actions", "[]", DEFAULTS_ORIGIN)
         .withValue("random_faults", "{}", DEFAULTS_ORIGIN);
   }
 

@@ -35,10 +35,16 @@ final class ScenarioReader {
   static Scenario readScenario(Field root) {
     root.get("format_version").readInt(FORMAT_VERSION, FORMAT_VERSION);
     Scenario chain = readChain(root);
-return new ScenarioReader(root).createScenario(FaultScheduleReader.readFaults(root.get("faults"), chain), new ActionReader(root, chain).readActions()); }
+    return new ScenarioReader(root)
+        .createScenario(
+            FaultScheduleReader.readFaults(root.get("faults"), chain),
+            new ActionReader(root, chain).readActions());
+  }
 
-/** Reads everything but the faults and the actions. */
-static Scenario readChain(Field root) { return new ScenarioReader(root).createScenario(List.of(), List.of()); }
+  /** Reads everything but the faults and the actions. */
+  static Scenario readChain(Field root) {
+    return new ScenarioReader(root).createScenario(List.of(), List.of());
+  }
 
   private Scenario createScenario(List<Fault> faults, List<Action> actions) {
     Field rider = root.get("rider");
@@ -63,7 +69,9 @@ static Scenario readChain(Field root) { return new ScenarioReader(root).createSc
         readCache(root.get("cache")),
         readStore(root.get("store")),
         Trigger.readTrigger(root.get("trigger"), workload.rateProfile(), !faults.isEmpty()),
-        faults, actions, ControlKeysReader.readParameters(root.get("control_parameters")),
+        faults,
+        actions,
+        ControlKeysReader.readParameters(root.get("control_parameters")),
         ControlKeysReader.readExpectations(root.get("expect")),
         YamlCodec.format(root.value()));
   }

@@ -61,7 +61,10 @@ public final class ScenarioShrinker {
     for (Field fault : document.getRootField().get("faults").readList()) {
       result = remapTargets(result, fault.get("target"), after);
       result = remapTargets(result, fault.get("from"), after);
-    } for (Field action : document.getRootField().get("actions").readList()) { result = remapTargets(result, action.get("target"), after); }
+    }
+    for (Field action : document.getRootField().get("actions").readList()) {
+      result = remapTargets(result, action.get("target"), after);
+    }
     return result;
   }
 

@@ -1,20 +1,22 @@
 package dev.marisol.testbed.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.testbed.scenario.Fault;
+import dev.marisol.testbed.scenario.MinimalYaml;
 import dev.marisol.testbed.scenario.Prediction;
-import java.util.stream.Collectors;
-import java.time.Duration;
 import dev.marisol.testbed.scenario.Scenario;
-import org.junit.jupiter.api.Test;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
-import java.util.EnumSet;
-import dev.marisol.testbed.scenario.MinimalYaml;
-import java.util.Set;
-import dev.marisol.testbed.scenario.ScenarioDocument;
 import net.jqwik.api.Property;
-import dev.marisol.testbed.scenario.Fault;
+import org.junit.jupiter.api.Test;
+
 class IncidentGeneratorTest {
   private static final Set<FaultType> TYPES = EnumSet.complementOf(EnumSet.of(FaultType.COMMAND));
 
@@ -25,23 +27,37 @@ class IncidentGeneratorTest {
     Scenario scenario = generator.createDocument(generator.drawIncident(seed)).resolve();
 
     assertThat(scenario.faults()).hasSizeBetween(1, 3);
-    assertThat(scenario.rider().calls().timeout()).isBetween(Duration.ofMillis(100), Duration.ofSeconds(30));
+    assertThat(scenario.rider().calls().timeout())
+        .isBetween(Duration.ofMillis(100), Duration.ofSeconds(30));
     assertThat(scenario.workload().rateProfile().getMaxRate()).isBetween(100.0, 2300.0);
     assertThat(Prediction.of(scenario).maxShardUtilization()).isLessThan(0.8);
-    assertThat(generator.createDocument(generator.drawIncident(seed)).resolve()).isEqualTo(scenario);
-    assertThat(ScenarioDocument.parse(MinimalYaml.formatScenario(scenario, Set.of()), "file").resolve()).isEqualTo(scenario);
+    assertThat(generator.createDocument(generator.drawIncident(seed)).resolve())
+        .isEqualTo(scenario);
+    assertThat(
+            ScenarioDocument.parse(MinimalYaml.formatScenario(scenario, Set.of()), "file")
+                .resolve())
+        .isEqualTo(scenario);
   }
 
   @Test
   void drawsEveryPossibleTypeOnTheSmallestChain() {
-    IncidentGenerator generator = createGenerator("""
+    IncidentGenerator generator =
+        createGenerator(
+            """
         topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
         inventory: {trains: 1, days: 1}
-        """, Set.of());
+        """,
+            Set.of());
 
-    Set<FaultType> drawnTypes = LongStream.range(0, 100).mapToObj(generator::drawIncident).flatMap(incident -> generator.createDocument(incident).resolve().faults().stream()).map(Fault::type).collect(Collectors.toSet());
+    Set<FaultType> drawnTypes =
+        LongStream.range(0, 100)
+            .mapToObj(generator::drawIncident)
+            .flatMap(incident -> generator.createDocument(incident).resolve().faults().stream())
+            .map(Fault::type)
+            .collect(Collectors.toSet());
 
-    assertThat(EnumSet.complementOf(EnumSet.copyOf(drawnTypes))).containsOnly(FaultType.KILL, FaultType.RELEASE, FaultType.COMMAND);
+    assertThat(EnumSet.complementOf(EnumSet.copyOf(drawnTypes)))
+        .containsOnly(FaultType.KILL, FaultType.RELEASE, FaultType.COMMAND);
   }
 
   private static IncidentGenerator createGenerator(String yaml, Set<Variation> variations) {

@@ -1,36 +1,39 @@
 package dev.marisol.testbed.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Stream;
-import java.io.StringWriter;
-import dev.marisol.testbed.run.JobPool;
-import java.nio.file.Files;
-import dev.marisol.testbed.simulation.SimulationHooks;
-import dev.marisol.testbed.cli.MarisolCommand;
-import dev.marisol.testbed.simulation.SimulatedRunner;
-import dev.marisol.testbed.run.ChainRunner;
-import java.io.PrintWriter;
-import java.time.Duration;
-import dev.marisol.testbed.run.ProgressListener;
-import java.util.Set;
+
 import dev.marisol.checker.RunChecker;
-import java.nio.file.Path;
-import java.util.Map;
 import dev.marisol.checker.events.FaultType;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.marisol.testbed.cluster.JsonFiles;
-import java.io.IOException;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import java.util.HashSet;
 import dev.marisol.runtime.Environment;
-import dev.marisol.testbed.scenario.ScenarioDocument;
-import java.util.List;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.cli.MarisolCommand;
+import dev.marisol.testbed.cluster.JsonFiles;
+import dev.marisol.testbed.run.ChainRunner;
+import dev.marisol.testbed.run.JobPool;
+import dev.marisol.testbed.run.ProgressListener;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.simulation.SimulatedRunner;
+import dev.marisol.testbed.simulation.SimulationHooks;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class SearchTest {
-  private static final String CHAIN = """
+  private static final String CHAIN =
+      """
       scale: 0.02
       recovery_window: 4s
       topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1, replicas: 1}
@@ -43,10 +46,23 @@ class SearchTest {
   void ranksCollapsesFirstAndWritesFilesThatReplayThem() throws Exception {
     StringWriter out = new StringWriter();
 
-    int exitStatus = runCommand(out, "--controls", "off", "--baseline", "on", "--faults", "slowdown", "--incidents", "6", "--shrink", "1");
+    int exitStatus =
+        runCommand(
+            out,
+            "--controls",
+            "off",
+            "--baseline",
+            "on",
+            "--faults",
+            "slowdown",
+            "--incidents",
+            "6",
+            "--shrink",
+            "1");
 
     assertThat(exitStatus).as("%s", out).isEqualTo(1);
-    List<IncidentResult> results = JsonFiles.readFile(directory.resolve("search.json"), SearchSummary.class).incidents();
+    List<IncidentResult> results =
+        JsonFiles.readFile(directory.resolve("search.json"), SearchSummary.class).incidents();
     assertThat(results).hasSize(6).isSortedAccordingTo(IncidentResult.WORST_FIRST);
     IncidentResult worst = results.get(0);
     Path file = directory.resolve("search-incidents/incident-" + worst.seed() + ".yaml");
@@ -62,31 +78,61 @@ class SearchTest {
   void stoppedBaselineReportsALowerBoundOnItsLoss() throws Exception {
     IncidentRunner runner = createRunner(new SimulatedRunner());
 
-    Trial trial = runner.runIncident(new Incident(1, Set.of(), List.of(createFault("pause", "store"))));
+    Trial trial =
+        runner.runIncident(new Incident(1, Set.of(), List.of(createFault("pause", "store"))));
 
     Path file = Files.writeString(directory.resolve("replay.yaml"), trial.scenario().yaml());
     assertThat(trial.result().counts().lostRequests()).isPositive();
-    assertThat(trial.result().minBaselineLostRequests()).isBetween(trial.result().counts().lostRequests(), replayLoss(file, ControlSet.OFF) - 1);
+    assertThat(trial.result().minBaselineLostRequests())
+        .isBetween(trial.result().counts().lostRequests(), replayLoss(file, ControlSet.OFF) - 1);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void shrinksACrashToTheFaultThatCausesIt(int parallelism) throws Exception {
-    IncidentRunner runner = createRunner((scenario, controls, runDirectory, listener) -> new SimulatedRunner(crashRestartedNode(4)).run(scenario, controls, runDirectory, listener));
-    Trial trial = runner.runIncident(new Incident(1, Set.of(Variation.SKEWS), List.of(createFault("pause", "booking-0"), createFault("restart", "gateway-0", "cache-0"))));
+    IncidentRunner runner =
+        createRunner(
+            (scenario, controls, runDirectory, listener) ->
+                new SimulatedRunner(crashRestartedNode(4))
+                    .run(scenario, controls, runDirectory, listener));
+    Trial trial =
+        runner.runIncident(
+            new Incident(
+                1,
+                Set.of(Variation.SKEWS),
+                List.of(
+                    createFault("pause", "booking-0"),
+                    createFault("restart", "gateway-0", "cache-0"))));
     assertThat(trial.result().severity()).isEqualTo(Severity.CRASH);
 
     try (JobPool jobs = new JobPool(2)) {
-      Trial minimal = jobs.awaitResult(new IncidentShrinker(runner, jobs, parallelism, trial.result()).shrinkIncident(trial));
+      Trial minimal =
+          jobs.awaitResult(
+              new IncidentShrinker(runner, jobs, parallelism, trial.result())
+                  .shrinkIncident(trial));
 
-      assertThat(minimal.incident()).isEqualTo(new Incident(1, Set.of(), List.of(createFault("restart", "cache-0").withValue("duration", Duration.ofMillis(62)))));
+      assertThat(minimal.incident())
+          .isEqualTo(
+              new Incident(
+                  1,
+                  Set.of(),
+                  List.of(
+                      createFault("restart", "cache-0")
+                          .withValue("duration", Duration.ofMillis(62)))));
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0, NO_LOSS", "50, 0, LOSS", "51, 0, WORSE_THAN_BASELINE", "1150, 1000, LOSS", "1151, 1000, WORSE_THAN_BASELINE"})
+  @CsvSource({
+    "0, 0, NO_LOSS",
+    "50, 0, LOSS",
+    "51, 0, WORSE_THAN_BASELINE",
+    "1150, 1000, LOSS",
+    "1151, 1000, WORSE_THAN_BASELINE"
+  })
   void allowsATenthMoreThanTheBaselinePlusFifty(long lost, long baselineLost, Severity expected) {
-    assertThat(IncidentResult.classifyResult(List.of(), false, lost, baselineLost)).isEqualTo(expected);
+    assertThat(IncidentResult.classifyResult(List.of(), false, lost, baselineLost))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -100,35 +146,65 @@ class SearchTest {
 
   private int runCommand(StringWriter out, String... options) throws IOException {
     Path file = Files.writeString(directory.resolve("chain.yaml"), CHAIN);
-    String[] arguments = Stream.concat(Stream.of("search", file.toString(), "--jobs", "2", "--output", directory.toString()), Stream.of(options)).toArray(String[]::new);
-    return MarisolCommand.execute(new PrintWriter(out, true), new PrintWriter(out, true), arguments);
+    String[] arguments =
+        Stream.concat(
+                Stream.of(
+                    "search", file.toString(), "--jobs", "2", "--output", directory.toString()),
+                Stream.of(options))
+            .toArray(String[]::new);
+    return MarisolCommand.execute(
+        new PrintWriter(out, true), new PrintWriter(out, true), arguments);
   }
 
   private IncidentRunner createRunner(ChainRunner chainRunner) {
-    IncidentGenerator generator = new IncidentGenerator(ScenarioDocument.parse(CHAIN, "chain").resolve(), Set.of(), Set.of(FaultType.PAUSE));
+    IncidentGenerator generator =
+        new IncidentGenerator(
+            ScenarioDocument.parse(CHAIN, "chain").resolve(), Set.of(), Set.of(FaultType.PAUSE));
     return new IncidentRunner(generator, chainRunner, ControlSet.ON, ControlSet.OFF, directory);
   }
 
   private long replayLoss(Path file, ControlSet controls) throws Exception {
     Path runDirectory = Files.createTempDirectory(directory, "replay");
-    new SimulatedRunner().run(ScenarioDocument.load(file.toString()).resolve(), controls, runDirectory, ProgressListener.SILENT);
+    new SimulatedRunner()
+        .run(
+            ScenarioDocument.load(file.toString()).resolve(),
+            controls,
+            runDirectory,
+            ProgressListener.SILENT);
     return RunChecker.checkRun(List.of(runDirectory)).loss().lostRequests();
   }
 
   private static long sumFaultMillis(Path file) {
-    return ScenarioDocument.load(file.toString()).resolve().faults().stream().mapToLong(fault -> fault.duration().toMillis()).sum();
+    return ScenarioDocument.load(file.toString()).resolve().faults().stream()
+        .mapToLong(fault -> fault.duration().toMillis())
+        .sum();
   }
 
   private static FaultEntry createFault(String type, String... targets) {
-    return new FaultEntry(Map.of("at", "5s", "type", type, "target", List.of(targets), "duration", Duration.ofSeconds(2)));
+    return new FaultEntry(
+        Map.of(
+            "at",
+            "5s",
+            "type",
+            type,
+            "target",
+            List.of(targets),
+            "duration",
+            Duration.ofSeconds(2)));
   }
 
   private static SimulationHooks crashRestartedNode(int crashingNode) {
     Set<Integer> startedNodes = new HashSet<>();
     return new SimulationHooks() {
-      @Override public Environment decorateEnvironment(int nodeIndex, Environment environment) {
+      @Override
+      public Environment decorateEnvironment(int nodeIndex, Environment environment) {
         if (!startedNodes.add(nodeIndex) && nodeIndex == crashingNode) {
-          environment.loop().execute(() -> { throw new IllegalStateException("planted"); });
+          environment
+              .loop()
+              .execute(
+                  () -> {
+                    throw new IllegalStateException("planted");
+                  });
         }
         return environment;
       }

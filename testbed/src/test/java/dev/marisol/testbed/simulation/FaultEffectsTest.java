@@ -1,19 +1,22 @@
 package dev.marisol.testbed.simulation;
 
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.marisol.checker.result.RunResult;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.marisol.testbed.scenario.Scenario;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.within;
+
 import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
-import org.junit.jupiter.api.io.TempDir;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Each fault as riders see it, with no control and no retry in between. */
 class FaultEffectsTest {
-  private static final String CHAIN = """
+  private static final String CHAIN =
+      """
       duration: 1s
       recovery_window: 3s
       topology: {gateways: 1, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
@@ -31,7 +34,8 @@ class FaultEffectsTest {
   void errorFailsItsShareOfTheTargetsRequests(String target, double lostShare) throws Exception {
     RunResult result = simulateFault("type: error, share: 0.3, duration: 10s, target: " + target);
 
-    assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isCloseTo(1 - lostShare, within(0.03));
+    assertThat(result.periods().duringTrigger().get(Figure.GOODPUT))
+        .isCloseTo(1 - lostShare, within(0.03));
     assertThat(result.refusals().maxMs()).isLessThan(1);
     assertThat(result.periods().last().get(Figure.GOODPUT)).isEqualTo(1);
   }
@@ -40,12 +44,14 @@ class FaultEffectsTest {
   void failedQueriesCountAsStoreAttempts() throws Exception {
     RunResult result = simulateFault("type: error, target: store, duration: 10s");
 
-    assertThat(result.periods().duringTrigger().get(Figure.STORE_ATTEMPT_RATE)).isGreaterThan(result.periods().preTrigger().get(Figure.STORE_ATTEMPT_RATE));
+    assertThat(result.periods().duringTrigger().get(Figure.STORE_ATTEMPT_RATE))
+        .isGreaterThan(result.periods().preTrigger().get(Figure.STORE_ATTEMPT_RATE));
   }
 
   @Test
   void slowDiskTimesBookingsOut() throws Exception {
-    RunResult result = simulateFault("type: slow_disk, target: store, latency: 400ms, duration: 5s");
+    RunResult result =
+        simulateFault("type: slow_disk, target: store, latency: 400ms, duration: 5s");
 
     assertThat(result.periods().duringTrigger().get(Figure.BOOKING_GOODPUT)).isLessThan(0.1);
     assertThat(result.periods().last().get(Figure.BOOKING_GOODPUT)).isEqualTo(1);
@@ -53,7 +59,8 @@ class FaultEffectsTest {
 
   @Test
   void delayOnOneLinkSparesTheOther() throws Exception {
-    RunResult result = simulateFault("type: delay, target: gateway, from: booking-1, latency: 2s, duration: 10s");
+    RunResult result =
+        simulateFault("type: delay, target: gateway, from: booking-1, latency: 2s, duration: 10s");
 
     assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isCloseTo(0.52, within(0.03));
   }
@@ -67,7 +74,8 @@ class FaultEffectsTest {
   }
 
   private RunResult simulateFault(String keys) throws Exception {
-    Scenario scenario = ScenarioDocument.parse(CHAIN + "faults: [{at: 5s, " + keys + "}]", "test").resolve();
+    Scenario scenario =
+        ScenarioDocument.parse(CHAIN + "faults: [{at: 5s, " + keys + "}]", "test").resolve();
     return SmallScenarios.simulateAndCheck(scenario, "off", directory, SimulationHooks.NONE);
   }
 }
