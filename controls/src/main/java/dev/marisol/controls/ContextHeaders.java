@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +24,6 @@ public record ContextHeaders(Duration maxTimeout, boolean trustsPriority) {
 
   /** Above 0 if the request, or one upstream of it, is a retry. */
   public static final String RETRY_HEADER = "Retry-Attempt";
-
-  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
   /** Validates {@code maxTimeout}. */
   public ContextHeaders {
@@ -59,32 +56,66 @@ public record ContextHeaders(Duration maxTimeout, boolean trustsPriority) {
    * @param getter returns the value of a header, or null if it is absent
    * @param localPriority the server's own classification. A trusted header replaces it, unless it
    *     is {@link Priority#EXEMPT}
-   * @throws IllegalArgumentException if a header that is read is not 1 to 18 decimal digits. The
+   * @throws IllegalArgumentException if a header that is read is not a non-negative integer. The
    *     message names the header but not its value, so it is safe to send back
    */
   public RequestContext readContext(
       Function<String, @Nullable String> getter, Priority localPriority) {
-    Duration timeout = Duration.ofMillis(readNumber(getter, TIMEOUT_HEADER, Long.MAX_VALUE));
+
     Priority priority = localPriority;
     if (trustsPriority && !localPriority.equals(Priority.EXEMPT)) {
-      long level = readNumber(getter, PRIORITY_HEADER, localPriority.level());
+      long level =
+          parseNumber(PRIORITY_HEADER, getter.apply(PRIORITY_HEADER), localPriority.level());
       priority = new Priority((int) Math.min(level, Priority.CRITICAL.level()));
     }
-    return new RequestContext(
-        Deadline.after(timeout.compareTo(maxTimeout) < 0 ? timeout : maxTimeout),
+    return readContext(
+        getter.apply(TIMEOUT_HEADER),
+        getter.apply(RETRY_HEADER),
         priority,
-        readNumber(getter, RETRY_HEADER, 0) > 0);
+        NanoClock.SYSTEM,
+        NanoClock.SYSTEM.nanoTime());
   }
 
-  private static long readNumber(
-      Function<String, @Nullable String> getter, String name, long defaultValue) {
-    String value = getter.apply(name);
-    if (value == null) {
+  /**
+   * Returns the context of a request that began at {@code startNanos} on {@code clock}, for a
+   * server that has already extracted the header values.
+   *
+   * @param timeoutValue the value of {@link #TIMEOUT_HEADER}, or null if it is absent
+   * @param retryValue the value of {@link #RETRY_HEADER}, or null if it is absent
+   * @throws IllegalArgumentException as {@link #readContext(Function, Priority)} does
+   */
+  public RequestContext readContext(
+      @Nullable CharSequence timeoutValue,
+      @Nullable CharSequence retryValue,
+      Priority priority,
+      NanoClock clock,
+      long startNanos) {
+    long timeoutNanos =
+        Math.min(
+            TimeUnit.MILLISECONDS.toNanos(
+                parseNumber(TIMEOUT_HEADER, timeoutValue, Long.MAX_VALUE)),
+            TimeUnit.NANOSECONDS.convert(maxTimeout));
+    return new RequestContext(
+        Deadline.of(clock, startNanos, timeoutNanos),
+        priority,
+        parseNumber(RETRY_HEADER, retryValue, 0) > 0);
+  }
+
+  /** Parses ASCII digits with no sign, saturating at {@link Long#MAX_VALUE}. */
+  private static long parseNumber(String name, @Nullable CharSequence text, long defaultValue) {
+    if (text == null) {
       return defaultValue;
     }
-    if (!NUMBER.matcher(value).matches()) {
-      throw new IllegalArgumentException(name + " must be 1 to 18 decimal digits");
+    long value = 0;
+    boolean isValid = !text.isEmpty();
+    for (int index = 0; isValid && index < text.length(); index++) {
+      int digit = text.charAt(index) - '0';
+      isValid = digit >= 0 && digit <= 9;
+      value = value > (Long.MAX_VALUE - digit) / 10 ? Long.MAX_VALUE : 10 * value + digit;
     }
-    return Long.parseLong(value);
+    if (!isValid) {
+      throw new IllegalArgumentException(name + " must be a non-negative integer");
+    }
+    return value;
   }
 }

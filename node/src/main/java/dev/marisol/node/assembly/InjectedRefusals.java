@@ -42,7 +42,7 @@ final class InjectedRefusals {
         metrics.increment(Metric.STORE_ARRIVALS);
         metrics.add(Metric.STORE_FIRST_ARRIVALS, isRetry ? 0 : 1);
       }
-      return Refusal.UNAVAILABLE;
+      return tier == Tier.STORE ? Refusal.UNAVAILABLE : Refusal.NOT_FORWARDED;
     }
     return null;
   }

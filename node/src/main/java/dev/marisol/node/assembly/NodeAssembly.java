@@ -1,9 +1,10 @@
 package dev.marisol.node.assembly;
 
 import dev.marisol.controls.Mode;
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.cache.PopularityEstimator;
-import dev.marisol.controls.retry.RetryBudget;
+import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.peers.PeerPreset;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.runtime.Environment;
@@ -16,14 +17,9 @@ import dev.marisol.services.booking.FallbackCache;
 import dev.marisol.services.booking.LookupSharing;
 import dev.marisol.services.booking.RefillPacing;
 import dev.marisol.services.cache.CacheService;
-import dev.marisol.services.call.Endpoint;
-import dev.marisol.services.call.FailoverPolicy;
-import dev.marisol.services.call.RetryPolicy;
-import dev.marisol.services.call.RetryingCaller;
+import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.ShardClient;
-import dev.marisol.services.gateway.Balancer;
 import dev.marisol.services.gateway.GatewayService;
-import dev.marisol.services.gateway.SendWindow;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
@@ -51,11 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The one place that picks each policy's implementation, and builds a node from them. */
 public final class NodeAssembly {
-  /** The two ratios add up to 8%. Credit that is 2 s old lifts that to 9.6% of a 10 s window. */
-  private static final double GATEWAY_RETRY_RATIO = 0.03;
-
-  private static final double BOOKING_RETRY_RATIO = 0.05;
-  private static final Duration RETRY_CREDIT_LIFETIME = Duration.ofSeconds(2);
 
   private final ChainSettings settings;
   private final int nodeIndex;
@@ -106,8 +97,7 @@ public final class NodeAssembly {
     NodeStage stage = measured.stage();
     Service service =
         switch (tier) {
-          case GATEWAY ->
-              new GatewayService(settings, environment, stage, metrics, createGatewayControls());
+          case GATEWAY -> new GatewayService(settings, environment, stage, createGatewayControls());
           case BOOKING ->
               new BookingService(settings, loop, stage, metrics, createBookingControls());
           case CACHE -> new CacheService(settings, environment, stage, metrics);
@@ -162,18 +152,13 @@ public final class NodeAssembly {
 
   private GatewayService.Controls createGatewayControls() {
     return new GatewayService.Controls(
-        createCaller(settings.gatewayCalls(), GATEWAY_RETRY_RATIO),
-        controls.has(Control.COALESCING) ? Balancer.KEY_AFFINITY : new Balancer.RoundRobin(),
-        createFailover(),
-        createPriorities(1),
-        this::createSendWindow,
+        createCallStacks(),
+        controls.has(Control.COALESCING)
+            ? EndpointSelector.Balancing.AFFINITY
+            : EndpointSelector.Balancing.ROUND_ROBIN,
+        controls.has(Control.PRIORITY) ? Priority.CRITICAL : Priority.NORMAL,
+        controls.has(Control.ADMISSION) && !hasWorkers(Tier.BOOKING),
         pool);
-  }
-
-  private SendWindow createSendWindow(Endpoint bookingNode) {
-    return controls.has(Control.ADMISSION) && !hasWorkers(Tier.BOOKING)
-        ? new SendWindow.Measured(loop, bookingNode::getBacklogNanos)
-        : SendWindow.UNLIMITED;
   }
 
   private boolean hasWorkers(Tier stageTier) {
@@ -184,8 +169,7 @@ public final class NodeAssembly {
     long ttlNanos = settings.cache().ttlNanos();
     int keysPerNode = 1 + settings.inventory().countKeys() / settings.topology().bookingNodes();
     return new BookingControls(
-        createCaller(settings.bookingCalls(), BOOKING_RETRY_RATIO),
-        createFailover(),
+        createCallStacks(),
         createPriorities(keysPerNode),
         pool,
         controls.has(Control.COALESCING)
@@ -212,21 +196,8 @@ public final class NodeAssembly {
         : new ChainedAdmission(pacing, peer.createShardPolicy(shard.getShard()));
   }
 
-  private RetryingCaller createCaller(ChainSettings.Calls calls, double retryRatio) {
-    RetryPolicy retries =
-        controls.has(Control.RETRY_BUDGET)
-            ? new RetryPolicy.Budgeted(
-                new RetryBudget(retryRatio, RETRY_CREDIT_LIFETIME, loop), metrics)
-            : RetryPolicy.ALWAYS;
-    // A shared lookup must not wait for a slot, since the reads that wait for it hold the slots.
-    ConcurrencyPool retryPool = controls.has(Control.COALESCING) ? ConcurrencyPool.UNBOUNDED : pool;
-    return new RetryingCaller(loop, calls, deadlines, retries, retryPool, metrics);
-  }
-
-  private FailoverPolicy createFailover() {
-    return controls.has(Control.FAILOVER)
-        ? new FailoverPolicy.SilenceDetection(environment, limit, metrics)
-        : new FailoverPolicy.ConnectionOnly(environment, limit);
+  private CallStacks createCallStacks() {
+    return new CallStacks(settings, tier, environment, limit, deadlines, pool, metrics);
   }
 
   private PriorityPolicy createPriorities(int keyCount) {

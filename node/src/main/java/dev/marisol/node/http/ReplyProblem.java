@@ -14,6 +14,7 @@ record ReplyProblem(Message reply, String code, Response response) {
           create(Refusal.SHED, Problem.SHED, "the chain is overloaded or the deadline has passed"),
           create(Refusal.STALE, Problem.STALE, "the available data exceeds the staleness bound"),
           create(Refusal.UNAVAILABLE, Problem.UNAVAILABLE, "a required node is unreachable"),
+          create(Refusal.NOT_FORWARDED, Problem.UNAVAILABLE, "a required node is unreachable"),
           create(
               Refusal.OUTCOME_UNKNOWN,
               Problem.OUTCOME_UNKNOWN,

@@ -6,8 +6,8 @@ public enum CallFailure {
   NOT_SENT,
   /** Not sent, since this host had no socket for it. Only HTTP/1.1 clients report this. */
   NO_LOCAL_SOCKET,
-  /** The connection closed; the peer may have executed the request. */
+  /** The connection closed; the server may have executed the request. */
   CONNECTION_LOST,
-  /** The timeout passed; the peer may have executed the request, or may yet. */
+  /** The timeout passed; the server may have executed the request, or may yet. */
   TIMEOUT
 }

@@ -4,6 +4,7 @@ import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,20 @@ public final class PendingCalls {
     for (; call != null; call = call.next) {
       call.handler.onFailure(failure);
     }
+  }
+
+  /**
+   * Fails the calls that are pending now and whose handler matches {@code filter}, in expiry order.
+   */
+  public void failMatching(Predicate<ReplyHandler> filter, CallFailure failure) {
+    List<PendingCall> matches = new ArrayList<>();
+    for (PendingCall call = head; call != null; call = call.next) {
+      if (filter.test(call.handler)) {
+        matches.add(call);
+      }
+    }
+    matches.forEach(call -> remove(call.callId));
+    matches.forEach(call -> call.handler.onFailure(failure));
   }
 
   /** Returns the handlers of the pending calls, in expiry order. */

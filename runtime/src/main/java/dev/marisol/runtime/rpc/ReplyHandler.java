@@ -8,6 +8,9 @@ public interface ReplyHandler {
 
   void onFailure(CallFailure failure);
 
-  /** Warns that the peer has gone silent. The call stays pending, and may yet be answered. */
+  /**
+   * Warns that the server has gone silent, lost messages or been replaced. The call stays pending,
+   * and may yet be answered.
+   */
   default void onEndpointSilent() {}
 }

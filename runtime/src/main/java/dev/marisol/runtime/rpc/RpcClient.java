@@ -17,14 +17,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Multiplexes calls to one peer on one connection. The connection opens on first use. After it
+ * Multiplexes calls to one server on one connection. The connection opens on first use. After it
  * fails, calls fail with {@link CallFailure#NOT_SENT} until a background reconnect succeeds.
  */
 public final class RpcClient implements Caller {
   private static final long MIN_RECONNECT_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_RECONNECT_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Observes the peer across calls. */
+  /** Observes the server across calls. */
   public interface Listener {
     /** Called for each reply, even one that is too late, before its handler. */
     default void onReplyReceived(long backlogNanos) {}

@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.availability.AvailabilityCache;
-import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
@@ -63,11 +63,10 @@ final class AvailabilityLookup {
   }
 
   void start() {
-    if (cache.getEndpoint().getHealth() == Endpoint.Health.HEALTHY
-        && cache.getEndpoint().hasHeadroom(context)) {
+    if (cache.getHealth() == Health.HEALTHY && cache.getEndpoint().hasHeadroom(context)) {
       readCache();
     } else {
-      wasCacheSilent = cache.getEndpoint().getHealth() == Endpoint.Health.SUSPECT;
+      wasCacheSilent = cache.getHealth() == Health.SUSPECT;
       readFallback(null);
     }
   }
@@ -76,7 +75,7 @@ final class AvailabilityLookup {
     cache.call(
         new Get(key),
         context,
-        resources.controls().caller().getTimeoutNanos(context),
+        resources.controls().calls().getTimeoutNanos(context),
         new ReplyHandler() {
           private boolean hasContinued;
 
@@ -172,10 +171,9 @@ final class AvailabilityLookup {
     countRead(false);
     RequestContext fillContext = context.withPriority(classifyFill());
     resources
-        .controls()
-        .caller()
+        .downstream()
+        .getShard(key)
         .call(
-            resources.downstream().getShard(key),
             new ReadAvailability(key),
             fillContext,
             reply -> {
@@ -192,7 +190,7 @@ final class AvailabilityLookup {
   }
 
   private boolean canWaitForCache() {
-    return wasCacheSilent && !hasWaitedForCache && cache.isReachable();
+    return wasCacheSilent && !hasWaitedForCache && cache.getHealth() != Health.DOWN;
   }
 
   /** A key that a briefly silent cache node probably holds must not displace true misses. */
@@ -209,11 +207,11 @@ final class AvailabilityLookup {
     // A refresh that is slow for any reason must end while the substitute can still be served.
     long timeoutNanos =
         Math.min(
-            resources.controls().caller().getTimeoutNanos(context) / 2,
+            resources.controls().calls().getTimeoutNanos(context) / 2,
             (resources.maxStalenessNanos() - substitute.ageNanos()) / 4);
     resources
         .downstream()
-        .getShard(key)
+        .getShardOnce(key)
         .call(
             new ReadAvailability(key),
             refreshContext,

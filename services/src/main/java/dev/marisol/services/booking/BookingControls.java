@@ -1,7 +1,6 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.services.call.FailoverPolicy;
-import dev.marisol.services.call.RetryingCaller;
+import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.tier.AdmissionPolicy;
 import dev.marisol.services.tier.ConcurrencyPool;
@@ -17,8 +16,7 @@ import java.util.function.LongSupplier;
  * @param fillTtlNanos supplies the TTL of each fill
  */
 public record BookingControls(
-    RetryingCaller caller,
-    FailoverPolicy failover,
+    CallStacks calls,
     PriorityPolicy priorities,
     ConcurrencyPool pool,
     LookupSharing sharing,

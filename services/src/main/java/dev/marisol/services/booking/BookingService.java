@@ -35,7 +35,10 @@ public final class BookingService implements Service {
     this.lookupResources =
         new AvailabilityLookup.Resources(
             loop, downstream, controls, metrics, settings.cache().maxStalenessNanos());
-    this.riderHandler = controls.pool().wrap(new StagedHandler(stage, this::executeRequest));
+    this.riderHandler =
+        controls
+            .calls()
+            .wrapHandler(controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
   }
 
   @Override
@@ -46,7 +49,7 @@ public final class BookingService implements Service {
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof RiderRequest) {
-      controls.caller().retries().recordRequest(context);
+
       riderHandler.handle(request, context, responder);
     } else {
       responder.reply(Refusal.UNAVAILABLE);
@@ -56,7 +59,7 @@ public final class BookingService implements Service {
   private void executeRequest(Message request, RequestContext context, Responder responder) {
     int key = ((RiderRequest) request).key();
     if (!(request instanceof ReadAvailability)) {
-      controls.caller().call(downstream.getShard(key), request, context, responder);
+      downstream.getShard(key).call(request, context, responder);
       return;
     }
     long receivedNanos = lookupResources.loop().nanoTime();

@@ -1,14 +1,16 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.controls.routing.OutlierDetector;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.call.Endpoint;
-import dev.marisol.services.call.FailoverPolicy;
-import dev.marisol.services.call.GuardedDestination;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.tier.AdmissionPolicy;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,22 +18,26 @@ import org.jspecify.annotations.Nullable;
 final class Downstream {
   private final Topology topology;
   private final EventLoop loop;
-  private final FailoverPolicy failover;
+  private final CallStacks calls;
+  private final @Nullable OutlierDetector cacheOutliers;
   private final List<ShardClient> shards;
-  private final List<Destination> guardedShards;
+  private final List<Destination> retryingShards = new ArrayList<>();
+  private final List<Destination> singleAttemptShards = new ArrayList<>();
   private final @Nullable CacheClient[] caches;
   private final FallbackCache fallback;
 
   Downstream(Topology topology, EventLoop loop, BookingControls controls) {
     this.topology = topology;
     this.loop = loop;
-    this.failover = controls.failover();
-    this.shards = ShardClient.createAll(topology, Tier.BOOKING, loop, failover);
-    this.guardedShards =
-        shards.stream()
-            .<Destination>map(
-                shard -> new GuardedDestination(shard, controls.shardPolicy().apply(shard), loop))
-            .toList();
+    this.calls = controls.calls();
+    this.shards = ShardClient.createAll(topology, Tier.BOOKING, calls.getEndpoints());
+    for (ShardClient shard : shards) {
+      AdmissionPolicy limiter = controls.shardPolicy().apply(shard);
+      retryingShards.add(calls.wrapShard(shard, limiter));
+      singleAttemptShards.add(calls.wrapShardOnce(shard, limiter));
+    }
+    this.cacheOutliers =
+        calls.getEndpoints().createOutlierDetector(topology.cacheNodes(), /* messageCount= */ 1);
     this.caches = new CacheClient[topology.cacheNodes()];
     this.fallback = controls.fallback().apply(shards);
   }
@@ -40,9 +46,14 @@ final class Downstream {
     shards.forEach(ShardClient::keepAlive);
   }
 
-  /** Returns the shard of {@code key}, behind its client-side limiter. */
+  /** Returns the shard of {@code key}, behind all its filters. */
   Destination getShard(int key) {
-    return guardedShards.get(Placement.getShard(key, topology));
+    return retryingShards.get(Placement.getShard(key, topology));
+  }
+
+  /** Returns the shard of {@code key}, for calls that make one attempt. */
+  Destination getShardOnce(int key) {
+    return singleAttemptShards.get(Placement.getShard(key, topology));
   }
 
   /** Returns whether the shard of {@code key} has a healthy leader with no backlog. */
@@ -58,8 +69,12 @@ final class Downstream {
       cache =
           new CacheClient(
               loop,
-              failover.createEndpoint(
-                  topology.getFirstIndex(Tier.CACHE) + index, /* hopCount= */ 1));
+              calls
+                  .getEndpoints()
+                  .createTierEndpoint(
+                      topology.getFirstIndex(Tier.CACHE) + index, index, cacheOutliers),
+              () -> cacheOutliers != null && cacheOutliers.isEjected(index),
+              calls);
       caches[index] = cache;
       // An idle connection must not count as healthy throughout a partition.
       cache.getEndpoint().keepAlive();

@@ -8,7 +8,7 @@ import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.AvailabilityCache;
 import dev.marisol.services.availability.FeedPoller;
-import dev.marisol.services.call.FailoverPolicy;
+import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Get;
@@ -30,10 +30,9 @@ public final class CacheService implements Service {
   public CacheService(
       ChainSettings settings, Environment environment, ServiceStage stage, Metrics metrics) {
     cache = new AvailabilityCache(settings, environment, metrics, settings.cache().maxEntries());
-    FailoverPolicy failover =
-        new FailoverPolicy.ConnectionOnly(environment, QueueDelayLimit.DEFAULT);
-    List<ShardClient> shards =
-        ShardClient.createAll(settings.topology(), Tier.CACHE, environment.loop(), failover);
+    EndpointFactory endpoints =
+        new EndpointFactory(environment, QueueDelayLimit.DEFAULT, metrics, null);
+    List<ShardClient> shards = ShardClient.createAll(settings.topology(), Tier.CACHE, endpoints);
     poller = new FeedPoller(settings, environment.loop(), cache, shards, metrics);
     lookupHandler =
         new StagedHandler(

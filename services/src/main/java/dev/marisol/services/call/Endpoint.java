@@ -5,6 +5,7 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.cache.RefillLimiter;
+import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -19,11 +20,11 @@ import dev.marisol.services.protocol.CacheMessage.Miss;
  * only whether the connection is open. It adds each call's round trip to the age of its reply.
  */
 public class Endpoint implements Caller, RpcClient.Listener {
-  /** {@code SUSPECT} is silence that may yet turn out to be a brief pause. */
-  public enum Health {
-    HEALTHY,
-    SUSPECT,
-    DOWN
+  /** Learns what the failure detector finds, if there is one. */
+  public interface Observer {
+    default void onUnhealthy() {}
+
+    default void onRoundTripMeasured(long roundTripNanos) {}
   }
 
   protected final EventLoop loop;
@@ -43,9 +44,24 @@ public class Endpoint implements Caller, RpcClient.Listener {
     return client.isDown() ? Health.DOWN : Health.HEALTHY;
   }
 
-  /** Returns how long a peer that is not healthy has been silent. */
+  /** Returns how long a node that is not healthy has been silent. */
   public long getSilenceNanos() {
     return 0;
+  }
+
+  /** Returns whether the node is healthy, with no sign of going silent. */
+  public boolean isResponsive() {
+    return !client.isDown();
+  }
+
+  /** Returns the round trip of a ping, or 0 if none is measured. */
+  long getRoundTripNanos() {
+    return 0;
+  }
+
+  /** Tells the pending calls that they may never be answered. */
+  final void warnPendingCalls() {
+    client.getPendingCalls().listHandlers().forEach(ReplyHandler::onEndpointSilent);
   }
 
   /** Connects now, and keeps {@link #getHealth} current while there are no calls. */
@@ -53,18 +69,18 @@ public class Endpoint implements Caller, RpcClient.Listener {
     client.connectIfIdle();
   }
 
-  /** Returns whether the peer may have room for a request with {@code context}. */
+  /** Returns whether the node may have room for a request with {@code context}. */
   public final boolean hasHeadroom(RequestContext context) {
     return limiter.getBacklogNanos() == 0
         || limiter.hasHeadroom(context.priority(), context.deadline());
   }
 
-  /** Returns a lower bound on the backlog that the peer last reported. */
+  /** Returns a lower bound on the backlog that the node last reported. */
   public final long getBacklogNanos() {
     return limiter.getBacklogNanos();
   }
 
-  /** Returns whether the peer has enough queued work to refuse background work. */
+  /** Returns whether the node has enough queued work to refuse background work. */
   public final boolean hasBacklog() {
     return !limiter.hasHeadroom(Priority.BACKGROUND, Deadline.NONE);
   }

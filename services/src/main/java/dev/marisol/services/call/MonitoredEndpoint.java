@@ -1,170 +1,134 @@
 package dev.marisol.services.call;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.Timer;
-import dev.marisol.controls.admission.QueueDelayLimit;
-import dev.marisol.runtime.Environment;
+import dev.marisol.controls.routing.FailureDetector;
+import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The failure detector of the {@code failover} control. Replies prove a peer alive. After one check
- * interval without any it is pinged; an unanswered ping makes it suspect, and staying suspect for
- * the hold time makes it down. Only a ping answered within the maximum round trip restores it.
- */
-final class MonitoredEndpoint extends Endpoint {
-  private static final long CHECK_NANOS = MILLISECONDS.toNanos(10);
-  private static final long DOWN_CHECK_NANOS = MILLISECONDS.toNanos(50);
-  private static final long PING_GRACE_NANOS = MILLISECONDS.toNanos(18);
-
+/** Connects an endpoint to the {@link FailureDetector} of the {@code failover} control. */
+final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target {
   private final Metrics metrics;
-  private final long holdNanos;
-  private final long maxRoundTripNanos;
-  private Health health = Health.HEALTHY;
-  private boolean isKeptAlive;
-  private boolean hasReplied;
-  private boolean isPinging;
-  private long silentSinceNanos;
-  private long roundTripNanos;
-  private long lastSampleNanos;
-  private long checkDueNanos;
-  private boolean isIdle = true;
-  private @Nullable Timer idleTimer;
+  private final Observer observer;
+  private final FailureDetector detector;
+  private long sentProbeCount;
+  private long answeredProbeNumber;
 
   MonitoredEndpoint(
-      Environment environment,
-      int nodeIndex,
-      QueueDelayLimit limit,
-      Metrics metrics,
-      long holdNanos,
-      long maxRoundTripNanos) {
-    super(environment, nodeIndex, limit);
-    this.metrics = metrics;
-    this.holdNanos = holdNanos;
-    this.maxRoundTripNanos = maxRoundTripNanos;
+      EndpointFactory factory, FailoverTimes times, int nodeIndex, Observer observer) {
+    super(factory.environment(), nodeIndex, factory.limit());
+    this.metrics = factory.metrics();
+    this.observer = observer;
+    this.detector = times.createFailureDetector(loop, this);
   }
 
   @Override
   public Health getHealth() {
-    return health;
+    return detector.getHealth();
+  }
+
+  @Override
+  public boolean isResponsive() {
+    return detector.isResponsive();
   }
 
   @Override
   public long getSilenceNanos() {
-    return health == Health.HEALTHY ? 0 : loop.nanoTime() - silentSinceNanos;
+    return getHealth() == Health.HEALTHY ? 0 : detector.getSilenceNanos();
+  }
+
+  @Override
+  long getRoundTripNanos() {
+    return detector.getRoundTripNanos();
   }
 
   @Override
   public void keepAlive() {
-    isKeptAlive = true;
-    sendPing();
-    startChecking();
+    detector.keepAlive();
   }
 
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     super.call(request, context, timeoutNanos, handler);
-    startChecking();
+    detector.recordCall();
   }
 
   @Override
   public void onReplyReceived(long backlogNanos) {
     super.onReplyReceived(backlogNanos);
-    hasReplied = true;
+    detector.recordReply();
   }
 
   @Override
   public void onConnected() {
-    if (health != Health.HEALTHY) {
-      sendPing();
-    }
+    detector.recordConnect();
   }
 
   @Override
   public void onDisconnected() {
-    setUnhealthy(Health.DOWN);
-    startChecking();
+    detector.recordDisconnect();
   }
 
-  private void startChecking() {
-    if (isIdle) {
-      isIdle = false;
-      if (idleTimer != null) {
-        idleTimer.cancel();
-      }
-      scheduleCheck(CHECK_NANOS);
-    }
+  @Override
+  public void sendProbe(long timeoutNanos, Runnable onReply) {
+    client.call(new Ping(), RequestContext.DEFAULT, timeoutNanos, new Probe(onReply));
   }
 
-  private void scheduleCheck(long delayNanos) {
-    checkDueNanos = loop.nanoTime() + delayNanos;
-    loop.schedule(delayNanos, this::checkHealth);
+  @Override
+  public boolean hasPendingCalls() {
+    return client.getPendingCalls().size() > 0;
   }
 
-  private void checkHealth() {
-    long nowNanos = loop.nanoTime();
-    // While this process was stalled, it could not have heard the peer.
-    silentSinceNanos += nowNanos - checkDueNanos > CHECK_NANOS / 2 ? nowNanos - checkDueNanos : 0;
-    if (health != Health.HEALTHY) {
-      if (health == Health.SUSPECT && nowNanos - silentSinceNanos > holdNanos) {
-        health = Health.DOWN;
-        client.getPendingCalls().failAll(CallFailure.TIMEOUT);
-      }
-      sendPing();
-    } else if (hasReplied) {
-      isPinging = false;
-    } else if (!isPinging) {
-      isPinging = true;
-      silentSinceNanos = nowNanos;
-      sendPing();
-    } else if (nowNanos - silentSinceNanos > PING_GRACE_NANOS + 2 * roundTripNanos) {
-      setUnhealthy(Health.SUSPECT);
-      client.getPendingCalls().listHandlers().forEach(ReplyHandler::onEndpointSilent);
-    }
-    hasReplied = false;
-    if (health != Health.HEALTHY || isPinging || client.getPendingCalls().size() > 0) {
-      scheduleCheck(health == Health.DOWN ? DOWN_CHECK_NANOS : CHECK_NANOS);
-    } else {
-      isIdle = true;
-      idleTimer =
-          isKeptAlive ? loop.schedule(FailoverPolicy.KEEP_ALIVE_NANOS, this::keepAlive) : null;
-    }
-  }
-
-  private void setUnhealthy(Health newHealth) {
-    if (health == Health.HEALTHY) {
+  @Override
+  public void onHealthChanged(Health previous, Health current) {
+    if (previous == Health.HEALTHY) {
       metrics.increment(Metric.FAILOVERS);
+      observer.onUnhealthy();
     }
-    health = newHealth;
+    if (current == Health.SUSPECT) {
+      warnPendingCalls();
+    } else if (current == Health.DOWN && !client.isDown()) {
+      client
+          .getPendingCalls()
+          .failMatching(handler -> !(handler instanceof Probe), CallFailure.TIMEOUT);
+    }
   }
 
-  private void sendPing() {
-    long sentNanos = loop.nanoTime();
-    client.call(
-        new Ping(),
-        RequestContext.DEFAULT,
-        maxRoundTripNanos,
-        new ReplyHandler() {
-          @Override
-          public void onReply(Message reply) {
-            // The lesser of two samples, so that the ping that spans a pause does not count as
-            // latency.
-            long sampleNanos = loop.nanoTime() - sentNanos;
-            roundTripNanos = Math.min(sampleNanos, lastSampleNanos);
-            lastSampleNanos = sampleNanos;
-            health = Health.HEALTHY;
-          }
+  @Override
+  public void onRoundTripMeasured(long roundTripNanos) {
+    observer.onRoundTripMeasured(roundTripNanos);
+  }
 
-          @Override
-          public void onFailure(CallFailure failure) {}
-        });
+  @Override
+  public void onProbeLost() {
+    client
+        .getPendingCalls()
+        .failMatching(
+            handler -> handler instanceof Probe probe && probe.number < answeredProbeNumber,
+            CallFailure.TIMEOUT);
+    warnPendingCalls();
+  }
+
+  private final class Probe implements ReplyHandler {
+    private final long number = ++sentProbeCount;
+    private final Runnable onReply;
+
+    Probe(Runnable onReply) {
+      this.onReply = onReply;
+    }
+
+    @Override
+    public void onReply(Message reply) {
+      answeredProbeNumber = number;
+      onReply.run();
+    }
+
+    @Override
+    public void onFailure(CallFailure failure) {}
   }
 }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.routing.FailureDetector;
+import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
@@ -33,11 +35,12 @@ public final class ShardClient extends HoldingDestination {
 
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  /** A leader sends a replication message and a reply. */
-  private static final int HOP_COUNT = 2;
+  private static final long KEEP_ALIVE_NANOS = FailureDetector.KEEP_ALIVE_INTERVAL.toNanos();
 
+  private final EventLoop loop;
   private final int shard;
   private final Endpoint[] replicas;
+  private final boolean hasFailover;
   private final long holdNanos;
   private final long searchNanos;
   private int leaderReplica = StoreMessage.NO_LEADER;
@@ -45,15 +48,26 @@ public final class ShardClient extends HoldingDestination {
   private long confirmedNanos;
   private boolean isSearching;
 
-  private ShardClient(
-      int shard, Topology topology, Tier clientTier, EventLoop loop, FailoverPolicy failover) {
-    super(loop);
+  private ShardClient(int shard, Topology topology, Tier clientTier, EndpointFactory endpoints) {
+    super(endpoints.environment().loop());
+    this.loop = endpoints.environment().loop();
     this.shard = shard;
     this.replicas = new Endpoint[topology.replicas()];
+    Endpoint.Observer observer =
+        new Endpoint.Observer() {
+          @Override
+          public void onUnhealthy() {
+            searchIfLeaderless();
+          }
+        };
     Arrays.setAll(
         replicas,
-        replica -> failover.createEndpoint(topology.getStoreIndex(shard, replica), HOP_COUNT));
-    this.holdNanos = failover.getHoldNanos();
+        replica -> endpoints.createEndpoint(topology.getStoreIndex(shard, replica), observer));
+    this.holdNanos =
+        endpoints.failover() == null
+            ? Long.MAX_VALUE
+            : endpoints.failover().getHoldTime().toNanos();
+    this.hasFailover = endpoints.failover() != null;
     this.searchNanos =
         Math.max(MIN_SEARCH_NANOS, SEARCH_NANOS_PER_CLIENT * topology.countNodes(clientTier));
     this.confirmedNanos = loop.nanoTime();
@@ -61,9 +75,9 @@ public final class ShardClient extends HoldingDestination {
 
   /** Returns one client for each shard, for a node of {@code clientTier}. */
   public static List<ShardClient> createAll(
-      Topology topology, Tier clientTier, EventLoop loop, FailoverPolicy failover) {
+      Topology topology, Tier clientTier, EndpointFactory endpoints) {
     return IntStream.range(0, topology.storeShards())
-        .mapToObj(shard -> new ShardClient(shard, topology, clientTier, loop, failover))
+        .mapToObj(shard -> new ShardClient(shard, topology, clientTier, endpoints))
         .toList();
   }
 
@@ -74,14 +88,17 @@ public final class ShardClient extends HoldingDestination {
   /** Returns the leader if it is known and healthy. */
   public @Nullable Endpoint findLeader() {
     return leaderReplica != StoreMessage.NO_LEADER
-            && replicas[leaderReplica].getHealth() == Endpoint.Health.HEALTHY
+            && replicas[leaderReplica].getHealth() == Health.HEALTHY
         ? replicas[leaderReplica]
         : null;
   }
 
   @Override
-  public boolean isReachable() {
-    return findLeader() != null || loop.nanoTime() - confirmedNanos < holdNanos;
+  public Health getHealth() {
+    if (findLeader() != null) {
+      return Health.HEALTHY;
+    }
+    return loop.nanoTime() - confirmedNanos < holdNanos ? Health.SUSPECT : Health.DOWN;
   }
 
   /**
@@ -91,12 +108,10 @@ public final class ShardClient extends HoldingDestination {
     long idleNanos = loop.nanoTime() - confirmedNanos;
     if (findLeader() == null) {
       searchLeader();
-    } else if (idleNanos >= FailoverPolicy.KEEP_ALIVE_NANOS) {
+    } else if (idleNanos >= KEEP_ALIVE_NANOS) {
       probeReplica(leaderReplica);
     }
-    loop.schedule(
-        FailoverPolicy.KEEP_ALIVE_NANOS - idleNanos % FailoverPolicy.KEEP_ALIVE_NANOS,
-        this::keepAlive);
+    loop.schedule(KEEP_ALIVE_NANOS - idleNanos % KEEP_ALIVE_NANOS, this::keepAlive);
   }
 
   /** Asks every replica who leads, and repeats that until a healthy leader is known. */
@@ -106,7 +121,7 @@ public final class ShardClient extends HoldingDestination {
     }
     isSearching = true;
     for (int replica = 0; replica < replicas.length; replica++) {
-      if (replicas[replica].getHealth() == Endpoint.Health.HEALTHY) {
+      if (replicas[replica].getHealth() == Health.HEALTHY) {
         probeReplica(replica);
       }
     }
@@ -114,25 +129,23 @@ public final class ShardClient extends HoldingDestination {
         searchNanos,
         () -> {
           isSearching = false;
-          if (findLeader() == null) {
-            searchLeader();
-          }
+          searchIfLeaderless();
         });
   }
 
   @Override
-  protected boolean trySend(
-      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    Endpoint leader = findLeader();
-    if (leader == null) {
-      searchLeader();
-      return false;
-    }
+  public void sendCall(Call call, ReplyHandler handler) {
+    searchIfLeaderless();
+    super.sendCall(call, handler);
+  }
+
+  @Override
+  protected void sendToEndpoint(Call call, ReplyHandler handler) {
     int replica = leaderReplica;
-    leader.call(
-        request,
-        context,
-        timeoutNanos,
+    replicas[replica].call(
+        call.request(),
+        call.context(),
+        call.timeoutNanos(),
         new ForwardingHandler(handler) {
           @Override
           public void onReply(Message reply) {
@@ -152,7 +165,24 @@ public final class ShardClient extends HoldingDestination {
             super.onFailure(failure);
           }
         });
-    return true;
+  }
+
+  private void searchIfLeaderless() {
+    if (findLeader() == null) {
+      searchLeader();
+    }
+  }
+
+  private void confirmLeader(int replica, int term) {
+    boolean isNewTerm = term > leaderTerm;
+    leaderReplica = replica;
+    leaderTerm = term;
+    confirmedNanos = loop.nanoTime();
+    for (int other = 0; isNewTerm && hasFailover && other < replicas.length; other++) {
+      if (other != replica) {
+        replicas[other].warnPendingCalls();
+      }
+    }
   }
 
   private void forgetLeader(int replica) {
@@ -173,9 +203,7 @@ public final class ShardClient extends HoldingDestination {
             if (!(reply instanceof LeaderStatus status) || status.leaderReplica() != replica) {
               forgetLeader(replica);
             } else if (status.term() >= leaderTerm) {
-              leaderReplica = replica;
-              leaderTerm = status.term();
-              confirmedNanos = loop.nanoTime();
+              confirmLeader(replica, status.term());
             }
           }
 

@@ -1,11 +1,19 @@
 package dev.marisol.services.gateway;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.SendWindow;
+import dev.marisol.controls.routing.EndpointSelector;
+import dev.marisol.controls.routing.Health;
+import dev.marisol.controls.routing.OutlierDetector;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.call.Call;
+import dev.marisol.services.call.Destination;
 import dev.marisol.services.call.Endpoint;
-import dev.marisol.services.call.HoldingDestination;
+import dev.marisol.services.call.EndpointFactory;
+import dev.marisol.services.call.ForwardingHandler;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.Placement;
@@ -13,114 +21,121 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
-import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a request to a booking node: the balancer's choice if it is healthy and has no backlog,
- * else another node of the key's cell, else any healthy node. A request that its node would shed is
- * shed here, where that is cheapest.
+ * Sends each attempt to the booking node that an {@link EndpointSelector} chooses. One that its
+ * node would shed is shed here, where that is cheapest.
  */
-final class BookingTierClient extends HoldingDestination {
+final class BookingTierClient implements Destination {
   /** A booking node sends a lookup, a query and a reply. */
-  private static final int HOP_COUNT = 3;
+  private static final int MESSAGE_COUNT = 3;
 
-  private record BookingNode(Endpoint peer, SendWindow window) {
-    boolean isHealthy() {
-      return peer.getHealth() == Endpoint.Health.HEALTHY;
+  private record BookingNode(Endpoint endpoint, @Nullable SendWindow window)
+      implements EndpointSelector.Candidate {
+    @Override
+    public Health getHealth() {
+      return endpoint.getHealth();
     }
 
-    boolean isUnloaded() {
-      return isHealthy() && !peer.hasBacklog() && !window.isFull();
+    @Override
+    public boolean hasBacklog() {
+      return endpoint.hasBacklog() || isWindowFull();
     }
 
-    boolean hasHeadroom(RequestContext context) {
-      return peer.hasHeadroom(context) && (!window.isFull() || context.priority().isCritical());
+    @Override
+    public boolean hasHeadroom(RequestContext context) {
+      return endpoint.hasHeadroom(context) && (!isWindowFull() || context.priority().isCritical());
+    }
+
+    private boolean isWindowFull() {
+      return window != null && window.isFull();
     }
   }
 
   private final Topology topology;
-  private final Balancer balancer;
+  private final EventLoop loop;
   private final Metrics metrics;
   private final BookingNode[] nodes;
-  private final int cellSize;
-  private int retryOffset;
+  private final EndpointSelector selector;
 
-  BookingTierClient(
-      Topology topology, EventLoop loop, GatewayService.Controls controls, Metrics metrics) {
-    super(loop);
+  BookingTierClient(Topology topology, GatewayService.Controls controls) {
+    EndpointFactory endpoints = controls.calls().getEndpoints();
     this.topology = topology;
-    this.balancer = controls.balancer();
-    this.metrics = metrics;
+    this.loop = endpoints.environment().loop();
+    this.metrics = endpoints.metrics();
     this.nodes = new BookingNode[topology.bookingNodes()];
-    this.cellSize = Math.min(Balancer.CELL_SIZE, nodes.length);
-    Arrays.setAll(
-        nodes,
-        index -> {
-          Endpoint peer =
-              controls
-                  .failover()
-                  .createEndpoint(topology.getFirstIndex(Tier.BOOKING) + index, HOP_COUNT);
-          return new BookingNode(peer, controls.sendWindow().apply(peer));
-        });
+    OutlierDetector outliers = endpoints.createOutlierDetector(nodes.length, MESSAGE_COUNT);
+    for (int index = 0; index < nodes.length; index++) {
+      Endpoint endpoint =
+          endpoints.createTierEndpoint(
+              topology.getFirstIndex(Tier.BOOKING) + index, index, outliers);
+      nodes[index] =
+          new BookingNode(
+              endpoint,
+              controls.hasSendWindows() ? new SendWindow(loop, endpoint::getBacklogNanos) : null);
+    }
+    this.selector = new EndpointSelector(List.of(nodes), controls.balancing(), outliers);
   }
 
   void start() {
     for (BookingNode node : nodes) {
-      node.peer().keepAlive();
+      node.endpoint().keepAlive();
     }
   }
 
   @Override
-  public boolean isReachable() {
+  public Health getHealth() {
+    Health health = Health.DOWN;
     for (BookingNode node : nodes) {
-      if (node.peer().getHealth() != Endpoint.Health.DOWN) {
-        return true;
+      if (node.endpoint().isResponsive()) {
+        return Health.HEALTHY;
       }
+      health = node.getHealth() == Health.DOWN ? health : Health.SUSPECT;
     }
-    return false;
+    return health;
   }
 
   @Override
-  protected boolean trySend(
-      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    BookingNode node = chooseNode(((RiderRequest) request).key(), context.isRetry());
-    if (node == null) {
-      return false;
-    }
-    if (node.hasHeadroom(context)) {
-      node.peer().call(request, context, timeoutNanos, node.window().trackCall(handler));
+  public void sendCall(Call call, ReplyHandler handler) {
+    int key = ((RiderRequest) call.request()).key();
+    int index =
+        selector.selectEndpoint(
+            Placement.getBookingNode(key, topology),
+            Placement.getFallbackOffset(key, Integer.MAX_VALUE),
+            call.context(),
+            call.route());
+    if (index == EndpointSelector.NO_ENDPOINT) {
+      loop.execute(() -> handler.onFailure(CallFailure.NOT_SENT));
+    } else if (nodes[index].hasHeadroom(call.context())) {
+      sendToNode(index, call, handler);
     } else {
       metrics.increment(Metric.SHED);
       loop.execute(() -> handler.onReply(Refusal.SHED));
     }
-    return true;
   }
 
-  private @Nullable BookingNode chooseNode(int key, boolean isRetry) {
-    int homeNode = Placement.getBookingNode(key, topology);
-    int cellStart = Math.min(homeNode - homeNode % cellSize, nodes.length - cellSize);
-    int firstNode = balancer.chooseNode(homeNode, cellStart, cellSize);
-    if (!isRetry && nodes[firstNode].isUnloaded()) {
-      return nodes[firstNode];
-    }
-    // A key keeps one substitute, so that its requests still meet; retries try each in turn.
-    int otherCount = cellSize - 1;
-    retryOffset = isRetry ? (retryOffset + 1) % cellSize : retryOffset;
-    int offset = isRetry ? retryOffset : Placement.getFallbackOffset(key, otherCount);
-    for (int step = 0; step < otherCount; step++) {
-      BookingNode node =
-          nodes[cellStart + (firstNode - cellStart + 1 + (offset + step) % otherCount) % cellSize];
-      if (node.isUnloaded()) {
-        return node;
-      }
-    }
-    for (int step = 0; step < nodes.length; step++) {
-      BookingNode node = nodes[(firstNode + step) % nodes.length];
-      if (node.isHealthy()) {
-        return node;
-      }
-    }
-    return null;
+  private void sendToNode(int index, Call call, ReplyHandler handler) {
+    SendWindow window = nodes[index].window();
+    long callNumber = window == null ? 0 : window.recordCall();
+    nodes[index]
+        .endpoint()
+        .call(
+            call.request(),
+            call.context(),
+            call.timeoutNanos(),
+            new ForwardingHandler(handler) {
+              @Override
+              public void onReply(Message reply) {
+                if (window != null) {
+                  window.recordReply(callNumber);
+                }
+                if (!(reply instanceof Refusal)) {
+                  selector.recordAnswer(index, call.route());
+                }
+                super.onReply(reply);
+              }
+            });
   }
 }

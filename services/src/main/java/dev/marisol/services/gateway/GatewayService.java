@@ -1,15 +1,15 @@
 package dev.marisol.services.gateway;
 
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.services.call.Endpoint;
-import dev.marisol.services.call.FailoverPolicy;
-import dev.marisol.services.call.RetryPolicy;
-import dev.marisol.services.call.RetryingCaller;
+import dev.marisol.services.call.CallStacks;
+
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
@@ -18,21 +18,18 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
-import dev.marisol.services.tier.PriorityPolicy;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
-import java.util.function.Function;
 
 /** The entry tier: gives a request its deadline and priority, and passes it to a booking node. */
 public final class GatewayService implements Service {
   /** The policies that differ between controls off and on. */
   public record Controls(
-      RetryingCaller caller,
-      Balancer balancer,
-      FailoverPolicy failover,
-      PriorityPolicy priorities,
-      Function<Endpoint, SendWindow> sendWindow,
+      CallStacks calls,
+      EndpointSelector.Balancing balancing,
+      Priority bookingPriority,
+      boolean hasSendWindows,
       ConcurrencyPool pool) {}
 
   private final ChainSettings settings;
@@ -44,25 +41,24 @@ public final class GatewayService implements Service {
   private final RequestHandler riderHandler;
 
   public GatewayService(
-      ChainSettings settings,
-      Environment environment,
-      ServiceStage stage,
-      Metrics metrics,
-      Controls controls) {
+      ChainSettings settings, Environment environment, ServiceStage stage, Controls controls) {
+
     this.settings = settings;
     this.loop = environment.loop();
     this.controls = controls;
-    this.metrics = metrics;
-    this.bookingTier = new BookingTierClient(settings.topology(), loop, controls, metrics);
+this.metrics = controls.calls().getEndpoints().metrics();
+    this.bookingTier = new BookingTierClient(settings.topology(), controls);
+
     this.advertiser = new CapacityAdvertiser(settings.topology(), environment);
     this.riderHandler =
         controls
-            .pool()
-            .wrap(
-                new StagedHandler(
-                    stage,
-                    (request, context, responder) ->
-                        controls.caller().call(bookingTier, request, context, responder)));
+            .calls()
+            .wrapHandler(
+                controls
+                    .pool()
+                    .wrap(
+                        new StagedHandler(
+                            stage, controls.calls().wrapBookingTier(bookingTier)::call)));
   }
 
   @Override
@@ -83,20 +79,18 @@ public final class GatewayService implements Service {
 
   private void handleRiderRequest(
       RiderRequest request, RequestContext received, Responder responder) {
-    RetryPolicy retries = controls.caller().retries();
-    retries.recordRequest(received);
-    if (received.isRetry() && !retries.tryRetry(Refusal.UNAVAILABLE)) {
-      countReply(Refusal.SHED, received.deadline().getStartNanos());
-      responder.reply(Refusal.SHED);
-      return;
-    }
+
+
+
     long startNanos = received.deadline().getStartNanos();
     long deadlineNanos =
         Math.min(received.deadline().getExpiryNanos(), startNanos + settings.riderTimeoutNanos());
     RequestContext context =
         new RequestContext(
             received.deadline().withExpiry(deadlineNanos),
-            controls.priorities().classifyRequest(request),
+            request instanceof RiderRequest.ReadAvailability
+                ? Priority.NORMAL
+                : controls.bookingPriority(),
             received.isRetry());
     riderHandler.handle(
         request,

@@ -13,5 +13,9 @@ public enum Refusal implements Message {
   /** A node that the request needs cannot be reached. */
   UNAVAILABLE,
   /** A booking may have been saved, or may yet be. */
-  OUTCOME_UNKNOWN
+  OUTCOME_UNKNOWN,
+  /**
+   * As {@link #UNAVAILABLE}, and no query was sent to the store, so a resend is not a retry there.
+   */
+  NOT_FORWARDED
 }

@@ -14,12 +14,17 @@ public enum Metric {
   BACKLOG_NANOS(Kind.GAUGE, "Predicted queue delay of a new request."),
   MEASURED_CAPACITY(Kind.GAUGE, "Requests per second that this node measures it can serve."),
   RETRIES(Kind.COUNTER, "Calls that repeated an earlier one."),
+  HEDGES(Kind.COUNTER, "Retries that were sent while an earlier attempt was still open."),
   RETRIES_DENIED(Kind.COUNTER, "Retries that the retry policy refused."),
-  FAILOVERS(Kind.COUNTER, "Times that a peer was found silent or disconnected."),
+
   RIDER_ANSWERS(Kind.COUNTER, "Rider requests that a gateway answered."),
   RIDER_ANSWER_NANOS(Kind.COUNTER, "Total time that a gateway took for its answers."),
   RIDER_FAILURES(Kind.COUNTER, "Rider requests to which a gateway replied with 503 or 504."),
   RIDER_FAILURE_NANOS(Kind.COUNTER, "Total time that a gateway took for its failures."),
+
+  FAILOVERS(Kind.COUNTER, "Times that a node was found silent or disconnected."),
+  EJECTIONS(Kind.COUNTER, "Times that a node was avoided for doing far worse than its siblings."),
+
   READ_HITS(Kind.COUNTER, "Reads that a booking node answered from a cache."),
   READ_MISSES(Kind.COUNTER, "Reads for which a booking node needed the store."),
   READS_COALESCED(Kind.COUNTER, "Reads that shared another read's lookup."),

@@ -2,19 +2,13 @@ package dev.marisol.services.tier;
 
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.cache.PopularityEstimator;
-import dev.marisol.services.protocol.RiderRequest;
-import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import java.util.random.RandomGenerator;
 
-/** Assigns priorities to requests and to cache fills. */
+/** Assigns priorities to cache fills. */
 public interface PriorityPolicy {
   /** Without {@code priority}: all work is equal. */
   PriorityPolicy EQUAL =
       new PriorityPolicy() {
-        @Override
-        public Priority classifyRequest(RiderRequest request) {
-          return Priority.NORMAL;
-        }
 
         @Override
         public int recordRead(int key) {
@@ -27,8 +21,6 @@ public interface PriorityPolicy {
         }
       };
 
-  Priority classifyRequest(RiderRequest request);
-
   /** Counts a read of {@code key}, and returns the count to give to {@link #classifyFill}. */
   int recordRead(int key);
 
@@ -39,11 +31,6 @@ public interface PriorityPolicy {
       implements PriorityPolicy {
     /** One fill in this many gets the highest rank, so that no key is starved. */
     private static final int PROMOTION_ODDS = 64;
-
-    @Override
-    public Priority classifyRequest(RiderRequest request) {
-      return request instanceof ReadAvailability ? Priority.NORMAL : Priority.CRITICAL;
-    }
 
     @Override
     public int recordRead(int key) {

@@ -41,7 +41,7 @@ record ReplyClassifier(int seatCount, long maxStalenessNanos) {
       return switch (refusal) {
         case SHED -> Outcome.SHED;
         case STALE -> Outcome.STALE;
-        case UNAVAILABLE -> Outcome.UNAVAILABLE;
+        case UNAVAILABLE, NOT_FORWARDED -> Outcome.UNAVAILABLE;
         case OUTCOME_UNKNOWN -> Outcome.OUTCOME_UNKNOWN;
       };
     }

@@ -1,31 +1,19 @@
-package dev.marisol.services.gateway;
+package dev.marisol.controls.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
-import dev.marisol.runtime.rpc.ReplyHandler;
-import dev.marisol.runtime.simulated.SimulatedWorld;
-import dev.marisol.services.protocol.StatusMessage.Ping;
+import dev.marisol.controls.ManualClock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
 class SendWindowTest {
-  private static final ReplyHandler IGNORED =
-      new ReplyHandler() {
-        @Override
-        public void onReply(Message reply) {}
-
-        @Override
-        public void onFailure(CallFailure failure) {}
-      };
-
-  private final SimulatedWorld world = new SimulatedWorld(1, 1);
-  private final ArrayDeque<ReplyHandler> queue = new ArrayDeque<>();
+  private final ManualClock clock = new ManualClock();
+  private final ArrayDeque<Long> queue = new ArrayDeque<>();
   private long backlogNanos;
-  private final SendWindow window = new SendWindow.Measured(world.getLoop(), () -> backlogNanos);
+  private final SendWindow window = new SendWindow(clock, () -> backlogNanos);
 
   @Test
   void keepsTwentyMillisecondsOfWorkAtSaturatedNode() {
@@ -46,7 +34,7 @@ class SendWindowTest {
     offerCalls(200, 400, 100);
     offerCalls(10, 400, 0);
     assertThat(window.isFull()).isTrue();
-    world.runFor(MILLISECONDS.toNanos(500));
+    clock.advance(Duration.ofMillis(500));
     assertThat(window.isFull()).isFalse();
   }
 
@@ -55,13 +43,13 @@ class SendWindowTest {
     int sentCount = 0;
     for (int step = 0; step < durationMillis; step++) {
       for (int index = 0; index < arrivalRate && !window.isFull(); index++) {
-        queue.add(window.trackCall(IGNORED));
+        queue.add(window.recordCall());
         sentCount++;
       }
       for (int index = 0; index < serviceRate && !queue.isEmpty(); index++) {
-        queue.remove().onReply(new Ping());
+        window.recordReply(queue.remove());
       }
-      world.runFor(MILLISECONDS.toNanos(1));
+      clock.advance(Duration.ofMillis(1));
     }
     return sentCount;
   }

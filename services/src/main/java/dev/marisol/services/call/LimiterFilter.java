@@ -1,6 +1,5 @@
 package dev.marisol.services.call;
 
-import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
@@ -9,26 +8,17 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.tier.AdmissionPolicy;
 
-/** A destination behind a client-side limiter, which learns the outcome of each call. */
-public record GuardedDestination(Destination destination, AdmissionPolicy policy, EventLoop loop)
-    implements Destination {
+/** A client-side limiter, which learns the outcome of each attempt. */
+record LimiterFilter(AdmissionPolicy policy, EventLoop loop) implements CallFilter {
   @Override
-  public boolean isReachable() {
-    return destination.isReachable();
-  }
-
-  @Override
-  public void call(
-      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    AdmissionPolicy.Ticket ticket = policy.tryAdmit(request, context);
+  public void filterCall(Call call, ReplyHandler handler, Destination next) {
+    AdmissionPolicy.Ticket ticket = policy.tryAdmit(call.request(), call.context());
     if (ticket == null) {
       loop.execute(() -> handler.onReply(Refusal.SHED));
       return;
     }
-    destination.call(
-        request,
-        context,
-        timeoutNanos,
+    next.sendCall(
+        call,
         new ForwardingHandler(handler) {
           @Override
           public void onReply(Message reply) {

@@ -3,8 +3,12 @@ package dev.marisol.services.call;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.Mode;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.retry.Backoff;
 import dev.marisol.controls.retry.RetryBudget;
+import dev.marisol.controls.retry.RetryExecutor;
+import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -13,7 +17,6 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
-import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.DeadlinePolicy;
 import dev.marisol.services.tier.ManualLoop;
@@ -30,13 +33,13 @@ class RetryingCallerTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final ArrayDeque<ReplyHandler> attempts = new ArrayDeque<>();
+  private final List<RequestContext> contexts = new ArrayList<>();
   private final List<Message> replies = new ArrayList<>();
   private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), loop);
-  private final RetryPolicy budgeted = new RetryPolicy.Budgeted(budget, new Metrics());
 
   @Test
   void reportsUnknownOutcomeOnceAnyAttemptMayHaveExecuted() {
-    startCall(BOOKING, RetryPolicy.ALWAYS);
+    startCall(BOOKING, Mode.OFF);
     attempts.remove().onFailure(CallFailure.TIMEOUT);
     attempts.remove().onReply(Refusal.SHED);
 
@@ -45,7 +48,7 @@ class RetryingCallerTest {
 
   @Test
   void reportsDefiniteRefusalWhenNoAttemptExecuted() {
-    startCall(BOOKING, RetryPolicy.ALWAYS);
+    startCall(BOOKING, Mode.OFF);
     attempts.remove().onFailure(CallFailure.NOT_SENT);
     attempts.remove().onReply(new NotLeader(1));
 
@@ -54,7 +57,7 @@ class RetryingCallerTest {
 
   @Test
   void waitsForSilentAttemptAfterItsHedgeIsShed() {
-    startCall(BOOKING, RetryPolicy.ALWAYS);
+    startCall(BOOKING, Mode.OFF);
     attempts.element().onEndpointSilent();
     attempts.removeLast().onReply(Refusal.SHED);
     assertThat(replies).isEmpty();
@@ -66,7 +69,7 @@ class RetryingCallerTest {
   @Test
   void doesNotRetryPromptShedUnderBudget() {
     budget.recordRequest();
-    startCall(BOOKING, budgeted);
+    startCall(BOOKING, Mode.ENFORCE);
     attempts.remove().onReply(Refusal.SHED);
 
     assertThat(attempts).isEmpty();
@@ -76,7 +79,7 @@ class RetryingCallerTest {
   @Test
   void retriesShedThatWaitedThroughStall() {
     budget.recordRequest();
-    startCall(BOOKING, budgeted);
+    startCall(BOOKING, Mode.ENFORCE);
     loop.setLagNanos(MILLISECONDS.toNanos(60));
     attempts.remove().onReply(Refusal.SHED);
     attempts.remove().onReply(CREATED);
@@ -85,35 +88,57 @@ class RetryingCallerTest {
   }
 
   @Test
-  void earnsNoCreditFromUpstreamRetries() {
-    budgeted.recordRequest(RequestContext.DEFAULT.asRetry());
-    startCall(new ReadAvailability(0), budgeted);
+  void doesNotRetryWithoutCredit() {
+    startCall(new ReadAvailability(0), Mode.ENFORCE);
     attempts.remove().onFailure(CallFailure.TIMEOUT);
 
     assertThat(replies).containsExactly(Refusal.UNAVAILABLE);
   }
 
-  private void startCall(Message request, RetryPolicy retries) {
+  @Test
+  void doesNotMarkResendOfWhatNeverReachedTheStore() {
+    startCall(BOOKING, Mode.OFF);
+    attempts.remove().onReply(Refusal.NOT_FORWARDED);
+    attempts.remove().onFailure(CallFailure.NOT_SENT);
+    assertThat(contexts).extracting(RequestContext::isRetry).containsExactly(false, false);
+    assertThat(replies).containsExactly(Refusal.NOT_FORWARDED);
+  }
+
+  @Test
+  void doesNotReportNotForwardedOnceAnAttemptReachedTheStore() {
+    startCall(BOOKING, Mode.OFF);
+    attempts.remove().onReply(new NotLeader(1));
+    attempts.remove().onFailure(CallFailure.NOT_SENT);
+    assertThat(contexts).extracting(RequestContext::isRetry).containsExactly(false, true);
+    assertThat(replies).containsExactly(Refusal.UNAVAILABLE);
+  }
+
+  private void startCall(Message request, Mode budgetMode) {
+    budget.setMode(budgetMode);
     Destination destination =
         new Destination() {
           @Override
-          public boolean isReachable() {
-            return true;
+          public Health getHealth() {
+            return Health.HEALTHY;
           }
 
           @Override
-          public void call(
-              Message sent, RequestContext context, long timeoutNanos, ReplyHandler handler) {
+          public void sendCall(Call call, ReplyHandler handler) {
+            contexts.add(call.context());
             attempts.add(handler);
           }
         };
-    new RetryingCaller(
-            loop,
-            new ChainSettings.Calls(1000, 1, 0),
-            DeadlinePolicy.PER_ATTEMPT,
-            retries,
-            ConcurrencyPool.UNBOUNDED,
-            new Metrics())
-        .call(destination, request, RequestContext.DEFAULT, replies::add);
+    RetryExecutor executor =
+        RetryExecutor.newBuilder(budget, loop).maxRetries(1).backoff(Backoff.NONE).build();
+    new FilteredDestination(
+            new RetryFilter(
+                executor,
+                budgetMode == Mode.OFF,
+                DeadlinePolicy.PER_ATTEMPT,
+                ConcurrencyPool.UNBOUNDED,
+                loop,
+                new Metrics()),
+            destination)
+        .call(request, RequestContext.DEFAULT, replies::add);
   }
 }

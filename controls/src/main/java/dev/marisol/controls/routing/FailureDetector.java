@@ -1,0 +1,293 @@
+package dev.marisol.controls.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.Timer;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects that one endpoint has gone silent. Thread-safe; it holds no lock while it calls its
+ * {@link Target}.
+ *
+ * <p>Replies prove the endpoint alive. After 10 ms without any it is probed. A probe that stays
+ * unanswered for 18 ms plus two round trips makes it suspect, and silence for the hold time makes
+ * it down. Any answered probe restores it: latency is not failure, and is left to {@link
+ * OutlierDetector}.
+ *
+ * <p>The hold time is for a silence that has just begun. An endpoint that was not heard recently,
+ * as after a restart of this process, gets none.
+ */
+public final class FailureDetector {
+  /** The longest interval between the probes of an endpoint that is in use or kept alive. */
+  public static final Duration KEEP_ALIVE_INTERVAL = Duration.ofMillis(280);
+
+  private static final long KEEP_ALIVE_NANOS = KEEP_ALIVE_INTERVAL.toNanos();
+  private static final long CHECK_NANOS = MILLISECONDS.toNanos(10);
+  private static final long DOWN_CHECK_NANOS = MILLISECONDS.toNanos(50);
+  private static final long PROBE_GRACE_NANOS = MILLISECONDS.toNanos(18);
+
+  /** The connection that a detector monitors. */
+  public interface Target {
+    /**
+     * Sends a request that the endpoint never queues. Runs {@code onReply} if it is answered within
+     * {@code timeoutNanos}.
+     */
+    void sendProbe(long timeoutNanos, Runnable onReply);
+
+    /** Returns whether any call awaits its reply. */
+    boolean hasPendingCalls();
+
+    /** Called after each change of health. */
+    default void onHealthChanged(Health previous, Health current) {}
+
+    /** Called with the new estimate after each answered probe. */
+    default void onRoundTripMeasured(long roundTripNanos) {}
+
+    /**
+     * Called when a probe is answered and an earlier one was not, so pending calls may be lost too.
+     */
+    default void onProbeLost() {}
+  }
+
+  private final Scheduler scheduler;
+  private final Target target;
+  private final long holdNanos;
+  private final long probeTimeoutNanos;
+  private volatile Health health = Health.HEALTHY;
+  private volatile boolean hasReplied;
+  private volatile boolean isIdle = true;
+  private volatile long roundTripNanos;
+  private boolean isKeptAlive;
+  private boolean isSilent;
+  private long silentSinceNanos;
+  private long heardNanos;
+  private long probedNanos;
+  private long lastSampleNanos;
+  private long checkDueNanos;
+  private long sentProbeCount;
+  private long answeredProbeNumber;
+  private boolean isStopped;
+  private @Nullable Timer timer;
+
+  /**
+   * Creates a detector that starts healthy.
+   *
+   * @param holdTime how long a silent endpoint is suspect before it is down
+   * @param probeTimeout the round trip past which the endpoint is of no use to any caller
+   */
+  public FailureDetector(
+      Duration holdTime, Duration probeTimeout, Scheduler scheduler, Target target) {
+    if (holdTime.isNegative()) {
+      throw new IllegalArgumentException("holdTime must not be negative, got " + holdTime);
+    }
+    if (probeTimeout.isNegative() || probeTimeout.isZero()) {
+      throw new IllegalArgumentException("probeTimeout must be positive, got " + probeTimeout);
+    }
+    this.holdNanos = holdTime.toNanos();
+    this.probeTimeoutNanos = probeTimeout.toNanos();
+    this.scheduler = scheduler;
+    this.target = target;
+    this.probedNanos = scheduler.nanoTime();
+    this.heardNanos = probedNanos - holdNanos - KEEP_ALIVE_NANOS;
+  }
+
+  /** Returns the endpoint's health. */
+  public Health getHealth() {
+    return health;
+  }
+
+  /** Returns the time since the first probe of the current silence, or 0 if there is none. */
+  public synchronized long getSilenceNanos() {
+    return isSilent ? scheduler.nanoTime() - silentSinceNanos : 0;
+  }
+
+  /** Returns whether the endpoint is healthy and has no overdue probe. */
+  public boolean isResponsive() {
+    return health == Health.HEALTHY
+        && (hasReplied || getSilenceNanos() < CHECK_NANOS / 2 + 2 * roundTripNanos);
+  }
+
+  /**
+   * Returns the lesser of the last two probes' round trips, so that a pause is not taken for
+   * latency.
+   */
+  public long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Probes now, and from now on keeps the health current while there are no calls. */
+  public void keepAlive() {
+    synchronized (this) {
+      isKeptAlive = true;
+      beginSilence(scheduler.nanoTime());
+    }
+    sendProbe();
+    startChecking();
+  }
+
+  /** Notes that a call was sent. */
+  public void recordCall() {
+    startChecking();
+  }
+
+  /** Notes a reply of any kind. */
+  public void recordReply() {
+    if (!hasReplied) {
+      hasReplied = true;
+    }
+  }
+
+  /** Notes that a connection has opened. */
+  public void recordConnect() {
+    if (health != Health.HEALTHY) {
+      sendProbe();
+    }
+  }
+
+  /** Notes that the connection, or an attempt to open it, has failed. */
+  public void recordDisconnect() {
+    Health previous;
+    synchronized (this) {
+      previous = health;
+      health = Health.DOWN;
+      beginSilence(scheduler.nanoTime());
+    }
+    startChecking();
+    reportHealth(previous, Health.DOWN);
+  }
+
+  /** Stops the timers, for an endpoint that is no longer used. */
+  public synchronized void stop() {
+    isStopped = true;
+    cancelTimer();
+  }
+
+  private void startChecking() {
+    if (!isIdle) {
+      return;
+    }
+    synchronized (this) {
+      if (isIdle) {
+        isIdle = false;
+
+        scheduleCheck(CHECK_NANOS);
+      }
+    }
+  }
+
+  private void scheduleCheck(long delayNanos) {
+    checkDueNanos = scheduler.nanoTime() + delayNanos;
+    replaceTimer(delayNanos, this::checkHealth);
+  }
+
+  private void replaceTimer(long delayNanos, Runnable task) {
+    cancelTimer();
+    timer = isStopped ? null : scheduler.schedule(delayNanos, task);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void checkHealth() {
+    boolean hasPendingCalls = target.hasPendingCalls();
+    Health previous;
+    Health current;
+    boolean isProbeDue;
+    synchronized (this) {
+      timer = null;
+      previous = health;
+      isProbeDue = updateHealth(scheduler.nanoTime());
+      current = health;
+      if (isSilent || hasPendingCalls) {
+        scheduleCheck(current == Health.DOWN ? DOWN_CHECK_NANOS : CHECK_NANOS);
+      } else {
+        isIdle = true;
+        if (isKeptAlive) {
+          replaceTimer(KEEP_ALIVE_NANOS, this::keepAlive);
+        }
+      }
+    }
+    reportHealth(previous, current);
+    if (isProbeDue) {
+      sendProbe();
+    }
+  }
+
+  /** Returns whether a probe is due. */
+  private boolean updateHealth(long nowNanos) {
+    long stallNanos = nowNanos - checkDueNanos;
+    if (stallNanos > CHECK_NANOS / 2) {
+      // While this process was stalled, it could not have heard the endpoint.
+      silentSinceNanos += stallNanos;
+    }
+    if (hasReplied) {
+      hasReplied = false;
+      heardNanos = nowNanos;
+      if (health == Health.HEALTHY) {
+        isSilent = false;
+        return nowNanos - probedNanos >= KEEP_ALIVE_NANOS;
+      }
+    }
+    if (!isSilent) {
+      beginSilence(nowNanos);
+      return true;
+    }
+    long silenceNanos = nowNanos - silentSinceNanos;
+    if (health == Health.HEALTHY && silenceNanos <= PROBE_GRACE_NANOS + 2 * roundTripNanos) {
+      return false;
+    }
+    boolean isHoldOver =
+        silenceNanos > holdNanos || nowNanos - heardNanos > holdNanos + KEEP_ALIVE_NANOS;
+    health = isHoldOver || health == Health.DOWN ? Health.DOWN : Health.SUSPECT;
+    return true;
+  }
+
+  private void beginSilence(long nowNanos) {
+    if (!isSilent) {
+      isSilent = true;
+      silentSinceNanos = nowNanos;
+    }
+  }
+
+  private void sendProbe() {
+    long sentNanos = scheduler.nanoTime();
+    long probeNumber;
+    synchronized (this) {
+      probedNanos = sentNanos;
+      probeNumber = ++sentProbeCount;
+    }
+    target.sendProbe(probeTimeoutNanos, () -> recordProbeReply(probeNumber, sentNanos));
+  }
+
+  private void recordProbeReply(long probeNumber, long sentNanos) {
+    Health previous;
+    boolean isProbeLost;
+    synchronized (this) {
+      heardNanos = scheduler.nanoTime();
+      roundTripNanos = Math.min(heardNanos - sentNanos, lastSampleNanos);
+      lastSampleNanos = heardNanos - sentNanos;
+      isProbeLost = probeNumber > answeredProbeNumber + 1;
+      answeredProbeNumber = Math.max(answeredProbeNumber, probeNumber);
+      hasReplied = true;
+      isSilent = false;
+      previous = health;
+      health = Health.HEALTHY;
+    }
+    target.onRoundTripMeasured(roundTripNanos);
+    reportHealth(previous, Health.HEALTHY);
+    if (isProbeLost) {
+      target.onProbeLost();
+    }
+  }
+
+  private void reportHealth(Health previous, Health current) {
+    if (previous != current) {
+      target.onHealthChanged(previous, current);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.marisol.services.call;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.routing.FailureDetector;
+import dev.marisol.controls.routing.OutlierDetector;
+import java.time.Duration;
+
+/**
+ * The times of the {@code failover} control, for nodes and riders. All follow from the rider's
+ * timeout; see journal/failover.md.
+ */
+public record FailoverTimes(long riderTimeoutNanos) {
+  /** With the keep-alive interval, this stays under the 1 s in which a refusal may be late. */
+  private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(650);
+
+  /** A read that takes much longer is stale on arrival, however long its rider waits. */
+  private static final long MAX_LATENCY_NANOS = SECONDS.toNanos(1);
+
+  /** Shorter delays are ordinary on a busy host. */
+  private static final long MIN_DELAY_NANOS = MILLISECONDS.toNanos(30);
+
+  /**
+   * Returns how long calls wait for a silent node or a new leader before they are refused at once.
+   */
+  public Duration getHoldTime() {
+    return Duration.ofNanos(Math.min(MAX_HOLD_NANOS, riderTimeoutNanos * 2 / 3));
+  }
+
+  public FailureDetector createFailureDetector(Scheduler scheduler, FailureDetector.Target target) {
+    return new FailureDetector(
+        getHoldTime(), Duration.ofNanos(riderTimeoutNanos), scheduler, target);
+  }
+
+  /**
+   * Returns the detector of a tier whose latency counts {@code messageCount} times in one request.
+   */
+  public OutlierDetector createOutlierDetector(int nodeCount, int messageCount, NanoClock clock) {
+    return new OutlierDetector(nodeCount, getLatencyShare(1.0 / (messageCount + 1)), clock);
+  }
+
+  /** Returns {@code share} of the time that a request may take. */
+  public Duration getLatencyShare(double share) {
+    return Duration.ofNanos(
+        Math.max(MIN_DELAY_NANOS, (long) (share * Math.min(MAX_LATENCY_NANOS, riderTimeoutNanos))));
+  }
+}

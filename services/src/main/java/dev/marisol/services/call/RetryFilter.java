@@ -1,0 +1,152 @@
+package dev.marisol.services.call;
+
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.retry.AttemptStatus;
+import dev.marisol.controls.retry.CallAttempt;
+import dev.marisol.controls.retry.RetryExecutor;
+import dev.marisol.controls.retry.RetryableCall;
+import dev.marisol.controls.routing.Health;
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.protocol.StoreMessage.NotLeader;
+import dev.marisol.services.tier.ConcurrencyPool;
+import dev.marisol.services.tier.DeadlinePolicy;
+import dev.marisol.services.tier.Metric;
+import dev.marisol.services.tier.Metrics;
+
+/**
+ * Runs a call on a {@link RetryExecutor}, and reduces its attempts to one reply: an answer, or a
+ * refusal that is true of all of them.
+ *
+ * @param retriesSheds whether a prompt shed is retried like any failure
+ * @param pool bounds attempts, so a retry waits for a slot like a new request
+ */
+record RetryFilter(
+    RetryExecutor executor,
+    boolean retriesSheds,
+    DeadlinePolicy deadlines,
+    ConcurrencyPool pool,
+    EventLoop loop,
+    Metrics metrics)
+    implements CallFilter {
+  private static final long MAX_PROMPT_LAG_NANOS =
+      QueueDelayLimit.DEFAULT.promptShedTime().toNanos();
+
+  static Refusal toRefusal(Message request, CallFailure failure) {
+    return switch (failure) {
+      case NOT_SENT, NO_LOCAL_SOCKET -> Refusal.NOT_FORWARDED;
+      case CONNECTION_LOST, TIMEOUT ->
+          request instanceof BookSeat ? Refusal.OUTCOME_UNKNOWN : Refusal.UNAVAILABLE;
+    };
+  }
+
+  @Override
+  public void filterCall(Call call, ReplyHandler handler, Destination next) {
+    executor.execute(call.context(), new Attempts(call, handler, next));
+  }
+
+  private AttemptStatus classifyRefusal(Refusal refusal) {
+    return switch (refusal) {
+      // A shed that waited through a stall of this node is too late to pass on as a prompt one.
+      case SHED ->
+          retriesSheds || loop.getLagNanos() > MAX_PROMPT_LAG_NANOS
+              ? AttemptStatus.FAILED
+              : AttemptStatus.REJECTED;
+      case STALE, UNAVAILABLE, OUTCOME_UNKNOWN -> AttemptStatus.FAILED;
+      case NOT_FORWARDED -> AttemptStatus.NOT_FORWARDED;
+    };
+  }
+
+  private final class Attempts implements RetryableCall<Message> {
+    private final Call call;
+    private final ReplyHandler handler;
+    private final Destination next;
+    private boolean mayHaveExecuted;
+    private boolean mayHaveReachedStore;
+
+    Attempts(Call call, ReplyHandler handler, Destination next) {
+      this.call = call;
+      this.handler = handler;
+      this.next = next;
+    }
+
+    @Override
+    public void sendAttempt(CallAttempt<Message> attempt) {
+      if (attempt.getIndex() == 0) {
+        next.sendCall(call, new AttemptHandler(attempt));
+        return;
+      }
+      metrics.increment(Metric.RETRIES);
+      Runnable sender =
+          () -> next.sendCall(call.withContext(attempt.getContext()), new AttemptHandler(attempt));
+      if (attempt.isHedge()) {
+        metrics.increment(Metric.HEDGES);
+        sender.run();
+      } else {
+        pool.requeue(sender, () -> attempt.complete(Refusal.SHED, AttemptStatus.REJECTED));
+      }
+    }
+
+    @Override
+    public boolean canRetry(long backoffNanos) {
+      return !deadlines.isExpired(call.context(), loop.nanoTime() + backoffNanos)
+          && next.getHealth() != Health.DOWN;
+    }
+
+    @Override
+    public boolean canHedge() {
+      return !deadlines.isExpired(call.context(), loop.nanoTime())
+          && next.getHealth() == Health.HEALTHY;
+    }
+
+    @Override
+    public void onResult(Message result) {
+      if (mayHaveExecuted && result instanceof Refusal) {
+        handler.onReply(Refusal.OUTCOME_UNKNOWN);
+      } else {
+        handler.onReply(
+            mayHaveReachedStore && result == Refusal.NOT_FORWARDED ? Refusal.UNAVAILABLE : result);
+      }
+    }
+
+    private final class AttemptHandler implements ReplyHandler {
+      private final CallAttempt<Message> attempt;
+
+      AttemptHandler(CallAttempt<Message> attempt) {
+        this.attempt = attempt;
+      }
+
+      @Override
+      public void onReply(Message reply) {
+        if (reply instanceof Refusal refusal) {
+          failAttempt(refusal);
+        } else if (reply instanceof NotLeader) {
+          failAttempt(Refusal.UNAVAILABLE);
+        } else {
+          attempt.complete(reply, AttemptStatus.SUCCEEDED);
+        }
+      }
+
+      @Override
+      public void onFailure(CallFailure failure) {
+        failAttempt(toRefusal(call.request(), failure));
+      }
+
+      @Override
+      public void onEndpointSilent() {
+        attempt.requestHedge();
+        handler.onEndpointSilent();
+      }
+
+      private void failAttempt(Refusal refusal) {
+        mayHaveExecuted |= refusal == Refusal.OUTCOME_UNKNOWN;
+        mayHaveReachedStore |= refusal != Refusal.NOT_FORWARDED;
+        attempt.complete(refusal, classifyRefusal(refusal));
+      }
+    }
+  }
+}
