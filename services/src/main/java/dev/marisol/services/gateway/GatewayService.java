@@ -9,7 +9,6 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.call.CallStacks;
-
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
@@ -46,7 +45,7 @@ public final class GatewayService implements Service {
     this.settings = settings;
     this.loop = environment.loop();
     this.controls = controls;
-this.metrics = controls.calls().getEndpoints().metrics();
+    this.metrics = controls.calls().getEndpoints().metrics();
     this.bookingTier = new BookingTierClient(settings.topology(), controls);
 
     this.advertiser = new CapacityAdvertiser(settings.topology(), environment);
@@ -79,8 +78,6 @@ this.metrics = controls.calls().getEndpoints().metrics();
 
   private void handleRiderRequest(
       RiderRequest request, RequestContext received, Responder responder) {
-
-
 
     long startNanos = received.deadline().getStartNanos();
     long deadlineNanos =
