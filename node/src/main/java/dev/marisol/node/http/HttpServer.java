@@ -86,7 +86,10 @@ public final class HttpServer {
         .pipeline()
         .addLast(
             connection,
-            new CleartextHttp2ServerUpgradeHandler(codec, upgradeHandler, http2),
+            new CleartextHttp2ServerUpgradeHandler(
+                codec,
+                upgradeHandler,
+                new NettyHttp2ServerSession(loop::execute, channel, dispatcher).handler),
             http1);
   }
 }
