@@ -311,7 +311,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     dispatcher.dispatch(request, exchange);
   }
 
-  static Http2Headers createHeaders(Response response) {
+  private static Http2Headers createHeaders(Response response) {
     AsciiString[] namesAndValues = new AsciiString[2 * response.headers().size() + 2];
     int index = 0;
     for (var header : response.headers().entrySet()) {

@@ -86,10 +86,7 @@ public final class HttpServer {
         .pipeline()
         .addLast(
             connection,
-            new CleartextHttp2ServerUpgradeHandler(
-                codec,
-                upgradeHandler,
-                new NettyHttp2ServerSession(loop::execute, channel, dispatcher).handler),
+            new CleartextHttp2ServerUpgradeHandler(codec, upgradeHandler, http2),
             http1);
   }
 }

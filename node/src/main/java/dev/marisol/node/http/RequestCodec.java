@@ -14,7 +14,6 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
-import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.settings.Inventory;
 import io.netty.util.AsciiString;
@@ -27,8 +26,6 @@ final class RequestCodec {
   static final AsciiString TIMEOUT_HEADER = AsciiString.cached("request-timeout-ms");
   static final AsciiString SENT_HEADER = AsciiString.cached("request-sent-ms");
   static final AsciiString RETRY_HEADER = AsciiString.cached("retry-attempt");
-
-  static final String HEALTH_PATH = "/healthz";
 
   private static final String CAPACITY_PATH = "/v1/capacity";
   private static final Pattern KEY_PATH =
@@ -121,8 +118,6 @@ final class RequestCodec {
       return formatKeyPath(read, "bookings/", read.bookingId());
     } else if (message instanceof ReadCapacity) {
       return CAPACITY_PATH;
-    } else if (message instanceof Ping) {
-      return HEALTH_PATH;
     }
     throw new IllegalArgumentException("the rider API has no request for " + message);
   }

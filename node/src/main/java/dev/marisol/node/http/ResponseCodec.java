@@ -16,7 +16,6 @@ import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
-import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.settings.Inventory;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -65,8 +64,6 @@ final class ResponseCodec {
       return decodeProblem(request, statusCode, JsonObject.parse(body, PROBLEM_MEMBERS));
     } else if (request instanceof ReadAvailability read) {
       return decodeAvailability(read, JsonObject.parse(body, AVAILABILITY_MEMBERS));
-    } else if (request instanceof Ping) {
-      return request;
     } else if (request instanceof RiderRequest booking) {
       Outcome outcome = created ? Outcome.CREATED : Outcome.EXISTING;
       return decodeBooking(booking, outcome, JsonObject.parse(body, BOOKING_MEMBERS));

@@ -21,7 +21,6 @@ import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
-import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.InetSocketAddress;
@@ -62,7 +61,6 @@ class RiderHttpClientTest implements ReplyHandler {
             BookingResult.withoutBooking(Outcome.SOLD_OUT)),
         arguments(new ReadBooking(7, "id"), new BookingResult(Outcome.EXISTING, 3, 42)),
         arguments(new ReadBooking(7, "id"), BookingResult.withoutBooking(Outcome.NOT_FOUND)),
-        arguments(new Ping(), new Ping()),
         arguments(new ReadCapacity(), new Capacity(61_000)));
   }
 
