@@ -161,6 +161,9 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
+        forwarded:
+          type: boolean
+          description: Present, and false, if no query reached the store. A resend then needs no Retry-Attempt.
         code:
           type: string
           enum:

@@ -39,17 +39,23 @@ public enum Problem {
   }
 
   public Response createResponse(String detail) {
-    return createResponse(detail, new HashMap<>());
+    return createResponse(detail, json -> {});
+  }
+
+  Response createResponse(String detail, JsonObject.MemberWriter extensions) {
+    return createResponse(detail, extensions, new HashMap<>());
   }
 
   /** Returns the 405 response of a resource that supports {@code allowedMethods}. */
   public static Response rejectMethod(String allowedMethods) {
     return METHOD_NOT_ALLOWED.createResponse(
         "method must be one of " + allowedMethods,
+        json -> {},
         new HashMap<>(Map.of(HttpHeaderNames.ALLOW, allowedMethods)));
   }
 
-  private Response createResponse(String detail, Map<AsciiString, CharSequence> headers) {
+  private Response createResponse(
+      String detail, JsonObject.MemberWriter extensions, Map<AsciiString, CharSequence> headers) {
     HttpResponseStatus status = HttpResponseStatus.valueOf(statusCode);
     headers.put(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE);
     if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
@@ -62,6 +68,7 @@ public enum Problem {
               json.writeNumberField("status", statusCode);
               json.writeStringField("code", getCode());
               json.writeStringField("detail", detail);
+              extensions.writeMembers(json);
             });
     return new Response(status, Map.copyOf(headers), body);
   }

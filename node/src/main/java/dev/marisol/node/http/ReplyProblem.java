@@ -8,13 +8,17 @@ import dev.marisol.services.protocol.Refusal;
 import java.util.List;
 
 /** A protocol reply that the API sends as a problem, with its prebuilt response. */
-record ReplyProblem(Message reply, String code, Response response) {
+record ReplyProblem(Message reply, Response response) {
   static final List<ReplyProblem> ALL =
       List.of(
           create(Refusal.SHED, Problem.SHED, "the chain is overloaded or the deadline has passed"),
           create(Refusal.STALE, Problem.STALE, "the available data exceeds the staleness bound"),
           create(Refusal.UNAVAILABLE, Problem.UNAVAILABLE, "a required node is unreachable"),
-          create(Refusal.NOT_FORWARDED, Problem.UNAVAILABLE, "a required node is unreachable"),
+          new ReplyProblem(
+              Refusal.NOT_FORWARDED,
+              Problem.UNAVAILABLE.createResponse(
+                  "a required node is unreachable",
+                  json -> json.writeBooleanField("forwarded", false))),
           create(
               Refusal.OUTCOME_UNKNOWN,
               Problem.OUTCOME_UNKNOWN,
@@ -31,6 +35,6 @@ record ReplyProblem(Message reply, String code, Response response) {
               "no booking has this booking_id"));
 
   private static ReplyProblem create(Message reply, Problem problem, String detail) {
-    return new ReplyProblem(reply, problem.getCode(), problem.createResponse(detail));
+    return new ReplyProblem(reply, problem.createResponse(detail));
   }
 }

@@ -1,11 +1,9 @@
 package dev.marisol.node.http;
 
 import static dev.marisol.node.http.ProblemException.createMalformed;
-import static java.util.concurrent.TimeUnit.DAYS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.marisol.controls.Deadline;
+import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
@@ -14,9 +12,11 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
+import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.settings.Inventory;
 import io.netty.util.AsciiString;
+import java.time.Duration;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,12 +27,14 @@ final class RequestCodec {
   static final AsciiString SENT_HEADER = AsciiString.cached("request-sent-ms");
   static final AsciiString RETRY_HEADER = AsciiString.cached("retry-attempt");
 
+  static final String HEALTH_PATH = "/healthz";
+
   private static final String CAPACITY_PATH = "/v1/capacity";
   private static final Pattern KEY_PATH =
       Pattern.compile("/v1/trains/([^/]*)/days/([^/]*)/(?:availability|bookings/([^/]*))");
   private static final Pattern BOOKING_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
   private static final Set<String> BOOKING_MEMBERS = Set.of("rider", "seat");
-  private static final long MAX_TIMEOUT_MILLIS = DAYS.toMillis(1);
+  private static final ContextHeaders CONTEXT_HEADERS = new ContextHeaders(Duration.ofDays(1));
 
   /** Makes a send time non-negative whatever the origin of the clock. */
   private static final long SENT_MILLIS_MASK = (1L << 42) - 1;
@@ -91,16 +93,16 @@ final class RequestCodec {
   }
 
   static RequestContext decodeContext(Request request, long startNanos) throws ProblemException {
-    long deadlineNanos = Deadline.NEVER;
-    if (request.timeoutMillis() != null) {
-      long timeoutMillis = parseNumber("Request-Timeout-Ms", request.timeoutMillis());
-      deadlineNanos =
-          startNanos + MILLISECONDS.toNanos(Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS));
+    try {
+      return CONTEXT_HEADERS.readContext(
+          request.timeoutMillis(),
+          request.retryAttempt(),
+          Priority.NORMAL,
+          NanoClock.SYSTEM,
+          startNanos);
+    } catch (IllegalArgumentException exception) {
+      throw createMalformed(String.valueOf(exception.getMessage()));
     }
-    boolean retry =
-        request.retryAttempt() != null && parseNumber("Retry-Attempt", request.retryAttempt()) > 0;
-    return new RequestContext(
-        Deadline.between(NanoClock.SYSTEM, startNanos, deadlineNanos), Priority.NORMAL, retry);
   }
 
   static void requireRead(Request request, String allowedMethods) throws ProblemException {
@@ -118,6 +120,8 @@ final class RequestCodec {
       return formatKeyPath(read, "bookings/", read.bookingId());
     } else if (message instanceof ReadCapacity) {
       return CAPACITY_PATH;
+    } else if (message instanceof Ping) {
+      return HEALTH_PATH;
     }
     throw new IllegalArgumentException("the rider API has no request for " + message);
   }

@@ -3,6 +3,7 @@ package dev.marisol.node.http;
 import static dev.marisol.node.http.ProblemException.createMalformed;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -16,8 +17,10 @@ import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
+import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.settings.Inventory;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Set;
 
@@ -29,7 +32,6 @@ final class ResponseCodec {
   private static final Set<String> BOOKING_MEMBERS =
       Set.of("booking_id", "train", "day", "seat", "rider");
   private static final Set<String> CAPACITY_MEMBERS = Set.of("advertised_capacity");
-  private static final Set<String> PROBLEM_MEMBERS = Set.of("title", "status", "code", "detail");
 
   private final Inventory inventory;
 
@@ -61,9 +63,11 @@ final class ResponseCodec {
   Message decode(Message request, int statusCode, byte[] body) throws ProblemException {
     boolean created = statusCode == CREATED.code() && request instanceof BookSeat;
     if (statusCode != OK.code() && !created) {
-      return decodeProblem(request, statusCode, JsonObject.parse(body, PROBLEM_MEMBERS));
+      return decodeProblem(request, statusCode, body);
     } else if (request instanceof ReadAvailability read) {
       return decodeAvailability(read, JsonObject.parse(body, AVAILABILITY_MEMBERS));
+    } else if (request instanceof Ping) {
+      return request;
     } else if (request instanceof RiderRequest booking) {
       Outcome outcome = created ? Outcome.CREATED : Outcome.EXISTING;
       return decodeBooking(booking, outcome, JsonObject.parse(body, BOOKING_MEMBERS));
@@ -143,18 +147,17 @@ final class ResponseCodec {
     throw new IllegalArgumentException("the rider API has no response for " + reply);
   }
 
-  private static Message decodeProblem(Message request, int statusCode, JsonObject json)
+  private static Message decodeProblem(Message request, int statusCode, byte[] body)
       throws ProblemException {
-    String code = json.getString("code");
     boolean concernsBooking = request instanceof BookSeat || request instanceof ReadBooking;
     for (ReplyProblem problem : ReplyProblem.ALL) {
-      if (problem.code().equals(code)
+      if (Arrays.equals(problem.response().body(), body)
           && problem.response().status().code() == statusCode
           && (concernsBooking || !(problem.reply() instanceof BookingResult))) {
         return problem.reply();
       }
     }
-    throw createMalformed("unexpected code " + code + ": " + json.getString("detail"));
+    throw createMalformed("unexpected body " + new String(body, UTF_8));
   }
 
   private void writeKey(JsonGenerator json, RiderRequest request) throws IOException {

@@ -40,7 +40,7 @@ public final class RiderApi implements HttpHandler {
   @Override
   public void handle(Request request, long startNanos, Consumer<Response> responder) {
     try {
-      if (request.getPath().equals("/healthz")) {
+      if (request.getPath().equals(RequestCodec.HEALTH_PATH)) {
         RequestCodec.requireRead(request, "GET, HEAD");
         responder.accept(HEALTHY);
         return;

@@ -142,7 +142,7 @@ class RiderApiTest {
   void rejectsInvalidTimeout() {
     var response = send("GET", AVAILABILITY_PATH, "", "Request-Timeout-Ms", "1s").join();
     assertProblem(response, 400, "malformed_request");
-    assertThat(response.body()).contains("Request-Timeout-Ms", "1s");
+    assertThat(response.body()).contains("Request-Timeout-Ms must be a non-negative integer");
   }
 
   @Test

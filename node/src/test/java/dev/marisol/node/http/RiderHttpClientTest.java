@@ -21,6 +21,7 @@ import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
+import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.InetSocketAddress;
@@ -50,6 +51,7 @@ class RiderHttpClientTest implements ReplyHandler {
         arguments(READ, new Availability(SeatMap.createEmpty(12).withSold(9), 5_000_000, 0)),
         arguments(READ, Refusal.SHED),
         arguments(READ, Refusal.STALE),
+        arguments(READ, Refusal.NOT_FORWARDED),
         arguments(BOOKING, Refusal.UNAVAILABLE),
         arguments(BOOKING, Refusal.OUTCOME_UNKNOWN),
         arguments(BOOKING, new BookingResult(Outcome.CREATED, 3, 42)),
@@ -92,7 +94,7 @@ class RiderHttpClientTest implements ReplyHandler {
         "200, 0100, 01zz, hexadecimal",
         "200, 'age_ms':0, 'age_ms':-1, age_ms",
         "200, }, ], JSON",
-        "500, {, {, unknown member"
+        "500, {, {, unexpected body"
       })
   void reportsAMalformedReply(int statusCode, String valid, String invalid, String expectedReason)
       throws Exception {
@@ -111,6 +113,12 @@ class RiderHttpClientTest implements ReplyHandler {
         .isInstanceOfSatisfying(
             MalformedReply.class,
             reply -> assertThat(reply.description()).contains(expectedReason));
+  }
+
+  @Test
+  void sendsAPingAsAHealthCheck() throws Exception {
+    sendCalls(new Ping(), 1, TIMEOUT_NANOS);
+    assertThat(outcomes.take()).isEqualTo(new Ping());
   }
 
   @Test
