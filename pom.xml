@@ -20,6 +20,7 @@
     <module>controls-servlet</module>
     <module>controls-grpc</module>
     <module>controls-micrometer</module>
+    <module>controls-caffeine</module>
     <module>runtime</module>
     <module>services</module>
     <module>peers</module>

@@ -31,6 +31,16 @@
     </dependency>
     <dependency>
       <groupId>dev.marisol</groupId>
+      <artifactId>marisol-controls-caffeine</artifactId>
+      <version>0.1.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.lettuce</groupId>
+      <artifactId>lettuce-core</artifactId>
+      <version>7.9.0.RELEASE</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.marisol</groupId>
       <artifactId>marisol-controls-micrometer</artifactId>
       <version>0.1.0</version>
     </dependency>

@@ -33,6 +33,18 @@
     </dependency>
     <dependency>
       <groupId>dev.marisol</groupId>
+      <artifactId>marisol-controls-caffeine</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lettuce</groupId>
+      <artifactId>lettuce-core</artifactId>
+      <version>7.9.0.RELEASE</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.marisol</groupId>
       <artifactId>marisol-controls-micrometer</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -1,5 +1,8 @@
 package dev.marisol.controls.cache;
 
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,26 +34,23 @@ public final class RequestCoalescer<K, V> {
   }
 
   /**
-   * Joins the load in progress for {@code key}, or starts one by calling {@code loader} on this
-   * thread. The loader needs a timeout of its own, not that of its first caller.
+   * Joins the load in progress for {@code key}, or starts one by calling {@code loader} on this thread. The load serves later callers too, so {@code loader} runs with {@link RequestContext#DEFAULT} as the current context, and needs a timeout of its own.
    *
-   * @return the load's result, or a {@link RejectedExecutionException} if it has too many waiters
+   * @return the load's result, or a {@link ShedException} if it has too many waiters
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback passes every outcome to the waiters.
   public CompletableFuture<V> load(K key, Supplier<? extends CompletionStage<V>> loader) {
-    CompletableFuture<V> future = new CompletableFuture<>();
+return joinOrStart(key, () -> { try (RequestContext.Scope unused = RequestContext.DEFAULT.attach()) { return loader.get(); } }); }
+
+/** As {@link #load}, for a {@code loader} that is given its context. */
+CompletableFuture<V> joinOrStart(K key, Supplier<? extends CompletionStage<V>> loader) {
+CompletableFuture<V> future = new CompletableFuture<>();
     Waiter<V> newest =
         newestWaiters.compute(key, (unused, previous) -> addWaiter(previous, future));
     if (newest.future() != future) {
       future.completeExceptionally(
-          new RejectedExecutionException(
-              "a load already has maxWaitersPerKey=" + maxWaitersPerKey + " waiters"));
+          new ShedException(ShedReason.QUEUE_FULL));
     } else if (newest.previous() == null) {
-      try {
-        loader.get().whenComplete((value, failure) -> completeWaiters(key, value, failure));
-      } catch (RuntimeException | Error failure) {
-        completeWaiters(key, null, failure);
-      }
+      Stages.subscribe(Stages.start(loader), value -> completeWaiters(key, value, null), failure -> completeWaiters(key, null, failure));
     }
     return future;
   }

@@ -13,11 +13,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RefillLimiterTest {
   private final ManualClock clock = new ManualClock();
-  private final RefillLimiter limiter = new RefillLimiter(QueueDelayLimit.DEFAULT, clock);
+  private final ReportedBacklog backlog = new ReportedBacklog(clock);
+private final RefillLimiter limiter = new RefillLimiter(QueueDelayLimit.DEFAULT, backlog);
 
   @Test
   void withholdsAllButCriticalCallsUntilAReportLapses() {
-    limiter.recordBacklog(Duration.ofSeconds(1).toNanos());
+    backlog.recordBacklog(Duration.ofSeconds(1).toNanos());
     assertThat(limiter.hasHeadroom(Priority.NORMAL, Deadline.NONE)).isFalse();
     assertThat(limiter.hasHeadroom(Priority.CRITICAL, Deadline.NONE)).isTrue();
 
@@ -37,7 +38,7 @@ class RefillLimiterTest {
       if (limiter.hasHeadroom(Priority.NORMAL, Deadline.NONE)) {
         sentCount++;
         backlogNanos += intervalNanos;
-        limiter.recordBacklog(backlogNanos);
+        backlog.recordBacklog(backlogNanos);
       }
       clock.advance(Duration.ofNanos(intervalNanos / 4));
       backlogNanos = Math.max(0, backlogNanos - intervalNanos / 4);

@@ -1,5 +1,10 @@
 package dev.marisol.controls.cache;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedException;
+import java.time.Duration;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,7 +28,7 @@ class RequestCoalescerTest {
     joinLoad().completeExceptionally(new TimeoutException());
     List<CompletableFuture<String>> waiters = Stream.generate(this::joinLoad).limit(500).toList();
 
-    assertThatThrownBy(joinLoad()::join).hasCauseInstanceOf(RejectedExecutionException.class);
+    assertThatThrownBy(joinLoad()::join).hasCauseInstanceOf(ShedException.class);
     pendingLoad.complete("seats");
 
     assertThat(waiters).allSatisfy(waiter -> assertThat(waiter).isCompletedWithValue("seats"));
@@ -32,7 +37,14 @@ class RequestCoalescerTest {
   }
 
   @Test
-  void failureIsSharedButNotRemembered() {
+void loadDoesNotInheritTheContextOfItsFirstCaller() {
+List<RequestContext> contexts = new ArrayList<>();
+RequestContext.DEFAULT.withDeadline(Deadline.after(Duration.ofMillis(50))).runTask(() -> assertThat(coalescer.load(1, () -> { contexts.add(RequestContext.getCurrent()); return pendingLoad; })).isNotDone());
+
+assertThat(contexts).containsExactly(RequestContext.DEFAULT);
+}
+
+@Test void failureIsSharedButNotRemembered() {
     CompletableFuture<String> thrown =
         coalescer.load(
             1,

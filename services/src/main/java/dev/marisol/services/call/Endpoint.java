@@ -5,6 +5,7 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.cache.RefillLimiter;
+import dev.marisol.controls.cache.ReportedBacklog;
 import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
@@ -30,12 +31,14 @@ public class Endpoint implements Caller, RpcClient.Listener {
   protected final EventLoop loop;
   protected final RpcClient client;
 
+  private final ReportedBacklog backlog;
   private final RefillLimiter limiter;
 
   public Endpoint(Environment environment, int nodeIndex, QueueDelayLimit limit) {
     this.loop = environment.loop();
 
-    this.limiter = new RefillLimiter(limit, loop);
+    this.backlog = new ReportedBacklog(loop);
+    this.limiter = new RefillLimiter(limit, backlog);
     this.client =
         new RpcClient(loop, environment.transport(), environment.random(), nodeIndex, this);
   }
@@ -71,13 +74,12 @@ public class Endpoint implements Caller, RpcClient.Listener {
 
   /** Returns whether the node may have room for a request with {@code context}. */
   public final boolean hasHeadroom(RequestContext context) {
-    return limiter.getBacklogNanos() == 0
-        || limiter.hasHeadroom(context.priority(), context.deadline());
+    return  limiter.hasHeadroom(context.priority(), context.deadline());
   }
 
   /** Returns a lower bound on the backlog that the node last reported. */
   public final long getBacklogNanos() {
-    return limiter.getBacklogNanos();
+    return backlog.getBacklogNanos();
   }
 
   /** Returns whether the node has enough queued work to refuse background work. */
@@ -108,7 +110,7 @@ public class Endpoint implements Caller, RpcClient.Listener {
 
   @Override
   public void onReplyReceived(long backlogNanos) {
-    limiter.recordBacklog(backlogNanos);
+    backlog.recordBacklog(backlogNanos);
   }
 
   private static Message addAge(Message reply, long roundTripNanos) {

@@ -13,15 +13,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DocumentationTest {
   @ParameterizedTest
   @CsvSource({
-    "java, src/test/java/dev/marisol/examples/snippets/SnippetsTest.java",
-    "xml, consumer-pom.xml"
+    "library-cache.md, java, src/test/java/dev/marisol/examples/snippets/CacheSnippetsTest.java",
+"library.md, java, src/test/java/dev/marisol/examples/snippets/SnippetsTest.java",
+    "library.md, xml, consumer-pom.xml"
   })
-  void everyCodeBlockOfTheManualIsInTheBuild(String language, Path sourceFile) throws IOException {
+  void everyCodeBlockOfTheManualIsInTheBuild(String page, String language, Path sourceFile) throws IOException {
     String source = normalizeWhitespace(Files.readString(sourceFile));
 
     List<String> blocks =
         Pattern.compile("```" + language + "(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Path.of("../../docs/library.md")))
+            .matcher(Files.readString(Path.of("../../docs", page)))
             .results()
             .map(match -> normalizeWhitespace(match.group(1)))
             .toList();

@@ -198,28 +198,6 @@ class SnippetsTest {
   }
 
   @Test
-  void cacheFill() {
-    String key = "train-17";
-    CompletableFuture<String> reply = new CompletableFuture<>();
-    Supplier<CompletableFuture<String>> queryStore = () -> reply;
-
-    RequestCoalescer<String, String> coalescer = new RequestCoalescer<>(10_000);
-    RefillLimiter limiter = new RefillLimiter(); // one for each shard
-    CompletableFuture<String> value =
-        coalescer.load(
-            key,
-            () ->
-                limiter.hasHeadroom(Priority.NORMAL, Deadline.NONE)
-                    ? queryStore.get()
-                    : CompletableFuture.failedFuture(new RejectedExecutionException("shed")));
-
-    CompletableFuture<String> joined = coalescer.load(key, CompletableFuture::new);
-    reply.complete("598 seats");
-    assertThat(value).isCompletedWithValue("598 seats");
-    assertThat(joined).isCompletedWithValue("598 seats");
-  }
-
-  @Test
   void metricsAndModes() {
     MeterRegistry registry = new SimpleMeterRegistry();
     WorkerGate gate = new WorkerGate(1);

@@ -1,0 +1,51 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+/**
+ * Reads a value from its source, such as a database.
+ *
+ * @param <K> the key type
+ * @param <V> the value type
+ */
+@FunctionalInterface
+public interface CacheLoader<K, V> {
+  /** A read that blocks its thread. */
+  @FunctionalInterface
+  interface Blocking<K, V> {
+    /** Returns the current value of {@code key}, which must not be null. */
+    V load(K key) throws Exception;
+  }
+
+  /**
+   * Starts a read of {@code key} without blocking. {@code context} is that of the load, which
+   * several callers may share.
+   */
+  CompletionStage<V> load(K key, RequestContext context);
+
+  /**
+   * Returns a loader that runs {@code loader} on {@code executor}, with the load's context as the
+   * current one. A load whose deadline expires in the executor's queue is not run.
+   */
+  static <K, V> CacheLoader<K, V> blocking(Executor executor, Blocking<K, V> loader) {
+    return (key, context) -> {
+      CompletableFuture<V> value = new CompletableFuture<>();
+      executor.execute(
+          () -> {
+            try (RequestContext.Scope unused = context.attach()) {
+              if (context.deadline().isExpired()) {
+                throw new ShedException(ShedReason.DEADLINE_EXPIRED);
+              }
+              value.complete(loader.load(key));
+            } catch (Exception | Error failure) {
+              value.completeExceptionally(failure);
+            }
+          });
+      return value;
+    };
+  }
+}

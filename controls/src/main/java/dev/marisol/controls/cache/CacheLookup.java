@@ -1,0 +1,48 @@
+package dev.marisol.controls.cache;
+
+import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+/**
+ * What a {@link CacheStore} found for a key.
+ *
+ * @param <V> the value type
+ */
+public sealed interface CacheLookup<V> {
+  /** An entry within its TTL. */
+  record Hit<V>(CacheEntry<V> entry) implements CacheLookup<V> {}
+
+  /** An entry past its TTL, which its age may still allow to be served. */
+  record Expired<V>(CacheEntry<V> entry) implements CacheLookup<V> {}
+
+  /** The store has no entry. */
+  record Miss<V>() implements CacheLookup<V> {}
+
+  /**
+   * The store gave no answer.
+   *
+   * @param retry for a store that may only have paused: starts a lookup that waits until the store
+   *     answers or is known to be down
+   * @param isBrief whether the silence is so short that {@code retry} will probably succeed
+   */
+  record Unavailable<V>(@Nullable Supplier<CompletionStage<CacheLookup<V>>> retry, boolean isBrief)
+      implements CacheLookup<V> {
+    /** Creates the result of a store that is not worth waiting for. */
+    public Unavailable() {
+      this(null, false);
+    }
+  }
+
+  /** Returns a {@link Hit} or {@link Expired} by the TTL of {@code entry}, or a miss for null. */
+  static <V> CacheLookup<V> of(@Nullable CacheEntry<V> entry) {
+    if (entry == null) {
+      return new Miss<>();
+    }
+    return entry.ttlNanos() > 0 ? new Hit<>(entry) : new Expired<>(entry);
+  }
+
+  /** Returns the entry of a {@link Hit} or {@link Expired}, and null otherwise. */
+  default @Nullable CacheEntry<V> entry() {
+    return null;
+  }
+}

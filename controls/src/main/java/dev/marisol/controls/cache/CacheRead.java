@@ -1,0 +1,169 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+/** One lookup: the store, then the loader if the store has nothing that may be served. */
+final class CacheRead<K, V> {
+  /** The longest that a caller waits for a refresh while it could have the expired entry. */
+  private static final long MAX_REFRESH_WAIT_NANOS = MILLISECONDS.toNanos(100);
+
+  /** What all reads of one cache share. */
+  record Shared<K, V>(
+      CacheStore<K, V> store,
+      CacheFiller<K, V> filler,
+      StalenessBound bound,
+      Expiry expiry,
+      LoadContexts contexts,
+      Scheduler scheduler,
+      Consumer<CacheEvent> listener) {}
+
+  /** An entry, and whether it came from a store. */
+  record Result<V>(CacheEntry<V> entry, boolean isHit) {
+    CacheEvent toEvent() {
+      return isHit ? CacheEvent.HIT : CacheEvent.MISS;
+    }
+  }
+
+  private final Shared<K, V> shared;
+  private final K key;
+  private final RequestContext callerContext;
+  private final RequestContext context;
+  private final int requestCount;
+  private final boolean isCoalesced;
+  private final CompletableFuture<Result<V>> result = new CompletableFuture<>();
+  private boolean isStarted;
+
+  CacheRead(
+      Shared<K, V> shared, K key, RequestContext callerContext, int requestCount, boolean isCoalesced) {
+    this.shared = shared;
+    this.key = key;
+    this.callerContext = callerContext;
+    this.context = isCoalesced ? shared.contexts().detach(callerContext) : callerContext;
+    this.requestCount = requestCount;
+    this.isCoalesced = isCoalesced;
+  }
+
+  /** Returns, to the thread that created this read, whether it has called {@link #start}. */
+  boolean isStarted() {
+    return isStarted;
+  }
+
+  CompletableFuture<Result<V>> start() {
+    isStarted = true;
+    Stages.subscribe(
+        Stages.start(() -> shared.store().get(key, context)),
+        this::onLookup,
+        result::completeExceptionally);
+    return result;
+  }
+
+  private void onLookup(CacheLookup<V> lookup) {
+    CacheEntry<V> entry = findServable(lookup);
+    if (entry == null) {
+      // A miss counts when it is known, since in a collapse it may never finish.
+      shared.listener().accept(CacheEvent.MISS);
+      if (lookup instanceof CacheLookup.Unavailable<V> silence && silence.retry() != null) {
+        raceStore(silence.retry().get(), silence.isBrief());
+      } else {
+        loadValue(rankLoad(), result::completeExceptionally);
+      }
+    } else if (lookup instanceof CacheLookup.Hit) {
+      finishRead(new Result<>(entry, true));
+    } else {
+      Stages.subscribe(resolveExpired(entry), this::finishRead, result::completeExceptionally);
+    }
+  }
+
+  private @Nullable CacheEntry<V> findServable(CacheLookup<V> lookup) {
+    return shared.expiry() == Expiry.STRICT
+        ? shared.bound().findHit(lookup, context)
+        : shared.bound().findEntry(lookup, context);
+  }
+
+  /**
+   * Takes the first answer of the loader and a silent store. A key that a briefly silent store
+   * probably holds must not displace true misses, so it uses only the source's idle capacity.
+   */
+  private void raceStore(CompletionStage<CacheLookup<V>> retry, boolean isBrief) {
+    CompletableFuture<Boolean> isAnswered = new CompletableFuture<>();
+    Stages.subscribe(
+        retry,
+        lookup -> {
+          CacheEntry<V> entry = findServable(lookup);
+          isAnswered.complete(entry != null && result.complete(new Result<>(entry, true)));
+        },
+        result::completeExceptionally);
+    loadValue(
+        isBrief ? Priority.BACKGROUND : rankLoad(),
+        failure ->
+            Stages.subscribe(
+                isAnswered,
+                answered -> {
+                  if (!answered) {
+                    loadValue(rankLoad(), result::completeExceptionally);
+                  }
+                },
+                result::completeExceptionally));
+  }
+
+  private Priority rankLoad() {
+    return shared.contexts().rankLoad(context.priority(), requestCount);
+  }
+
+  private void loadValue(Priority priority, Consumer<Throwable> onFailure) {
+    Stages.subscribe(
+        shared.filler().fill(key, context.withPriority(priority), isCoalesced),
+        entry -> completeIfFresh(new Result<>(entry, false)),
+        onFailure);
+  }
+
+  /** Returns a new value if a refresh supplies one promptly, and {@code expired} otherwise. */
+  private CompletionStage<Result<V>> resolveExpired(CacheEntry<V> expired) {
+    boolean isDeferred = shared.expiry() == Expiry.DEFERRED;
+    long heldSinceNanos = shared.scheduler().nanoTime();
+    CompletableFuture<Result<V>> choice = new CompletableFuture<>();
+    Runnable serveExpired =
+        () ->
+            choice.complete(
+                new Result<>(expired.plusAge(shared.scheduler().nanoTime() - heldSinceNanos), true));
+    CompletableFuture<CacheEntry<V>> refresh =
+        isDeferred && !shared.filler().isIdle(key)
+            ? null
+            : shared.filler().tryRefresh(key, shared.contexts().detach(callerContext));
+    if (refresh == null || !isDeferred) {
+      serveExpired.run();
+      return choice;
+    }
+    Stages.subscribe(
+        refresh, entry -> choice.complete(new Result<>(entry, false)), failure -> serveExpired.run());
+    long slackNanos =
+        Math.min(
+            callerContext.deadline().getRemainingNanos(),
+            shared.bound().maxNanos() - expired.ageNanos());
+    Stages.runIfIncomplete(
+        choice, shared.scheduler(), Math.min(MAX_REFRESH_WAIT_NANOS, slackNanos / 8), serveExpired);
+    return choice;
+  }
+
+  private void finishRead(Result<V> outcome) {
+    shared.listener().accept(outcome.toEvent());
+    if (outcome.isHit() && outcome.entry().ttlNanos() <= 0) {
+      shared.listener().accept(CacheEvent.EXPIRY_DEFERRED);
+    }
+    completeIfFresh(outcome);
+  }
+
+  private void completeIfFresh(Result<V> outcome) {
+    if (outcome.entry().ageNanos() <= shared.bound().maxNanos()) {
+      result.complete(outcome);
+    } else {
+      result.completeExceptionally(new StaleValueException());
+    }
+  }
+}

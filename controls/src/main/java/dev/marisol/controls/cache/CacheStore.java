@@ -1,0 +1,23 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.RequestContext;
+import java.util.concurrent.CompletionStage;
+/**
+ * Where a {@link LookAsideCache} keeps entries. No method may block, since each can be called on
+ * another store's I/O thread.
+ *
+ * @param <K> the key type
+ * @param <V> the value type
+ */
+public interface CacheStore<K, V> {
+  /** Looks {@code key} up. The caller decides whether the reported age allows an entry's use. */
+  CompletionStage<CacheLookup<V>> get(K key, RequestContext context);
+
+  /** Stores {@code entry}, or drops it. A delay on the way must count toward its age. */
+  void put(K key, CacheEntry<V> entry);
+
+  /** Returns false while the store is known to be unable to keep and serve {@code key}. */
+  default boolean isAvailable(K key) {
+    return true;
+  }
+}

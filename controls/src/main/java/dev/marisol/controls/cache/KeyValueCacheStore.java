@@ -1,0 +1,96 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.RequestContext;
+import java.time.InstantSource;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+/**
+ * A store on a server that maps keys to text, such as Redis or Memcached. Thread-safe if its
+ * functions are.
+ *
+ * <p>The text is {@code CURRENT_AT:EXPIRES_AT:VALUE}, with both times in epoch milliseconds. So an
+ * age is only as exact as the wall clocks of the writing and the reading process agree. Text that
+ * cannot be decoded, or that is dated over 1 s ahead, is a miss, and the next load replaces it.
+ *
+ * @param <K> the key type
+ * @param <V> the value type
+ */
+public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
+  private static final Pattern HEADER = Pattern.compile("([0-9]{1,15}):([0-9]{1,15}):");
+  private static final long MAX_CLOCK_SKEW_MILLIS = 1000;
+
+  private final Function<K, ? extends CompletionStage<@Nullable String>> reader;
+  private final BiConsumer<K, String> writer;
+  private final Function<V, String> encoder;
+  private final Function<String, V> decoder;
+  private final InstantSource wallClock;
+
+  /**
+   * Creates a store on the system's wall clock.
+   *
+   * @param reader starts a read without blocking; its stage completes with null for an absent key
+   * @param writer starts a write without blocking. The server should keep the text for {@code
+   *     maxStaleness}, so that an expired entry can still be served
+   */
+  public KeyValueCacheStore(
+      Function<K, ? extends CompletionStage<@Nullable String>> reader,
+      BiConsumer<K, String> writer,
+      Function<V, String> encoder,
+      Function<String, V> decoder) {
+    this(reader, writer, encoder, decoder, InstantSource.system());
+  }
+
+  /** Creates a store that reads the time from {@code wallClock}. */
+  public KeyValueCacheStore(
+      Function<K, ? extends CompletionStage<@Nullable String>> reader,
+      BiConsumer<K, String> writer,
+      Function<V, String> encoder,
+      Function<String, V> decoder,
+      InstantSource wallClock) {
+    this.reader = reader;
+    this.writer = writer;
+    this.encoder = encoder;
+    this.decoder = decoder;
+    this.wallClock = wallClock;
+  }
+
+  @Override
+  public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
+    return reader.apply(key).thenApply(text -> CacheLookup.of(text == null ? null : parseEntry(text)));
+  }
+
+  @Override
+  public void put(K key, CacheEntry<V> entry) {
+    long nowMillis = wallClock.millis();
+    // The 2 ms cover the truncation of the age here, and of the reader's clock.
+    long currentAtMillis = nowMillis - NANOSECONDS.toMillis(entry.ageNanos()) - 2;
+    long expiresAtMillis = nowMillis + NANOSECONDS.toMillis(entry.ttlNanos());
+    writer.accept(key, currentAtMillis + ":" + expiresAtMillis + ":" + encoder.apply(entry.value()));
+  }
+
+  private @Nullable CacheEntry<V> parseEntry(String text) {
+    Matcher header = HEADER.matcher(text);
+    if (!header.lookingAt()) {
+      return null;
+    }
+    V value;
+    try {
+      value = decoder.apply(text.substring(header.end()));
+    } catch (RuntimeException writtenInAnotherFormat) {
+      return null;
+    }
+    long nowMillis = wallClock.millis();
+    long ageMillis = nowMillis - Long.parseLong(header.group(1));
+    long ttlMillis = Long.parseLong(header.group(2)) - nowMillis;
+    return value == null || ageMillis < -MAX_CLOCK_SKEW_MILLIS
+        ? null
+        : new CacheEntry<>(
+            value, MILLISECONDS.toNanos(Math.max(0, ageMillis)), MILLISECONDS.toNanos(ttlMillis));
+  }
+}

@@ -1,0 +1,113 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+/**
+ * A cache in front of a source that its misses could overload. Concurrent reads of a key share one
+ * lookup, loads are paced by the source's backlog with popular keys first, and an expired entry is
+ * served while the source is busy. No value is ever older than {@code maxStaleness}.
+ *
+ * <p>Thread-safe, if the stores, the loader and the builder's other arguments are. Its work runs on
+ * the threads that call it and that complete their stages, so it can be confined to an event loop.
+ *
+ * @param <K> the key type, with {@code equals} and {@code hashCode}
+ * @param <V> the value type
+ */
+public final class LookAsideCache<K, V> {
+  private static final int MAX_WAITERS_PER_KEY = 65_536;
+
+  private final CacheRead.Shared<K, V> shared;
+  private final @Nullable PopularityEstimator popularity;
+  private final boolean isCoalescing;
+  private final RequestCoalescer<K, CacheRead.Result<V>> reads =
+      new RequestCoalescer<>(MAX_WAITERS_PER_KEY);
+
+  /** Apart, so that a critical read is never shed with the load of an ordinary one. */
+  private final RequestCoalescer<K, CacheRead.Result<V>> criticalReads =
+      new RequestCoalescer<>(MAX_WAITERS_PER_KEY);
+
+  LookAsideCache(
+      CacheRead.Shared<K, V> shared, @Nullable PopularityEstimator popularity, boolean isCoalescing) {
+    this.shared = shared;
+    this.popularity = popularity;
+    this.isCoalescing = isCoalescing;
+  }
+
+  /** Returns a builder of a cache that keeps in {@code store} the values of {@code loader}. */
+  public static <K, V> LookAsideCacheBuilder<K, V> builder(
+      CacheStore<K, V> store, CacheLoader<K, V> loader) {
+    return new LookAsideCacheBuilder<>(store, loader);
+  }
+
+  /**
+   * Returns the value of {@code key}, waiting at most until the deadline of the {@linkplain
+   * RequestContext#getCurrent() current context}. An unchecked exception of the loader is rethrown,
+   * and a checked one is the cause of a {@link CompletionException}.
+   *
+   * @throws ShedException if the source has no room for the load, or no fresh value came in time
+   * @throws CancellationException if the thread is interrupted; its interrupt status stays set
+   */
+  public V get(K key) {
+    RequestContext context = RequestContext.getCurrent();
+    CompletableFuture<CacheEntry<V>> entry = getAsync(key, context);
+try {
+if (entry.isDone()) { return entry.get().value(); }
+try (Permit unused = CurrentPermit.suspend()) { return entry.get(context.deadline().getRemainingNanos(), NANOSECONDS).value(); }
+    } catch (TimeoutException timeout) {
+      throw new ShedException(ShedReason.DEADLINE_EXPIRED);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted while waiting for a cache lookup");
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof RuntimeException unchecked
+          ? unchecked
+          : new CompletionException(failure.getCause());
+    }
+  }
+
+  /**
+   * Looks {@code key} up without blocking. The future fails as {@link #get} does, but it does not
+   * time out at the deadline of {@code context}. Cancelling it affects no other caller.
+   */
+  public CompletableFuture<CacheEntry<V>> getAsync(K key, RequestContext context) {
+    Objects.requireNonNull(key, "key");
+    int requestCount =
+        popularity == null ? LoadContexts.UNCOUNTED : popularity.recordRequest(key.hashCode());
+    CacheRead<K, V> read = new CacheRead<>(shared, key, context, requestCount, isCoalescing);
+    CompletableFuture<CacheRead.Result<V>> result =
+        isCoalescing
+            ? (context.priority().isCritical() ? criticalReads : reads).joinOrStart(key, read::start)
+            : read.start();
+    boolean hasJoined = !read.isStarted();
+    CompletableFuture<CacheEntry<V>> entry = new CompletableFuture<>();
+    Stages.subscribe(
+        result,
+        outcome -> {
+          if (hasJoined) {
+            reportJoinedRead(outcome.toEvent());
+          }
+          entry.complete(outcome.entry());
+        },
+        failure -> {
+          entry.completeExceptionally(failure);
+          if (hasJoined) {
+            reportJoinedRead(CacheEvent.MISS);
+          }
+        });
+    return entry;
+  }
+
+  private void reportJoinedRead(CacheEvent outcome) {
+    shared.listener().accept(CacheEvent.COALESCED);
+    shared.listener().accept(outcome);
+  }
+}

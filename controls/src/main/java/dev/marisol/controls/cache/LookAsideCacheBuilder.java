@@ -1,0 +1,227 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+/**
+ * Configures a {@link LookAsideCache}. Only {@link #ttl(Duration)} and {@link #maxStaleness} are
+ * required. Not thread-safe.
+ *
+ * @param <K> the key type
+ * @param <V> the value type
+ */
+public final class LookAsideCacheBuilder<K, V> {
+  private static final Duration MAX_DURATION = Duration.ofDays(3650);
+  private static final int DEFAULT_EXPECTED_KEY_COUNT = 32_768;
+
+  final CacheLoader<K, V> loader;
+  @Nullable ToLongFunction<? super V> ttlNanos;
+  @Nullable ToLongFunction<? super V> ageNanos;
+  double ttlJitter = 0.15;
+  boolean isPaced = true;
+  @Nullable Function<? super K, ? extends BacklogSource> backlogs;
+  QueueDelayLimit queueDelayLimit = QueueDelayLimit.DEFAULT;
+  Scheduler scheduler = Scheduler.SYSTEM;
+  RandomGenerator random = () -> ThreadLocalRandom.current().nextLong();
+  Consumer<CacheEvent> listener = event -> {};
+
+  private final CacheStore<K, V> store;
+  private @Nullable CacheStore<K, V> fallback;
+  private @Nullable CacheStore<K, V> near; private int touchPeriodHitCount; private @Nullable StalenessBound bound;
+  private Expiry expiry = Expiry.DEFERRED;
+  private boolean isCoalescing = true;
+  private Supplier<@Nullable PopularityEstimator> popularity =
+      () -> new PopularityEstimator(DEFAULT_EXPECTED_KEY_COUNT);
+  private long loadTimeoutNanos = SECONDS.toNanos(10);
+  private OptionalLong storeTimeoutNanos = OptionalLong.of(MILLISECONDS.toNanos(100));
+
+  LookAsideCacheBuilder(CacheStore<K, V> store, CacheLoader<K, V> loader) {
+    this.store = requireNonNull(store, "store");
+    this.loader = requireNonNull(loader, "loader");
+  }
+
+  /** Sets how long after its load an entry is due to be loaded again. */
+  public LookAsideCacheBuilder<K, V> ttl(Duration ttl) {
+    long nanos = toNanos("ttl", ttl);
+    return ttlNanos(value -> nanos);
+  }
+
+  /** Takes the TTL from each loaded value, in place of {@link #ttl(Duration)}. */
+  public LookAsideCacheBuilder<K, V> ttlNanos(ToLongFunction<? super V> ttlNanos) {
+    this.ttlNanos = requireNonNull(ttlNanos, "ttlNanos");
+    return this;
+  }
+
+  /** Sets the share, in [0, 1), by which each TTL varies either way. The default is 0.15. */
+  public LookAsideCacheBuilder<K, V> ttlJitter(double ttlJitter) {
+    if (!(ttlJitter >= 0 && ttlJitter < 1)) {
+      throw new IllegalArgumentException("ttlJitter must be in [0, 1), got " + ttlJitter);
+    }
+    this.ttlJitter = ttlJitter;
+    return this;
+  }
+
+  /**
+   * Sets the age that no returned value exceeds. Unless the store proves entries current by other
+   * means, only the time between the TTL and this bound is available to bridge an overload.
+   */
+  public LookAsideCacheBuilder<K, V> maxStaleness(Duration maxStaleness) {
+    this.bound = new StalenessBound(toNanos("maxStaleness", maxStaleness));
+    return this;
+  }
+
+  /**
+   * Takes the age from each loaded value, for a source that reports it, such as a lagging replica.
+   * By default a value is as old as its load took.
+   */
+  public LookAsideCacheBuilder<K, V> ageNanos(ToLongFunction<? super V> ageNanos) {
+    this.ageNanos = requireNonNull(ageNanos, "ageNanos");
+    return this;
+  }
+
+  /** Sets the treatment of expired entries. The default is {@link Expiry#DEFERRED}. */
+  public LookAsideCacheBuilder<K, V> expiry(Expiry expiry) {
+    this.expiry = requireNonNull(expiry, "expiry");
+    return this;
+  }
+
+  /** Sets an in-process store for the entries that the main store cannot take while it is away. */
+  public LookAsideCacheBuilder<K, V> fallback(CacheStore<K, V> fallback) {
+    this.fallback = requireNonNull(fallback, "fallback");
+    return this;
+  }
+
+  /** Sets a small in-process store that is asked first. It should admit and evict by frequency, so that the most requested keys survive the loss of the main store. */
+public LookAsideCacheBuilder<K, V> nearCache(CacheStore<K, V> near) { this.near = requireNonNull(near, "near"); return this; }
+
+/** Reads each key that the near cache answers from the main store too, in the background, once in every {@code hitCount} hits. A main store that evicts would otherwise take the most requested keys for unused. The default, 0, is never. */
+public LookAsideCacheBuilder<K, V> touchPeriod(int hitCount) {
+if (hitCount < 0) { throw new IllegalArgumentException("hitCount must not be negative, got " + hitCount); }
+this.touchPeriodHitCount = hitCount; return this; }
+
+/** Sets whether concurrent reads of a key share one lookup. The default is true. */
+  public LookAsideCacheBuilder<K, V> coalescing(boolean isCoalescing) {
+    this.isCoalescing = isCoalescing;
+    return this;
+  }
+
+  /**
+   * Sets the timeout of a shared lookup and of a refresh, which should be the longest of the
+   * callers' timeouts. The default is 10 s.
+   */
+  public LookAsideCacheBuilder<K, V> loadTimeout(Duration loadTimeout) {
+    this.loadTimeoutNanos = toNanos("loadTimeout", loadTimeout);
+    return this;
+  }
+
+  /**
+   * Sets how long the main store may take before a lookup goes on without it. After three failures
+   * in a row it is bypassed until it answers a probe. The default is 100 ms.
+   */
+  public LookAsideCacheBuilder<K, V> storeTimeout(Duration storeTimeout) {
+    this.storeTimeoutNanos = OptionalLong.of(toNanos("storeTimeout", storeTimeout));
+    return this;
+  }
+
+  /** Leaves failure detection to a main store that reports {@link CacheLookup.Unavailable}. */
+  public LookAsideCacheBuilder<K, V> withoutStoreTimeout() {
+    this.storeTimeoutNanos = OptionalLong.empty();
+    return this;
+  }
+
+  /** Sets whether loads are withheld while their source has a backlog. The default is true. */
+  public LookAsideCacheBuilder<K, V> pacing(boolean isPaced) {
+    this.isPaced = isPaced;
+    return this;
+  }
+
+  /** Sets the backlog of each key's source. The default is one {@link MeasuredBacklog} for all. */
+  public LookAsideCacheBuilder<K, V> backlog(Function<? super K, ? extends BacklogSource> backlogs) {
+    this.backlogs = requireNonNull(backlogs, "backlogs");
+    return this;
+  }
+
+  /** Sets how much backlog a load may join. The default is {@link QueueDelayLimit#DEFAULT}. */
+  public LookAsideCacheBuilder<K, V> queueDelayLimit(QueueDelayLimit queueDelayLimit) {
+    this.queueDelayLimit = requireNonNull(queueDelayLimit, "queueDelayLimit");
+    return this;
+  }
+
+  /**
+   * Sets the estimator that ranks loads by their key's popularity, or null to keep the callers'
+   * priorities. The default is sized for 32,768 keys.
+   */
+  public LookAsideCacheBuilder<K, V> popularity(@Nullable PopularityEstimator estimator) {
+    this.popularity = () -> estimator;
+    return this;
+  }
+
+  /** Sets the receiver of events, for metrics. It must neither block nor throw. */
+  public LookAsideCacheBuilder<K, V> listener(Consumer<CacheEvent> listener) {
+    this.listener = requireNonNull(listener, "listener");
+    return this;
+  }
+
+  /** Sets the clock and the timers. The default is {@link Scheduler#SYSTEM}. */
+  public LookAsideCacheBuilder<K, V> scheduler(Scheduler scheduler) {
+    this.scheduler = requireNonNull(scheduler, "scheduler");
+    return this;
+  }
+
+  /** Sets the source of jitter. The default is {@link ThreadLocalRandom}. */
+  public LookAsideCacheBuilder<K, V> random(RandomGenerator random) {
+    this.random = requireNonNull(random, "random");
+    return this;
+  }
+
+  /**
+   * Creates the cache.
+   *
+   * @throws IllegalStateException if {@code ttl} or {@code maxStaleness} is not set
+   */
+  public LookAsideCache<K, V> build() {
+    if (ttlNanos == null || bound == null) {
+      throw new IllegalStateException((bound == null ? "maxStaleness" : "ttl") + " must be set");
+    }
+    // From the innermost store outward.
+    CacheStore<K, V> stores = store;
+    if (storeTimeoutNanos.isPresent()) {
+      stores = new TimeoutCacheStore<>(stores, storeTimeoutNanos.getAsLong(), scheduler, listener);
+    }
+    if (fallback != null) {
+      stores = new FailoverCacheStore<>(stores, fallback, bound, scheduler);
+    }
+    if (near != null) { TouchFilter touches = touchPeriodHitCount == 0 ? null : new TouchFilter(touchPeriodHitCount);
+stores = new NearCacheStore<>(near, stores, touches, bound, scheduler); }
+return new LookAsideCache<>(
+        new CacheRead.Shared<>(
+            stores,
+            new CacheFiller<>(this, stores),
+            bound,
+            expiry,
+            new LoadContexts(loadTimeoutNanos, scheduler, random),
+            scheduler,
+            listener),
+        popularity.get(),
+        isCoalescing);
+  }
+
+  private static long toNanos(String name, Duration duration) {
+    if (duration.isNegative() || duration.isZero() || duration.compareTo(MAX_DURATION) > 0) {
+      throw new IllegalArgumentException(
+          name + " must be positive and at most " + MAX_DURATION.toDays() + " days, got " + duration);
+    }
+    return duration.toNanos();
+  }
+}

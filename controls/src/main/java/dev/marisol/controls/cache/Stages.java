@@ -1,0 +1,55 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.Timer;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+/** Callbacks on stages that, unlike {@code whenComplete}, never build a stack trace. */
+final class Stages {
+  private Stages() {}
+
+  /**
+   * Passes the outcome of {@code stage} to {@code onValue} or {@code onFailure}. An exception that
+   * {@code onValue} throws goes to {@code onFailure} too.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to a callback.
+  static <T> void subscribe(
+      CompletionStage<T> stage, Consumer<T> onValue, Consumer<Throwable> onFailure) {
+    stage.handle(
+        (value, failure) -> {
+          if (failure != null) {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : null;
+            onFailure.accept(cause == null ? failure : cause);
+            return null;
+          }
+          try {
+            onValue.accept(value);
+          } catch (RuntimeException | Error thrown) {
+            onFailure.accept(thrown);
+          }
+          return null;
+        });
+  }
+
+  /** Runs {@code task} after {@code delayNanos}, unless {@code future} has completed by then. */
+  static void runIfIncomplete(CompletableFuture<?> future, Scheduler scheduler, long delayNanos, Runnable task) {
+    if (!future.isDone()) {
+      Timer timer = scheduler.schedule(Math.max(0, delayNanos), task);
+      subscribe(future, value -> timer.cancel(), failure -> timer.cancel());
+    }
+  }
+
+  /** Returns the stage that {@code action} starts, or a failed one if it throws. */
+  static <T> CompletionStage<T> start(Supplier<? extends CompletionStage<T>> action) {
+    try {
+      return Objects.requireNonNull(action.get(), "a CompletionStage must not be null");
+    } catch (RuntimeException | Error failure) {
+      return failedFuture(failure);
+    }
+  }
+}

@@ -1,0 +1,317 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.admission.ShedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+class LookAsideCacheTest {
+  private static final Duration TTL = Duration.ofSeconds(10);
+  private static final Duration MAX_STALENESS = Duration.ofSeconds(30);
+
+  private record Load(String key, RequestContext context, long startNanos, CompletableFuture<String> value) {}
+
+  private final ManualClock clock = new ManualClock();
+  private final FakeCacheStore store = new FakeCacheStore(clock);
+  private final FakeCacheStore local = new FakeCacheStore(clock);
+  private final ReportedBacklog backlog = new ReportedBacklog(clock);
+  private final List<Load> loads = new ArrayList<>();
+  private final List<CacheEvent> events = new ArrayList<>();
+  private final LookAsideCacheBuilder<String, String> builder =
+      LookAsideCache.builder(store, this::startLoad)
+          .ttl(TTL)
+          .ttlJitter(0)
+          .maxStaleness(MAX_STALENESS)
+          .backlog(key -> backlog)
+          .scheduler(clock)
+          .random(new SplittableRandom(1))
+          .listener(events::add);
+  private LookAsideCache<String, String> cache;
+
+  @Test
+  void concurrentMissesShareOneLoadAndLaterReadsHit() {
+    List<CompletableFuture<String>> reads = List.of(readKey("a"), readKey("a"));
+    loads.get(0).value().complete("1");
+
+    assertThat(reads).allSatisfy(read -> assertThat(read).isCompletedWithValue("1"));
+    assertThat(readKey("a")).isCompletedWithValue("1");
+    assertThat(loads).hasSize(1);
+    assertThat(events)
+        .containsExactly(CacheEvent.MISS, CacheEvent.COALESCED, CacheEvent.MISS, CacheEvent.HIT);
+  }
+
+  @Test
+  void sharedLoadInheritsNeitherDeadlineNorPriorityOfItsFirstCaller() {
+    builder.popularity(null);
+    RequestContext first =
+        new RequestContext(clock.createDeadline(Duration.ofMillis(50)), Priority.BACKGROUND, true);
+    getCache().getAsync("a", first).cancel(true);
+    CompletableFuture<String> second = readKey("a");
+    clock.advance(Duration.ofSeconds(9));
+
+    RequestContext context = loads.get(0).context();
+    assertThat(context.deadline().isExpired()).isFalse();
+    assertThat(context.priority()).isEqualTo(Priority.NORMAL);
+    assertThat(context.isRetry()).isTrue();
+    loads.get(0).value().complete("1");
+    assertThat(second).isCompletedWithValue("1");
+  }
+
+  @Test
+  void blockingLoaderSeesTheContextOfTheLoad() {
+    LookAsideCache<String, String> blocking =
+        LookAsideCache.builder(
+                store,
+                CacheLoader.blocking(
+                    RequestContext.wrapExecutor(Runnable::run),
+                    key -> "" + RequestContext.getCurrent().deadline().getTimeoutNanos()))
+            .ttl(TTL)
+            .maxStaleness(MAX_STALENESS)
+            .scheduler(clock)
+            .build();
+
+    RequestContext.DEFAULT
+        .withDeadline(clock.createDeadline(Duration.ofMillis(50)))
+        .runTask(() -> assertThat(blocking.get("a")).isEqualTo("10000000000"));
+  }
+
+  @Test
+  void loadThatHangsReleasesItsKeyAndIsStoredIfItEnds() {
+    CompletableFuture<String> read = readKey("a");
+    clock.advance(Duration.ofSeconds(10));
+
+    assertThatThrownBy(() -> read.getNow(null)).hasCauseInstanceOf(ShedException.class);
+    loads.get(0).value().complete("1");
+    assertThat(readKey("a")).isCompletedWithValue("1");
+  }
+
+  @Test
+  void refusesALoadedValueOlderThanTheBound() {
+    builder.maxStaleness(Duration.ofSeconds(1));
+    CompletableFuture<String> read = readKey("a");
+    clock.advance(Duration.ofMillis(1001));
+    loads.get(0).value().complete("1");
+
+    assertThatThrownBy(() -> read.getNow(null)).hasCauseInstanceOf(StaleValueException.class);
+  }
+
+  @Test
+  void servesAnExpiredEntryWithoutALoadOnlyWhileTheSourceIsBusyAndTheBoundHolds() {
+    putExpiredEntry();
+    backlog.recordBacklog(SECONDS.toNanos(60));
+
+    assertThat(readKey("a")).isCompletedWithValue("old");
+    clock.advance(MAX_STALENESS.minus(TTL).plusNanos(1));
+    assertThatThrownBy(() -> getCache().get("a")).isInstanceOf(ShedException.class);
+    assertThat(loads).isEmpty();
+  }
+
+  @Test
+  void waitsBrieflyForARefreshWhichThenContinuesAlone() {
+    putExpiredEntry();
+    CompletableFuture<String> read = readKey("a");
+    assertThat(read).isNotDone();
+    clock.advance(Duration.ofMillis(100));
+
+    assertThat(read).isCompletedWithValue("old");
+    assertThat(readKey("a")).isCompletedWithValue("old");
+    assertThat(loads).extracting(load -> load.context().priority()).containsExactly(Priority.BACKGROUND);
+    loads.get(0).value().complete("new");
+    assertThat(readKey("a")).isCompletedWithValue("new");
+  }
+
+  @Test
+  void staleWhileRevalidateAnswersAtOnceAndRepeatsAFailedRefresh() {
+    builder.expiry(Expiry.STALE_WHILE_REVALIDATE);
+    putExpiredEntry();
+
+    assertThat(readKey("a")).isCompletedWithValue("old");
+    assertThat(readKey("a")).isCompletedWithValue("old");
+    loads.get(0).value().completeExceptionally(new IOException());
+    assertThat(readKey("a")).isCompletedWithValue("old");
+    assertThat(loads).hasSize(2);
+  }
+
+  @Test
+  void strictExpiryPassesTheLoadersFailureOn() {
+    builder.expiry(Expiry.STRICT);
+    putExpiredEntry();
+    CompletableFuture<String> read = readKey("a");
+    loads.get(0).value().completeExceptionally(new IOException());
+
+    assertThatThrownBy(() -> read.getNow(null)).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void scarceLoadsGoToPopularKeysAndCriticalCallers() {
+    PopularityEstimator popularity = new PopularityEstimator(1000);
+    IntStream.range(0, 5000).forEach(index -> popularity.recordRequest("popular".hashCode()));
+    builder.popularity(popularity);
+    backlog.recordBacklog(
+        (long) QueueDelayLimit.DEFAULT.getLimitNanos(Priority.NORMAL, clock.createDeadline(Duration.ofSeconds(10)), 0));
+
+    assertThat(readKey("rare")).isCompletedExceptionally();
+    assertThat(readKey("popular")).isNotDone();
+    assertThat(getCache().getAsync("urgent", RequestContext.DEFAULT.withPriority(Priority.CRITICAL))).isNotDone();
+    assertThat(loads).extracting(Load::key).containsExactly("popular", "urgent");
+  }
+
+  @Test
+  void spreadsTtlsAroundTheConfiguredOne() {
+    builder.ttlJitter(0.15);
+    LongSummaryStatistics ttls = new LongSummaryStatistics();
+    for (int index = 0; index < 500; index++) {
+      assertThat(readKey("key" + index)).isNotDone();
+      loads.get(index).value().complete("1");
+      ttls.accept(NANOSECONDS.toMillis(store.findEntry("key" + index).ttlNanos()));
+    }
+
+    assertThat(ttls.getMin()).isBetween(8_500L, 8_600L);
+    assertThat(ttls.getMax()).isBetween(11_400L, 11_500L);
+  }
+
+  @Test
+  void bypassesASilentStoreAndRefillsItFromTheFallback() {
+    builder.fallback(local);
+    store.override = CompletableFuture::new;
+    List<CompletableFuture<String>> reads = List.of(readKey("a"), readKey("b"), readKey("c"));
+    clock.advance(Duration.ofMillis(100));
+    loads.forEach(load -> load.value().complete("1"));
+
+    assertThat(reads).allSatisfy(read -> assertThat(read).isCompletedWithValue("1"));
+    assertThat(readKey("a")).isCompletedWithValue("1");
+    assertThat(store.getCount).isEqualTo(3);
+
+    store.override = null;
+    clock.advance(Duration.ofMillis(100));
+    assertThat(readKey("a")).isCompletedWithValue("1");
+    assertThat(store.findEntry("a")).isEqualTo(local.findEntry("a"));
+    assertThat(loads).hasSize(3);
+  }
+
+  @Test
+  void readThatTheSourceRefusesWaitsForAPausedStore() {
+    CompletableFuture<CacheLookup<String>> retry = new CompletableFuture<>();
+    store.override = () -> completedFuture(new CacheLookup.Unavailable<>(() -> retry, true));
+    CompletableFuture<String> read = readKey("a");
+    loads.get(0).value().completeExceptionally(new IOException());
+
+    assertThat(loads.get(0).context().priority()).isEqualTo(Priority.BACKGROUND);
+    retry.complete(CacheLookup.of(new CacheEntry<>("1", 0, 1)));
+    assertThat(read).isCompletedWithValue("1");
+  }
+
+  @Test
+void nearCacheKeepsTheExpiryOfTheOriginalAndOutlivesTheMainStore() {
+builder.nearCache(local);
+store.put("a", new CacheEntry<>("old", 5, TTL.toNanos()));
+assertThat(readKey("a")).isCompletedWithValue("old");
+assertThat(local.findEntry("a")).isEqualTo(store.findEntry("a"));
+store.clear();
+
+assertThat(readKey("a")).isCompletedWithValue("old");
+assertThat(store.getCount).isEqualTo(1);
+clock.advance(TTL);
+CompletableFuture<String> read = readKey("a");
+loads.get(0).value().completeExceptionally(new IOException());
+assertThat(read).isCompletedWithValue("old");
+}
+
+@Test
+void nearCacheTouchesTheMainStoreOncePerPeriodAndRestoresItsEntry() {
+builder.nearCache(local).touchPeriod(100);
+local.put("a", new CacheEntry<>("1", 5, TTL.toNanos()));
+IntStream.range(0, 250).forEach(index -> assertThat(readKey("a")).isCompletedWithValue("1"));
+
+assertThat(store.getCount).isEqualTo(3);
+assertThat(store.findEntry("a")).isEqualTo(local.findEntry("a"));
+}
+
+@Test void namesTheInvalidSetting() {
+    assertThatThrownBy(() -> builder.ttl(Duration.ZERO)).hasMessageContainingAll("ttl", "PT0S");
+    assertThatThrownBy(() -> builder.ttlJitter(Double.NaN)).hasMessageContaining("ttlJitter");
+    assertThatThrownBy(() -> LookAsideCache.builder(store, this::startLoad).ttl(TTL).build())
+        .hasMessage("maxStaleness must be set");
+  }
+
+  /** Each value is the time at which its load started. */
+  @RepeatedTest(60)
+  void everyReadEndsAndNoAgeIsUnderstatedUnderRandomFailures(RepetitionInfo repetition) {
+    SplittableRandom random = new SplittableRandom(repetition.getCurrentRepetition());
+FakeCacheStore near = new FakeCacheStore(clock);
+    builder
+        .fallback(local).nearCache(near).touchPeriod(3).ttl(Duration.ofMillis(300))
+        .maxStaleness(Duration.ofSeconds(1))
+        .expiry(Expiry.values()[random.nextInt(3)]);
+    List<CompletableFuture<Boolean>> checks = new ArrayList<>();
+    for (int step = 0; step < 1000; step++) {
+      int action = random.nextInt(50);
+      if (action < 20) {
+        checks.add(
+            getCache()
+                .getAsync("key" + random.nextInt(2), RequestContext.DEFAULT)
+                .handle(
+                    (entry, failure) ->
+                        entry == null
+                            ? failure instanceof ShedException || failure instanceof IOException
+                            : entry.ageNanos() == clock.nanoTime() - Long.parseLong(entry.value())
+                                && entry.ageNanos() <= SECONDS.toNanos(1)));
+      } else if (action < 30 && !loads.isEmpty()) {
+        Load load = loads.remove(random.nextInt(loads.size()));
+        if (action < 27) {
+          load.value().complete("" + load.startNanos());
+        } else {
+          load.value().completeExceptionally(new IOException());
+        }
+      } else if (action == 30) {
+        store.override = random.nextInt(3) == 0 ? CompletableFuture::new : null;
+      } else if (action == 31) { (random.nextBoolean() ? store : near).clear();
+      } else if (action == 32) {
+        backlog.recordBacklog(random.nextLong(SECONDS.toNanos(2)));
+      } else {
+        clock.advance(Duration.ofMillis(random.nextInt(150)));
+      }
+    }
+    clock.advance(Duration.ofSeconds(11));
+
+    assertThat(checks).allSatisfy(check -> assertThat(check).isCompletedWithValue(true));
+  }
+
+  private void putExpiredEntry() {
+    store.put("a", new CacheEntry<>("old", TTL.toNanos(), 0));
+  }
+
+  private CompletableFuture<String> readKey(String key) {
+    return getCache().getAsync(key, RequestContext.DEFAULT).thenApply(CacheEntry::value);
+  }
+
+  private LookAsideCache<String, String> getCache() {
+    if (cache == null) {
+      cache = builder.build();
+    }
+    return cache;
+  }
+
+  private CompletionStage<String> startLoad(String key, RequestContext context) {
+    Load load = new Load(key, context, clock.nanoTime(), new CompletableFuture<>());
+    loads.add(load);
+    return load.value();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LongSummaryStatistics;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Poisson calls to a FIFO pool of workers, paced only by what the caller measures. */
+class MeasuredBacklogTest {
+  private final ManualClock clock = new ManualClock();
+  private final MeasuredBacklog backlog = new MeasuredBacklog(clock);
+  private final RefillLimiter limiter = new RefillLimiter(QueueDelayLimit.DEFAULT, backlog);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final PriorityQueue<Long> freeAtNanos = new PriorityQueue<>();
+  private LongSummaryStatistics waitMillis = new LongSummaryStatistics();
+  private int withheldCount;
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "10, 5", "10, 20", "200, 300"})
+  void withholdsAlmostNothingAtHalfTheCapacity(int workerCount, int serviceMillis) {
+    addWorkers(workerCount);
+    sendCalls(0.5, serviceMillis, 20_000);
+
+    assertThat(withheldCount).isLessThan(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "10, 5", "10, 20", "200, 100"})
+  void keepsTheServerBusyAndItsQueueShortAtFiveTimesTheCapacity(int workerCount, int serviceMillis) {
+    addWorkers(workerCount);
+    sendCalls(0.2, serviceMillis, 1000);
+    sendCalls(5, serviceMillis, 100_000);
+
+    assertThat(waitMillis.getCount()).isGreaterThan(18_000);
+    assertThat(waitMillis.getAverage()).isLessThan(200.0 + 2 * serviceMillis);
+  }
+
+  @Test
+  void adaptsToAServerThatBecomesSlowerWithoutAQueue() {
+    addWorkers(100);
+    sendCalls(0.01, 5, 1000);
+    sendCalls(0.3, 500, 2000);
+    sendCalls(0.3, 500, 2000);
+
+    assertThat(withheldCount).isLessThan(40);
+  }
+
+  @Test
+  void reportsAStallBeforeAnyCallHasEnded() {
+    IntStream.range(0, 10).forEach(index -> backlog.recordStart());
+    clock.advance(Duration.ofSeconds(1));
+
+    assertThat(backlog.getBacklogNanos()).isEqualTo(MILLISECONDS.toNanos(500));
+  }
+
+  private void addWorkers(int workerCount) {
+    freeAtNanos.addAll(Collections.nCopies(workerCount, clock.nanoTime()));
+  }
+
+  private void sendCalls(double utilization, int serviceMillis, int callCount) {
+    waitMillis = new LongSummaryStatistics();
+    withheldCount = 0;
+    double gapNanos = serviceMillis * 1e6 / freeAtNanos.size() / utilization;
+    for (int call = 0; call < callCount; call++) {
+      clock.advance(Duration.ofNanos((long) (gapNanos * random.nextExponential())));
+      if (!limiter.hasHeadroom(Priority.NORMAL, Deadline.NONE)) {
+        withheldCount++;
+        continue;
+      }
+      long waitNanos = Math.max(0, freeAtNanos.remove() - clock.nanoTime());
+      long latencyNanos = waitNanos + (long) (serviceMillis * 1e6 * random.nextDouble(0.5, 1.5));
+      freeAtNanos.add(clock.nanoTime() + latencyNanos);
+      waitMillis.accept(NANOSECONDS.toMillis(waitNanos));
+      backlog.recordStart();
+      clock.schedule(latencyNanos, () -> backlog.recordEnd(latencyNanos, true));
+    }
+  }
+}
