@@ -1,14 +1,15 @@
 package dev.marisol.controls.caffeine;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.CacheLookup;
 import dev.marisol.controls.cache.CacheStore;
 import java.util.concurrent.CompletionStage;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 
 /**
  * An in-process {@link CacheStore} that admits and evicts by frequency. It keeps expired entries
@@ -49,7 +50,8 @@ public final class CaffeineCacheStore<K, V> implements CacheStore<K, V> {
   @Override
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
     Stored<V> stored = entries.getIfPresent(key);
-    return completedFuture(CacheLookup.of(stored == null ? null : stored.getEntryAt(clock.nanoTime())));
+    return completedFuture(
+        CacheLookup.of(stored == null ? null : stored.getEntryAt(clock.nanoTime())));
   }
 
   @Override

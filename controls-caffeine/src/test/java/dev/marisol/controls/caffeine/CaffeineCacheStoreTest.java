@@ -1,5 +1,7 @@
 package dev.marisol.controls.caffeine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.CacheLoader;
@@ -13,10 +15,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class CaffeineCacheStoreTest {
   private final AtomicLong nowNanos = new AtomicLong(-50);
-  private final CaffeineCacheStore<Integer, String> store = new CaffeineCacheStore<>(100, nowNanos::get);
+  private final CaffeineCacheStore<Integer, String> store =
+      new CaffeineCacheStore<>(100, nowNanos::get);
 
   @Test
   void entryAgesAndStaysAvailableAfterItsTtl() {
@@ -64,11 +67,16 @@ class CaffeineCacheStoreTest {
           }
         };
     try {
-      for (Future<Object> result : threads.invokeAll(Collections.nCopies(8, Executors.callable(reader)))) {
+      for (Future<Object> result :
+          threads.invokeAll(Collections.nCopies(8, Executors.callable(reader)))) {
         result.get();
       }
     } finally {
-      threads.shutdown(); } }
+      threads.shutdown();
+    }
+  }
 
-private CacheLookup<String> lookUp(int key) { return store.get(key, RequestContext.DEFAULT).toCompletableFuture().join(); }
+  private CacheLookup<String> lookUp(int key) {
+    return store.get(key, RequestContext.DEFAULT).toCompletableFuture().join();
+  }
 }

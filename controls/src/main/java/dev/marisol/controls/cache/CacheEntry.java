@@ -1,11 +1,12 @@
 package dev.marisol.controls.cache;
 
 import java.util.Objects;
+
 /**
  * A cached value. Both times are as of the moment at which the entry is handed over.
  *
- * @param ageNanos an upper bound on the time since {@code value} was current. It runs from the start
- *     of the load, unless the store has a later proof, such as a change feed
+ * @param ageNanos an upper bound on the time since {@code value} was current. It runs from the
+ *     start of the load, unless the store has a later proof, such as a change feed
  * @param ttlNanos the time until the entry expires; zero or negative once it has
  * @param <V> the value type
  */

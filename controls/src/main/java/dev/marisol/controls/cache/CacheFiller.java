@@ -1,8 +1,11 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.ShedException;
@@ -17,7 +20,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+
 /** Loads keys as fast as their source can bear, and stores the values with a jittered TTL. */
 final class CacheFiller<K, V> {
   private final CacheStore<K, V> store;
@@ -107,9 +110,13 @@ final class CacheFiller<K, V> {
   }
 
   /** An interceptor inside the loader must not find the caller's context on this thread. */
-private CompletionStage<V> startLoad(K key, RequestContext context) { try (RequestContext.Scope unused = context.attach()) { return loader.load(key, context); } }
+  private CompletionStage<V> startLoad(K key, RequestContext context) {
+    try (Scope unused = context.attach()) {
+      return loader.load(key, context);
+    }
+  }
 
-private CacheEntry<V> storeValue(K key, V value, long startNanos) {
+  private CacheEntry<V> storeValue(K key, V value, long startNanos) {
     // Without jitter, a refill would echo one TTL later.
     double factor = ttlJitter == 0 ? 1 : random.nextDouble(1 - ttlJitter, 1 + ttlJitter);
     CacheEntry<V> entry =

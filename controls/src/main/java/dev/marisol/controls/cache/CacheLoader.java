@@ -1,11 +1,13 @@
 package dev.marisol.controls.cache;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+
 /**
  * Reads a value from its source, such as a database.
  *
@@ -36,7 +38,7 @@ public interface CacheLoader<K, V> {
       CompletableFuture<V> value = new CompletableFuture<>();
       executor.execute(
           () -> {
-            try (RequestContext.Scope unused = context.attach()) {
+            try (Scope unused = context.attach()) {
               if (context.deadline().isExpired()) {
                 throw new ShedException(ShedReason.DEADLINE_EXPIRED);
               }

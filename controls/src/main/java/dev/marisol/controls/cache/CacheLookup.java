@@ -3,6 +3,7 @@ package dev.marisol.controls.cache;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a {@link CacheStore} found for a key.
  *

@@ -1,5 +1,7 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
@@ -7,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /** One lookup: the store, then the loader if the store has nothing that may be served. */
 final class CacheRead<K, V> {
   /** The longest that a caller waits for a refresh while it could have the expired entry. */
@@ -40,7 +42,11 @@ final class CacheRead<K, V> {
   private boolean isStarted;
 
   CacheRead(
-      Shared<K, V> shared, K key, RequestContext callerContext, int requestCount, boolean isCoalesced) {
+      Shared<K, V> shared,
+      K key,
+      RequestContext callerContext,
+      int requestCount,
+      boolean isCoalesced) {
     this.shared = shared;
     this.key = key;
     this.callerContext = callerContext;
@@ -131,7 +137,8 @@ final class CacheRead<K, V> {
     Runnable serveExpired =
         () ->
             choice.complete(
-                new Result<>(expired.plusAge(shared.scheduler().nanoTime() - heldSinceNanos), true));
+                new Result<>(
+                    expired.plusAge(shared.scheduler().nanoTime() - heldSinceNanos), true));
     CompletableFuture<CacheEntry<V>> refresh =
         isDeferred && !shared.filler().isIdle(key)
             ? null
@@ -141,7 +148,9 @@ final class CacheRead<K, V> {
       return choice;
     }
     Stages.subscribe(
-        refresh, entry -> choice.complete(new Result<>(entry, false)), failure -> serveExpired.run());
+        refresh,
+        entry -> choice.complete(new Result<>(entry, false)),
+        failure -> serveExpired.run());
     long slackNanos =
         Math.min(
             callerContext.deadline().getRemainingNanos(),

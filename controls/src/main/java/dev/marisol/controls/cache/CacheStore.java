@@ -2,6 +2,7 @@ package dev.marisol.controls.cache;
 
 import dev.marisol.controls.RequestContext;
 import java.util.concurrent.CompletionStage;
+
 /**
  * Where a {@link LookAsideCache} keeps entries. No method may block, since each can be called on
  * another store's I/O thread.

@@ -1,9 +1,11 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import java.util.concurrent.CompletionStage;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * Keeps in a fallback store the entries that the primary store cannot take, and copies them back as
  * the primary misses them. A copy keeps the age and the expiry of its original.
@@ -30,7 +32,8 @@ record FailoverCacheStore<K, V>(
         .thenApply(
             lookup -> {
               CacheEntry<V> hit = bound.findHit(lookup, context);
-              if (hit != null && !(primaryLookup instanceof CacheLookup.Unavailable)
+              if (hit != null
+                  && !(primaryLookup instanceof CacheLookup.Unavailable)
                   && primary.isAvailable(key)) {
                 primary.put(key, hit);
               }

@@ -1,5 +1,8 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.marisol.controls.RequestContext;
 import java.time.InstantSource;
 import java.util.concurrent.CompletionStage;
@@ -8,8 +11,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 /**
  * A store on a server that maps keys to text, such as Redis or Memcached. Thread-safe if its
  * functions are.
@@ -62,7 +64,9 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
 
   @Override
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
-    return reader.apply(key).thenApply(text -> CacheLookup.of(text == null ? null : parseEntry(text)));
+    return reader
+        .apply(key)
+        .thenApply(text -> CacheLookup.of(text == null ? null : parseEntry(text)));
   }
 
   @Override
@@ -71,7 +75,8 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
     // The 2 ms cover the truncation of the age here, and of the reader's clock.
     long currentAtMillis = nowMillis - NANOSECONDS.toMillis(entry.ageNanos()) - 2;
     long expiresAtMillis = nowMillis + NANOSECONDS.toMillis(entry.ttlNanos());
-    writer.accept(key, currentAtMillis + ":" + expiresAtMillis + ":" + encoder.apply(entry.value()));
+    writer.accept(
+        key, currentAtMillis + ":" + expiresAtMillis + ":" + encoder.apply(entry.value()));
   }
 
   private @Nullable CacheEntry<V> parseEntry(String text) {

@@ -5,6 +5,7 @@ import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import java.util.random.RandomGenerator;
+
 /** Gives a load a deadline and a priority that do not depend on which caller came first. */
 record LoadContexts(long timeoutNanos, NanoClock clock, RandomGenerator random) {
   /** The request count of a key whose popularity is not measured. */

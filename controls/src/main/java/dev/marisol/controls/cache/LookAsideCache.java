@@ -1,6 +1,10 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.CurrentPermit;
+import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import java.util.Objects;
@@ -10,7 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 /**
  * A cache in front of a source that its misses could overload. Concurrent reads of a key share one
  * lookup, loads are paced by the source's backlog with popular keys first, and an expired entry is
@@ -36,7 +40,9 @@ public final class LookAsideCache<K, V> {
       new RequestCoalescer<>(MAX_WAITERS_PER_KEY);
 
   LookAsideCache(
-      CacheRead.Shared<K, V> shared, @Nullable PopularityEstimator popularity, boolean isCoalescing) {
+      CacheRead.Shared<K, V> shared,
+      @Nullable PopularityEstimator popularity,
+      boolean isCoalescing) {
     this.shared = shared;
     this.popularity = popularity;
     this.isCoalescing = isCoalescing;
@@ -59,9 +65,13 @@ public final class LookAsideCache<K, V> {
   public V get(K key) {
     RequestContext context = RequestContext.getCurrent();
     CompletableFuture<CacheEntry<V>> entry = getAsync(key, context);
-try {
-if (entry.isDone()) { return entry.get().value(); }
-try (Permit unused = CurrentPermit.suspend()) { return entry.get(context.deadline().getRemainingNanos(), NANOSECONDS).value(); }
+    try {
+      if (entry.isDone()) {
+        return entry.get().value();
+      }
+      try (Permit unused = CurrentPermit.suspend()) {
+        return entry.get(context.deadline().getRemainingNanos(), NANOSECONDS).value();
+      }
     } catch (TimeoutException timeout) {
       throw new ShedException(ShedReason.DEADLINE_EXPIRED);
     } catch (InterruptedException interrupt) {
@@ -85,7 +95,8 @@ try (Permit unused = CurrentPermit.suspend()) { return entry.get(context.deadlin
     CacheRead<K, V> read = new CacheRead<>(shared, key, context, requestCount, isCoalescing);
     CompletableFuture<CacheRead.Result<V>> result =
         isCoalescing
-            ? (context.priority().isCritical() ? criticalReads : reads).joinOrStart(key, read::start)
+            ? (context.priority().isCritical() ? criticalReads : reads)
+                .joinOrStart(key, read::start)
             : read.start();
     boolean hasJoined = !read.isStarted();
     CompletableFuture<CacheEntry<V>> entry = new CompletableFuture<>();

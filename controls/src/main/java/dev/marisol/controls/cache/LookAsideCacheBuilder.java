@@ -1,5 +1,9 @@
 package dev.marisol.controls.cache;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import java.time.Duration;
@@ -11,9 +15,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * Configures a {@link LookAsideCache}. Only {@link #ttl(Duration)} and {@link #maxStaleness} are
  * required. Not thread-safe.
@@ -38,7 +40,9 @@ public final class LookAsideCacheBuilder<K, V> {
 
   private final CacheStore<K, V> store;
   private @Nullable CacheStore<K, V> fallback;
-  private @Nullable CacheStore<K, V> near; private int touchPeriodHitCount; private @Nullable StalenessBound bound;
+  private @Nullable CacheStore<K, V> near;
+  private int touchPeriodHitCount;
+  private @Nullable StalenessBound bound;
   private Expiry expiry = Expiry.DEFERRED;
   private boolean isCoalescing = true;
   private Supplier<@Nullable PopularityEstimator> popularity =
@@ -102,15 +106,29 @@ public final class LookAsideCacheBuilder<K, V> {
     return this;
   }
 
-  /** Sets a small in-process store that is asked first. It should admit and evict by frequency, so that the most requested keys survive the loss of the main store. */
-public LookAsideCacheBuilder<K, V> nearCache(CacheStore<K, V> near) { this.near = requireNonNull(near, "near"); return this; }
+  /**
+   * Sets a small in-process store that is asked first. It should admit and evict by frequency, so
+   * that the most requested keys survive the loss of the main store.
+   */
+  public LookAsideCacheBuilder<K, V> nearCache(CacheStore<K, V> near) {
+    this.near = requireNonNull(near, "near");
+    return this;
+  }
 
-/** Reads each key that the near cache answers from the main store too, in the background, once in every {@code hitCount} hits. A main store that evicts would otherwise take the most requested keys for unused. The default, 0, is never. */
-public LookAsideCacheBuilder<K, V> touchPeriod(int hitCount) {
-if (hitCount < 0) { throw new IllegalArgumentException("hitCount must not be negative, got " + hitCount); }
-this.touchPeriodHitCount = hitCount; return this; }
+  /**
+   * Reads each key that the near cache answers from the main store too, in the background, once in
+   * every {@code hitCount} hits. A main store that evicts would otherwise take the most requested
+   * keys for unused. The default, 0, is never.
+   */
+  public LookAsideCacheBuilder<K, V> touchPeriod(int hitCount) {
+    if (hitCount < 0) {
+      throw new IllegalArgumentException("hitCount must not be negative, got " + hitCount);
+    }
+    this.touchPeriodHitCount = hitCount;
+    return this;
+  }
 
-/** Sets whether concurrent reads of a key share one lookup. The default is true. */
+  /** Sets whether concurrent reads of a key share one lookup. The default is true. */
   public LookAsideCacheBuilder<K, V> coalescing(boolean isCoalescing) {
     this.isCoalescing = isCoalescing;
     return this;
@@ -147,7 +165,8 @@ this.touchPeriodHitCount = hitCount; return this; }
   }
 
   /** Sets the backlog of each key's source. The default is one {@link MeasuredBacklog} for all. */
-  public LookAsideCacheBuilder<K, V> backlog(Function<? super K, ? extends BacklogSource> backlogs) {
+  public LookAsideCacheBuilder<K, V> backlog(
+      Function<? super K, ? extends BacklogSource> backlogs) {
     this.backlogs = requireNonNull(backlogs, "backlogs");
     return this;
   }
@@ -202,9 +221,11 @@ this.touchPeriodHitCount = hitCount; return this; }
     if (fallback != null) {
       stores = new FailoverCacheStore<>(stores, fallback, bound, scheduler);
     }
-    if (near != null) { TouchFilter touches = touchPeriodHitCount == 0 ? null : new TouchFilter(touchPeriodHitCount);
-stores = new NearCacheStore<>(near, stores, touches, bound, scheduler); }
-return new LookAsideCache<>(
+    if (near != null) {
+      TouchFilter touches = touchPeriodHitCount == 0 ? null : new TouchFilter(touchPeriodHitCount);
+      stores = new NearCacheStore<>(near, stores, touches, bound, scheduler);
+    }
+    return new LookAsideCache<>(
         new CacheRead.Shared<>(
             stores,
             new CacheFiller<>(this, stores),
@@ -220,7 +241,11 @@ return new LookAsideCache<>(
   private static long toNanos(String name, Duration duration) {
     if (duration.isNegative() || duration.isZero() || duration.compareTo(MAX_DURATION) > 0) {
       throw new IllegalArgumentException(
-          name + " must be positive and at most " + MAX_DURATION.toDays() + " days, got " + duration);
+          name
+              + " must be positive and at most "
+              + MAX_DURATION.toDays()
+              + " days, got "
+              + duration);
     }
     return duration.toNanos();
   }

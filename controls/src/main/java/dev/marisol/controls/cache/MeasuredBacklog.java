@@ -1,13 +1,15 @@
 package dev.marisol.controls.cache;
 
 import dev.marisol.controls.NanoClock;
+
 /**
  * The backlog of a server that reports none, estimated from this process's own calls. Thread-safe.
  *
  * <p>By Little's law, a new call takes {@code calls in flight * time between completions}. The
- * backlog is the excess of that over twice the unloaded latency, which leaves room for random arrivals and for growth. The estimate rises with each call that
- * starts, so it bounds a burst before any slow reply has arrived. The unloaded latency is the lowest
- * smoothed latency seen, and follows the calls that start on a nearly idle server.
+ * backlog is the excess of that over twice the unloaded latency, which leaves room for random
+ * arrivals and for growth. The estimate rises with each call that starts, so it bounds a burst
+ * before any slow reply has arrived. The unloaded latency is the lowest smoothed latency seen, and
+ * follows the calls that start on a nearly idle server.
  */
 public final class MeasuredBacklog implements BacklogSource {
   /** Fewer calls than this are no backlog, so a few slow queries never block the measurement. */
@@ -22,9 +24,9 @@ public final class MeasuredBacklog implements BacklogSource {
   private long queuedAtNanos;
   private double intervalNanos;
   private double latencyNanos;
-  
-/** Until a call has ended, a slow server cannot be told from a stalled one. */
-private double unloadedLatencyNanos = 250e6;
+
+  /** Until a call has ended, a slow server cannot be told from a stalled one. */
+  private double unloadedLatencyNanos = 250e6;
 
   /** Creates a source that has measured nothing yet. */
   public MeasuredBacklog(NanoClock clock) {
@@ -59,15 +61,19 @@ private double unloadedLatencyNanos = 250e6;
       return;
     }
     sampleCount = Math.min(sampleCount + 1, SMOOTHING_COUNT);
-    if (sampleCount > 1) { intervalNanos += ((double) (nowNanos - progressAtNanos) - intervalNanos) / SMOOTHING_COUNT; }
+    if (sampleCount > 1) {
+      intervalNanos += ((double) (nowNanos - progressAtNanos) - intervalNanos) / SMOOTHING_COUNT;
+    }
     latencyNanos += ((double) callLatencyNanos - latencyNanos) / sampleCount;
     progressAtNanos = nowNanos;
     if (sampleCount == 1) {
       unloadedLatencyNanos = latencyNanos;
     } else if (nowNanos - queuedAtNanos >= callLatencyNanos) {
       // A gradual rise would stop as soon as it admitted one call more than MIN_CONCURRENCY.
-unloadedLatencyNanos = Math.max(unloadedLatencyNanos, Math.min((double) callLatencyNanos, 4 * unloadedLatencyNanos));
-latencyNanos = Math.max(latencyNanos, unloadedLatencyNanos);
+      unloadedLatencyNanos =
+          Math.max(
+              unloadedLatencyNanos, Math.min((double) callLatencyNanos, 4 * unloadedLatencyNanos));
+      latencyNanos = Math.max(latencyNanos, unloadedLatencyNanos);
     }
     unloadedLatencyNanos = Math.min(unloadedLatencyNanos, latencyNanos);
   }

@@ -1,10 +1,12 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * Answers from a small in-process store what it can, and from the main store the rest. Every entry
  * that passes is offered to {@code near}, whose admission policy keeps the most requested. A copy
@@ -13,7 +15,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
  * @param touches selects the hits that are also reported to {@code main}, or null for none
  */
 record NearCacheStore<K, V>(
-    CacheStore<K, V> near, CacheStore<K, V> main, @Nullable TouchFilter touches, StalenessBound bound, NanoClock clock)
+    CacheStore<K, V> near,
+    CacheStore<K, V> main,
+    @Nullable TouchFilter touches,
+    StalenessBound bound,
+    NanoClock clock)
     implements CacheStore<K, V> {
   @Override
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
@@ -36,7 +42,8 @@ record NearCacheStore<K, V>(
     main.put(key, entry);
   }
 
-  private CompletionStage<CacheLookup<V>> readMain(K key, RequestContext context, HeldLookup<V> copy) {
+  private CompletionStage<CacheLookup<V>> readMain(
+      K key, RequestContext context, HeldLookup<V> copy) {
     return main.get(key, context)
         .thenApply(
             lookup -> {

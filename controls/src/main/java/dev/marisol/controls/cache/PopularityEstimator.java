@@ -37,7 +37,7 @@ public final class PopularityEstimator {
   /** Counts one request for the key with {@code keyHash}, and returns its count, from 1 to 127. */
   public int recordRequest(int keyHash) {
     long hash = mixBits(keyHash);
-int firstIndex = (int) (hash >>> 32) & (counters.length - 1);
+    int firstIndex = (int) (hash >>> 32) & (counters.length - 1);
     int secondIndex = firstIndex ^ (((int) (hash >>> 26) & LINE_MASK) | 1);
     int count = Math.min(MAX_COUNT, Math.min(counters[firstIndex], counters[secondIndex]) + 1);
     counters[firstIndex] = (byte) Math.max(counters[firstIndex], count);
@@ -51,10 +51,13 @@ int firstIndex = (int) (hash >>> 32) & (counters.length - 1);
     return count;
   }
 
-  static long mixBits(long value) { long hash = (value + 1) * 0x9E3779B97F4A7C15L; return (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L; }
+  static long mixBits(long value) {
+    long hash = (value + 1) * 0x9E3779B97F4A7C15L;
+    return (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
+  }
 
-/**
- * Returns the priority of a fill for a key with {@code count} requests, on a logarithmic scale.
+  /**
+   * Returns the priority of a fill for a key with {@code count} requests, on a logarithmic scale.
    */
   public static Priority toPriority(int count) {
     return Priority.ofRank(Math.log(count) / Math.log(MAX_COUNT));

@@ -3,6 +3,7 @@ package dev.marisol.controls.cache;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.QueueDelayLimit;
+
 /**
  * Paces the calls to one server, such as cache fills to one shard: a call is withheld while the
  * server's backlog exceeds the limit for its priority. Thread-safe if {@code backlog} is.

@@ -1,6 +1,7 @@
 package dev.marisol.controls.cache;
 
 import dev.marisol.controls.NanoClock;
+
 /**
  * The backlog that a server reports in its replies. Thread-safe.
  *

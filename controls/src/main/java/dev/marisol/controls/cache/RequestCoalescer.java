@@ -1,13 +1,13 @@
 package dev.marisol.controls.cache;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,23 +34,34 @@ public final class RequestCoalescer<K, V> {
   }
 
   /**
-   * Joins the load in progress for {@code key}, or starts one by calling {@code loader} on this thread. The load serves later callers too, so {@code loader} runs with {@link RequestContext#DEFAULT} as the current context, and needs a timeout of its own.
+   * Joins the load in progress for {@code key}, or starts one by calling {@code loader} on this
+   * thread. The load serves later callers too, so {@code loader} runs with {@link
+   * RequestContext#DEFAULT} as the current context, and needs a timeout of its own.
    *
    * @return the load's result, or a {@link ShedException} if it has too many waiters
    */
   public CompletableFuture<V> load(K key, Supplier<? extends CompletionStage<V>> loader) {
-return joinOrStart(key, () -> { try (RequestContext.Scope unused = RequestContext.DEFAULT.attach()) { return loader.get(); } }); }
+    return joinOrStart(
+        key,
+        () -> {
+          try (Scope unused = RequestContext.DEFAULT.attach()) {
+            return loader.get();
+          }
+        });
+  }
 
-/** As {@link #load}, for a {@code loader} that is given its context. */
-CompletableFuture<V> joinOrStart(K key, Supplier<? extends CompletionStage<V>> loader) {
-CompletableFuture<V> future = new CompletableFuture<>();
+  /** As {@link #load}, for a {@code loader} that is given its context. */
+  CompletableFuture<V> joinOrStart(K key, Supplier<? extends CompletionStage<V>> loader) {
+    CompletableFuture<V> future = new CompletableFuture<>();
     Waiter<V> newest =
         newestWaiters.compute(key, (unused, previous) -> addWaiter(previous, future));
     if (newest.future() != future) {
-      future.completeExceptionally(
-          new ShedException(ShedReason.QUEUE_FULL));
+      future.completeExceptionally(new ShedException(ShedReason.QUEUE_FULL));
     } else if (newest.previous() == null) {
-      Stages.subscribe(Stages.start(loader), value -> completeWaiters(key, value, null), failure -> completeWaiters(key, null, failure));
+      Stages.subscribe(
+          Stages.start(loader),
+          value -> completeWaiters(key, value, null),
+          failure -> completeWaiters(key, null, failure));
     }
     return future;
   }

@@ -1,5 +1,7 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
 import java.util.Objects;
@@ -8,7 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+
 /** Callbacks on stages that, unlike {@code whenComplete}, never build a stack trace. */
 final class Stages {
   private Stages() {}
@@ -37,7 +39,8 @@ final class Stages {
   }
 
   /** Runs {@code task} after {@code delayNanos}, unless {@code future} has completed by then. */
-  static void runIfIncomplete(CompletableFuture<?> future, Scheduler scheduler, long delayNanos, Runnable task) {
+  static void runIfIncomplete(
+      CompletableFuture<?> future, Scheduler scheduler, long delayNanos, Runnable task) {
     if (!future.isDone()) {
       Timer timer = scheduler.schedule(Math.max(0, delayNanos), task);
       subscribe(future, value -> timer.cancel(), failure -> timer.cancel());

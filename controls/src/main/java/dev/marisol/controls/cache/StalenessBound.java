@@ -2,6 +2,7 @@ package dev.marisol.controls.cache;
 
 import dev.marisol.controls.RequestContext;
 import org.jspecify.annotations.Nullable;
+
 /** Decides whether an entry will still be within {@code maxNanos} when it reaches the client. */
 record StalenessBound(long maxNanos) {
   /** The client adds its round trip, and the way back may take as long as the way here. */

@@ -1,5 +1,7 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import java.time.Duration;
@@ -9,7 +11,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * Turns the failures and the silence of a store into {@link CacheLookup.Unavailable}. After several
  * in a row the store is bypassed, except for one lookup per timeout, until it answers again.
@@ -25,7 +27,10 @@ final class TimeoutCacheStore<K, V> implements CacheStore<K, V> {
   private final AtomicLong probeDueNanos = new AtomicLong();
 
   TimeoutCacheStore(
-      CacheStore<K, V> store, long timeoutNanos, Scheduler scheduler, Consumer<CacheEvent> listener) {
+      CacheStore<K, V> store,
+      long timeoutNanos,
+      Scheduler scheduler,
+      Consumer<CacheEvent> listener) {
     this.store = store;
     this.timeoutNanos = timeoutNanos;
     this.scheduler = scheduler;
@@ -46,7 +51,8 @@ final class TimeoutCacheStore<K, V> implements CacheStore<K, V> {
         timeoutNanos,
         () ->
             reply.completeExceptionally(
-                new TimeoutException("no reply within storeTimeout=" + Duration.ofNanos(timeoutNanos))));
+                new TimeoutException(
+                    "no reply within storeTimeout=" + Duration.ofNanos(timeoutNanos))));
     return reply.handle(
         (lookup, failure) -> {
           if (failure != null) {
@@ -83,7 +89,8 @@ final class TimeoutCacheStore<K, V> implements CacheStore<K, V> {
   private boolean tryAcquireProbe() {
     long nowNanos = scheduler.nanoTime();
     long dueNanos = probeDueNanos.get();
-    return nowNanos - dueNanos >= 0 && probeDueNanos.compareAndSet(dueNanos, nowNanos + timeoutNanos);
+    return nowNanos - dueNanos >= 0
+        && probeDueNanos.compareAndSet(dueNanos, nowNanos + timeoutNanos);
   }
 
   private void recordFailure(Throwable failure) {

@@ -1,6 +1,7 @@
 package dev.marisol.controls.cache;
 
 import java.util.Arrays;
+
 /**
  * Selects the first read of each key in each period. Thread-safe: a race or a hash collision costs
  * one selection, and the hash changes with the period.

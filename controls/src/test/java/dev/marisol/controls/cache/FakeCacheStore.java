@@ -1,12 +1,14 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /** A map on a manual clock, whose lookups a test can replace. */
 final class FakeCacheStore implements CacheStore<String, String> {
   private final NanoClock clock;

@@ -1,5 +1,11 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
@@ -17,16 +23,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class LookAsideCacheTest {
   private static final Duration TTL = Duration.ofSeconds(10);
   private static final Duration MAX_STALENESS = Duration.ofSeconds(30);
 
-  private record Load(String key, RequestContext context, long startNanos, CompletableFuture<String> value) {}
+  private record Load(
+      String key, RequestContext context, long startNanos, CompletableFuture<String> value) {}
 
   private final ManualClock clock = new ManualClock();
   private final FakeCacheStore store = new FakeCacheStore(clock);
@@ -132,7 +135,9 @@ class LookAsideCacheTest {
 
     assertThat(read).isCompletedWithValue("old");
     assertThat(readKey("a")).isCompletedWithValue("old");
-    assertThat(loads).extracting(load -> load.context().priority()).containsExactly(Priority.BACKGROUND);
+    assertThat(loads)
+        .extracting(load -> load.context().priority())
+        .containsExactly(Priority.BACKGROUND);
     loads.get(0).value().complete("new");
     assertThat(readKey("a")).isCompletedWithValue("new");
   }
@@ -165,11 +170,15 @@ class LookAsideCacheTest {
     IntStream.range(0, 5000).forEach(index -> popularity.recordRequest("popular".hashCode()));
     builder.popularity(popularity);
     backlog.recordBacklog(
-        (long) QueueDelayLimit.DEFAULT.getLimitNanos(Priority.NORMAL, clock.createDeadline(Duration.ofSeconds(10)), 0));
+        (long)
+            QueueDelayLimit.DEFAULT.getLimitNanos(
+                Priority.NORMAL, clock.createDeadline(Duration.ofSeconds(10)), 0));
 
     assertThat(readKey("rare")).isCompletedExceptionally();
     assertThat(readKey("popular")).isNotDone();
-    assertThat(getCache().getAsync("urgent", RequestContext.DEFAULT.withPriority(Priority.CRITICAL))).isNotDone();
+    assertThat(
+            getCache().getAsync("urgent", RequestContext.DEFAULT.withPriority(Priority.CRITICAL)))
+        .isNotDone();
     assertThat(loads).extracting(Load::key).containsExactly("popular", "urgent");
   }
 
@@ -219,32 +228,33 @@ class LookAsideCacheTest {
   }
 
   @Test
-void nearCacheKeepsTheExpiryOfTheOriginalAndOutlivesTheMainStore() {
-builder.nearCache(local);
-store.put("a", new CacheEntry<>("old", 5, TTL.toNanos()));
-assertThat(readKey("a")).isCompletedWithValue("old");
-assertThat(local.findEntry("a")).isEqualTo(store.findEntry("a"));
-store.clear();
+  void nearCacheKeepsTheExpiryOfTheOriginalAndOutlivesTheMainStore() {
+    builder.nearCache(local);
+    store.put("a", new CacheEntry<>("old", 5, TTL.toNanos()));
+    assertThat(readKey("a")).isCompletedWithValue("old");
+    assertThat(local.findEntry("a")).isEqualTo(store.findEntry("a"));
+    store.clear();
 
-assertThat(readKey("a")).isCompletedWithValue("old");
-assertThat(store.getCount).isEqualTo(1);
-clock.advance(TTL);
-CompletableFuture<String> read = readKey("a");
-loads.get(0).value().completeExceptionally(new IOException());
-assertThat(read).isCompletedWithValue("old");
-}
+    assertThat(readKey("a")).isCompletedWithValue("old");
+    assertThat(store.getCount).isEqualTo(1);
+    clock.advance(TTL);
+    CompletableFuture<String> read = readKey("a");
+    loads.get(0).value().completeExceptionally(new IOException());
+    assertThat(read).isCompletedWithValue("old");
+  }
 
-@Test
-void nearCacheTouchesTheMainStoreOncePerPeriodAndRestoresItsEntry() {
-builder.nearCache(local).touchPeriod(100);
-local.put("a", new CacheEntry<>("1", 5, TTL.toNanos()));
-IntStream.range(0, 250).forEach(index -> assertThat(readKey("a")).isCompletedWithValue("1"));
+  @Test
+  void nearCacheTouchesTheMainStoreOncePerPeriodAndRestoresItsEntry() {
+    builder.nearCache(local).touchPeriod(100);
+    local.put("a", new CacheEntry<>("1", 5, TTL.toNanos()));
+    IntStream.range(0, 250).forEach(index -> assertThat(readKey("a")).isCompletedWithValue("1"));
 
-assertThat(store.getCount).isEqualTo(3);
-assertThat(store.findEntry("a")).isEqualTo(local.findEntry("a"));
-}
+    assertThat(store.getCount).isEqualTo(3);
+    assertThat(store.findEntry("a")).isEqualTo(local.findEntry("a"));
+  }
 
-@Test void namesTheInvalidSetting() {
+  @Test
+  void namesTheInvalidSetting() {
     assertThatThrownBy(() -> builder.ttl(Duration.ZERO)).hasMessageContainingAll("ttl", "PT0S");
     assertThatThrownBy(() -> builder.ttlJitter(Double.NaN)).hasMessageContaining("ttlJitter");
     assertThatThrownBy(() -> LookAsideCache.builder(store, this::startLoad).ttl(TTL).build())
@@ -255,9 +265,12 @@ assertThat(store.findEntry("a")).isEqualTo(local.findEntry("a"));
   @RepeatedTest(60)
   void everyReadEndsAndNoAgeIsUnderstatedUnderRandomFailures(RepetitionInfo repetition) {
     SplittableRandom random = new SplittableRandom(repetition.getCurrentRepetition());
-FakeCacheStore near = new FakeCacheStore(clock);
+    FakeCacheStore near = new FakeCacheStore(clock);
     builder
-        .fallback(local).nearCache(near).touchPeriod(3).ttl(Duration.ofMillis(300))
+        .fallback(local)
+        .nearCache(near)
+        .touchPeriod(3)
+        .ttl(Duration.ofMillis(300))
         .maxStaleness(Duration.ofSeconds(1))
         .expiry(Expiry.values()[random.nextInt(3)]);
     List<CompletableFuture<Boolean>> checks = new ArrayList<>();
@@ -282,7 +295,8 @@ FakeCacheStore near = new FakeCacheStore(clock);
         }
       } else if (action == 30) {
         store.override = random.nextInt(3) == 0 ? CompletableFuture::new : null;
-      } else if (action == 31) { (random.nextBoolean() ? store : near).clear();
+      } else if (action == 31) {
+        (random.nextBoolean() ? store : near).clear();
       } else if (action == 32) {
         backlog.recordBacklog(random.nextLong(SECONDS.toNanos(2)));
       } else {

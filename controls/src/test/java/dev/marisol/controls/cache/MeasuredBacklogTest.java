@@ -1,5 +1,9 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Priority;
@@ -13,9 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Poisson calls to a FIFO pool of workers, paced only by what the caller measures. */
 class MeasuredBacklogTest {
   private final ManualClock clock = new ManualClock();
@@ -37,7 +39,8 @@ class MeasuredBacklogTest {
 
   @ParameterizedTest
   @CsvSource({"1, 2", "10, 5", "10, 20", "200, 100"})
-  void keepsTheServerBusyAndItsQueueShortAtFiveTimesTheCapacity(int workerCount, int serviceMillis) {
+  void keepsTheServerBusyAndItsQueueShortAtFiveTimesTheCapacity(
+      int workerCount, int serviceMillis) {
     addWorkers(workerCount);
     sendCalls(0.2, serviceMillis, 1000);
     sendCalls(5, serviceMillis, 100_000);

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RefillLimiterTest {
   private final ManualClock clock = new ManualClock();
   private final ReportedBacklog backlog = new ReportedBacklog(clock);
-private final RefillLimiter limiter = new RefillLimiter(QueueDelayLimit.DEFAULT, backlog);
+  private final RefillLimiter limiter = new RefillLimiter(QueueDelayLimit.DEFAULT, backlog);
 
   @Test
   void withholdsAllButCriticalCallsUntilAReportLapses() {

@@ -1,17 +1,16 @@
 package dev.marisol.controls.cache;
 
-import dev.marisol.controls.Deadline;
-import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.admission.ShedException;
-import java.time.Duration;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Threads;
+import dev.marisol.controls.admission.ShedException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -37,14 +36,26 @@ class RequestCoalescerTest {
   }
 
   @Test
-void loadDoesNotInheritTheContextOfItsFirstCaller() {
-List<RequestContext> contexts = new ArrayList<>();
-RequestContext.DEFAULT.withDeadline(Deadline.after(Duration.ofMillis(50))).runTask(() -> assertThat(coalescer.load(1, () -> { contexts.add(RequestContext.getCurrent()); return pendingLoad; })).isNotDone());
+  void loadDoesNotInheritTheContextOfItsFirstCaller() {
+    List<RequestContext> contexts = new ArrayList<>();
+    RequestContext.DEFAULT
+        .withDeadline(Deadline.after(Duration.ofMillis(50)))
+        .runTask(
+            () ->
+                assertThat(
+                        coalescer.load(
+                            1,
+                            () -> {
+                              contexts.add(RequestContext.getCurrent());
+                              return pendingLoad;
+                            }))
+                    .isNotDone());
 
-assertThat(contexts).containsExactly(RequestContext.DEFAULT);
-}
+    assertThat(contexts).containsExactly(RequestContext.DEFAULT);
+  }
 
-@Test void failureIsSharedButNotRemembered() {
+  @Test
+  void failureIsSharedButNotRemembered() {
     CompletableFuture<String> thrown =
         coalescer.load(
             1,

@@ -74,7 +74,7 @@ public class Endpoint implements Caller, RpcClient.Listener {
 
   /** Returns whether the node may have room for a request with {@code context}. */
   public final boolean hasHeadroom(RequestContext context) {
-    return  limiter.hasHeadroom(context.priority(), context.deadline());
+    return limiter.hasHeadroom(context.priority(), context.deadline());
   }
 
   /** Returns a lower bound on the backlog that the node last reported. */

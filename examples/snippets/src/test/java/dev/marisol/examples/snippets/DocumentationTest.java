@@ -14,10 +14,11 @@ class DocumentationTest {
   @ParameterizedTest
   @CsvSource({
     "library-cache.md, java, src/test/java/dev/marisol/examples/snippets/CacheSnippetsTest.java",
-"library.md, java, src/test/java/dev/marisol/examples/snippets/SnippetsTest.java",
+    "library.md, java, src/test/java/dev/marisol/examples/snippets/SnippetsTest.java",
     "library.md, xml, consumer-pom.xml"
   })
-  void everyCodeBlockOfTheManualIsInTheBuild(String page, String language, Path sourceFile) throws IOException {
+  void everyCodeBlockOfTheManualIsInTheBuild(String page, String language, Path sourceFile)
+      throws IOException {
     String source = normalizeWhitespace(Files.readString(sourceFile));
 
     List<String> blocks =
