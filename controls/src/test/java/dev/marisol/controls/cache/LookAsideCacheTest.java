@@ -272,7 +272,7 @@ class LookAsideCacheTest {
         .touchPeriod(3)
         .ttl(Duration.ofMillis(300))
         .maxStaleness(Duration.ofSeconds(1))
-        .expiry(Expiry.values()[random.nextInt(3)]);
+        .expiry(List.of(Expiry.values()).get(random.nextInt(3)));
     List<CompletableFuture<Boolean>> checks = new ArrayList<>();
     for (int step = 0; step < 1000; step++) {
       int action = random.nextInt(50);
