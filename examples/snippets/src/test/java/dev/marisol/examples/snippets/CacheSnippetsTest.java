@@ -65,7 +65,7 @@ class CacheSnippetsTest {
     assertThat(fares.get("MAD-BCN")).isEqualTo(fare);
     assertThat(queryCount).isEqualTo(1);
     assertThat(store.get("MAD-BCN", RequestContext.DEFAULT))
-        .isCompletedWithValueMatching(lookup -> lookup.entry().value().equals(fare));
+        .isCompletedWithValueMatching(lookup -> lookup.entry().value().compareTo(fare) == 0);
   }
 
   @Test
