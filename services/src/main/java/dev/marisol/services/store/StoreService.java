@@ -102,6 +102,8 @@ public final class StoreService implements Service {
     }
     metrics.bind(Metric.STORE_LEADER, () -> leaderQueries == null ? 0 : 1);
     metrics.bind(Metric.STORE_TERM, () -> term);
+    metrics.bind(Metric.STORE_RECOVERING, () -> replica.isRecovered() ? 0 : 1);
+    metrics.bind(Metric.STORE_AWAITED_REPLICAS, replica::getAwaitedReplicas);
     metrics.bind(Metric.STORE_BOOKINGS, () -> replica.getDirectory().getLedger().countBookings());
     metrics.bind(Metric.STORE_DISK_BYTES, () -> replica.getDirectory().countBytes());
   }

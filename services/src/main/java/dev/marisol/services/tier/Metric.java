@@ -5,6 +5,7 @@ public enum Metric {
   REQUESTS(Kind.COUNTER, "Requests offered to this node's stage."),
   SHED(Kind.COUNTER, "Requests that this node refused for overload."),
   EXPIRED(Kind.COUNTER, "Requests dropped for their deadline or the queue timeout."),
+  ERRORS(Kind.COUNTER, "Requests that failed with an error of this node."),
   SERVED(Kind.COUNTER, "Requests that completed the stage."),
   WASTED(Kind.COUNTER, "Served requests whose caller had already timed out."),
   BUSY_NANOS(
@@ -30,6 +31,7 @@ public enum Metric {
   READS_COALESCED(Kind.COUNTER, "Reads that shared another read's lookup."),
   EXPIRIES_DEFERRED(Kind.COUNTER, "Reads answered from a fresh entry past its TTL."),
   FILLS_PACED(Kind.COUNTER, "Fills that a booking node withheld for lack of store headroom."),
+  SOLD_OUT_ANSWERS(Kind.COUNTER, "Bookings of a sold-out train that needed no query."),
   CACHE_HITS(Kind.COUNTER, "Lookups that this node's cache answered."),
   CACHE_MISSES(Kind.COUNTER, "Lookups that this node's cache could not answer."),
   CACHE_FILLS(Kind.COUNTER, "Entries stored in this node's cache."),
@@ -39,6 +41,10 @@ public enum Metric {
   STORE_FIRST_ARRIVALS(Kind.COUNTER, "Queries that arrived at this replica and were not retries."),
   STORE_LEADER(Kind.GAUGE, "1 while this replica leads its shard and takes queries."),
   STORE_TERM(Kind.GAUGE, "This replica's Raft term."),
+  STORE_RECOVERING(Kind.GAUGE, "1 until this replica has passed its start-up gate and caught up."),
+  STORE_AWAITED_REPLICAS(
+      Kind.GAUGE, "Bit N is set while this replica has no leader and replica N is silent."),
+  STORE_TRANSFERS(Kind.COUNTER, "Times that this replica chose to hand its leadership to another."),
   STORE_BOOKINGS(Kind.GAUGE, "Bookings that this replica has applied."),
   STORE_DISK_BYTES(Kind.GAUGE, "Size of this replica's log and snapshot.");
 

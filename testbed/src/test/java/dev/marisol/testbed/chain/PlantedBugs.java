@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
-import java.util.function.UnaryOperator;
 
 /** Bugs that change one tier of the real chain by decorating its environment. */
 final class PlantedBugs {
@@ -105,31 +104,6 @@ final class PlantedBugs {
               ? lastHits.getOrDefault(request, miss)
               : reply;
         });
-  }
-
-  /**
-   * Returns a bug that answers a start-up gate's probes, the only replication calls with a reply,
-   * with the first reply of the run. That reply describes an empty log, so the gate protects
-   * nothing.
-   */
-  static UnaryOperator<Environment> createGateBypass() {
-    Map<Message, Message> firstReplies = new HashMap<>();
-    return node -> {
-      CallInterceptor replay =
-          (request, caller, server) -> {
-            Message firstReply = firstReplies.get(request);
-            if (firstReply != null) {
-              node.replication().loop().execute(() -> caller.accept(firstReply));
-            } else {
-              server.call(
-                  request, reply -> caller.accept(firstReplies.merge(request, reply, (a, b) -> a)));
-            }
-          };
-      return replaceReplication(
-          node,
-          InterceptingTransport.interceptOutbound(node.replication().transport(), replay),
-          node.replication().storage());
-    };
   }
 
   /** Repeats every booking that the store takes longer than its mean service time to answer. */

@@ -11,6 +11,8 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
+import net.bytebuddy.implementation.FixedValue;
+import net.bytebuddy.implementation.StubMethod;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +31,7 @@ class PlantedBugsTest {
       """;
   private static final String MIXED = "workload: {rate: 200, booking_share: 0.3}\n";
   private static final String BOOKINGS_ONLY = "workload: {rate: 200, booking_share: 1}\n";
+  private static final String REPLICATION = "dev.marisol.services.store.replication.";
 
   @TempDir Path outputDirectory;
 
@@ -114,8 +117,59 @@ class PlantedBugsTest {
           - {at: 4s, type: delay, target: store-0-0, latency: 1h, duration: 4s}
           - {at: 7s, type: restart, target: store-0-0, duration: 2s}
         """;
-    assertCaught(
-        Promise.DURABILITY, "on", MIXED + faults, Tier.STORE, PlantedBugs.createGateBypass());
+    assertLosesBooking(
+        CHAIN + MIXED + faults,
+        new MutatedChain()
+            .replaceMethod(
+                REPLICATION + "StartupGate", "hasRecoveredMajority", FixedValue.value(true)));
+  }
+
+  /** A restart takes 1 s. The leader then answers the gate, and is cut off before any append. */
+  @Test
+  void campaignOfUnrecoveredReplica() throws Exception {
+    String faults =
+        """
+        faults:
+          - {at: 1s, type: partition, target: store-0-2, from: store-0-0, duration: 8s}
+          - {at: 1500ms, type: release, day: 1, share: 0.5, booking_share: 0.5, duration: 500ms}
+          - {at: 2s, type: restart, target: store-0-1, disk: old, duration: 100ms}
+          - {at: 3102ms, type: partition, target: store-0-0, duration: 5s}
+          - {at: 7s, type: restart, target: store-0-0, duration: 2s}
+        """;
+    assertLosesBooking(
+        CHAIN + "workload: {rate: 200, booking_share: 0}\n" + faults,
+        new MutatedChain()
+            .replaceMethod(REPLICATION + "Elections", "mayCampaign", FixedValue.value(true)));
+  }
+
+  /**
+   * Replica 1 acknowledges and is wiped. Replica 2 answers its gate, then completes the majority.
+   */
+  @Test
+  void commitWithAcknowledgementOfWipedReplica() throws Exception {
+    String faults =
+        """
+        gateway: {timeout: 3s}
+        booking: {timeout: 3s}
+        faults:
+          - {at: 3s, type: partition, target: [store-0-0, store-0-2], from: [store-0-3, store-0-4], duration: 5s}
+          - {at: 2900ms, type: partition, target: store-0-0, from: store-0-2, duration: 1200ms}
+          - {at: 3050ms, type: restart, target: store-0-1, disk: empty, duration: 10ms}
+          - {at: 3050ms, type: pause, target: store-0-0, duration: 1050ms}
+          - {at: 3050ms, type: partition, target: store-0-0, from: store-0-1, duration: 2s}
+          - {at: 4070ms, type: partition, target: store-0-2, from: store-0-1, duration: 4s}
+          - {at: 4300ms, type: restart, target: store-0-0, disk: empty, duration: 10ms}
+          - {at: 7s, type: restart, target: store-0-2, duration: 2s}
+        """;
+    assertLosesBooking(
+        CHAIN
+                .replace("replicas: 3", "replicas: 5")
+                .replace("{retries: 0}", "{retries: 0, timeout: 3s}")
+            + BOOKINGS_ONLY
+            + faults,
+        new MutatedChain()
+            .replaceMethod(REPLICATION + "RestartDetector", "beginEpoch", StubMethod.INSTANCE)
+            .replaceMethod(REPLICATION + "StartupGate", "isStable", FixedValue.value(true)));
   }
 
   @Test
@@ -129,6 +183,15 @@ class PlantedBugsTest {
     String faults = "faults: [{at: 3s, type: slowdown, target: store, factor: 4, duration: 4s}]";
     assertCaught(
         Promise.SHED_LATENCY, "on", BOOKINGS_ONLY + faults, Tier.GATEWAY, PlantedBugs::delaySheds);
+  }
+
+  private void assertLosesBooking(String scenarioYaml, MutatedChain bug) throws Exception {
+    PromiseResult withoutBug =
+        CheckedSimulation.runAndCheck(scenarioYaml, "off", SimulationHooks.NONE, outputDirectory)
+            .getPromise(Promise.DURABILITY);
+    assertThat(withoutBug.status()).as("without: %s", withoutBug).isEqualTo(PromiseStatus.PASS);
+    assertThat(bug.checkPromise(Promise.DURABILITY, scenarioYaml, outputDirectory))
+        .isEqualTo(PromiseStatus.FAIL);
   }
 
   /** Plants {@code bug} in every node of {@code tier}, and returns the checker's examples. */

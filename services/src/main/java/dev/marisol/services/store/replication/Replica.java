@@ -37,7 +37,7 @@ public final class Replica {
   private final LongSupplier tickNanos;
   private volatile DataDirectory directory;
   private volatile boolean isRecovered;
-  private volatile int awaitedReplicas;
+  private final AwaitedReplicas awaitedReplicas;
   private long lastHealthyNanos;
 
   // Without a gate, the replica is waiting to reload its directory.
@@ -63,6 +63,8 @@ public final class Replica {
       Consumer<ReplicaStatus> statusListener)
       throws IOException {
     this.environment = environment;
+    this.awaitedReplicas =
+        new AwaitedReplicas(topology, topology.getStoreIndex(identity.shard(), identity.replica()));
     this.tickNanos = tickNanos;
     this.statusListener = statusListener;
     this.directory = DataDirectory.load(environment.storage(), identity);
@@ -94,7 +96,7 @@ public final class Replica {
    * second. Thread-safe.
    */
   public int getAwaitedReplicas() {
-    return awaitedReplicas;
+    return awaitedReplicas.getMask();
   }
 
   /**
@@ -138,10 +140,10 @@ public final class Replica {
     } else {
       currentGate.probeMembers();
     }
-    awaitedReplicas =
+    awaitedReplicas.setMask(
         nowNanos - lastHealthyNanos < MIN_REPORTED_WAIT_NANOS
             ? 0
-            : currentGate.findAbsentReplicas();
+            : currentGate.findAbsentReplicas());
   }
 
   private void handleMessage(Message message, RequestContext callContext, Responder responder) {
