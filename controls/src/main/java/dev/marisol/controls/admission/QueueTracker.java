@@ -9,8 +9,27 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class QueueTracker {
-  /** {@code criticalWaitingCount} is part of {@code waitingCount}. */
-  record Counts(int waitingCount, int criticalWaitingCount, int runningCount) {}
+  /**
+ * The queue at one instant.
+ *
+ * @param criticalWaitingCount part of {@code waitingCount}
+ * @param mustWait whether a new request finds others waiting, or as many running as ever did
+ * @param stallNanos the time since a request last started or completed, or 0 if none is running
+ */
+record Snapshot(int waitingCount, int criticalWaitingCount, int runningCount, boolean mustWait, long stallNanos, ServiceTimeEstimator.Estimate service) {
+  /** A gap this many times the mean interval between regular completions is taken as a slowdown. */
+  private static final double STALL_RATIO = 3;
+
+  double getMeanIntervalNanos() { return service.meanNanos() / Math.max(1, runningCount); }
+
+  /** Returns the mean interval, scaled by how much the spread of service times lengthens a queue. */
+  double getFluctuationNanos() { return getMeanIntervalNanos() * (1 + service.relativeVariance()); }
+
+  /** Returns the interval between completions, raised while the next one is overdue. */
+  double estimateIntervalNanos() {
+    return Math.max(getMeanIntervalNanos(), stallNanos / (STALL_RATIO * (1 + service.relativeVariance())));
+  }
+}
 
   private enum State {
     WAITING,
@@ -22,7 +41,7 @@ final class QueueTracker {
   private final NanoClock clock;
   private int waitingCount;
   private int criticalWaitingCount;
-  private int runningCount;
+  private int runningCount; private int maxRunningCount;
   private long grantedCount;
   private long progressNanos;
 
@@ -37,22 +56,12 @@ final class QueueTracker {
     return new TrackedPermit(priority, isProbe);
   }
 
-  synchronized Counts getCounts() {
-    return new Counts(waitingCount, criticalWaitingCount, runningCount);
-  }
+  synchronized Snapshot takeSnapshot() {
+return new Snapshot(waitingCount, criticalWaitingCount, runningCount, waitingCount > 0 || (runningCount > 0 && runningCount == maxRunningCount),
+ runningCount == 0 ? 0 : clock.nanoTime() - progressNanos, serviceTime.getEstimate()); }
 
   synchronized long getGrantedCount() {
     return grantedCount;
-  }
-
-  /** Returns the mean service time, or 0 before the first sample. */
-  double getServiceTimeNanos() {
-    return serviceTime.getMeanNanos();
-  }
-
-  /** Returns the time since a request last started or completed, which reveals a stall. */
-  synchronized long getNanosSinceProgress() {
-    return clock.nanoTime() - progressNanos;
   }
 
   private void addWaiting(Priority priority, int count) {
@@ -66,7 +75,7 @@ final class QueueTracker {
       permit.state = State.RUNNING;
       permit.startNanos = progressNanos;
       addWaiting(permit.priority, -1);
-      runningCount++;
+      runningCount++; maxRunningCount = Math.max(maxRunningCount, runningCount);
     }
   }
 

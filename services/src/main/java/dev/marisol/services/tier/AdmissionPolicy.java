@@ -1,5 +1,6 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,10 @@ public interface AdmissionPolicy {
   /** Returns null to shed {@code request}. */
   @Nullable Ticket tryAdmit(Message request, RequestContext context);
 
-  /**
-   * Admitted work. Exactly one of {@code onSuccess}, {@code onDrop} and {@code onIgnore} ends it.
+  /** See {@link ServiceStage#trackDownstream}. */
+default Responder trackDownstream(Responder responder) { return responder; }
+
+/** Admitted work. Exactly one of {@code onSuccess}, {@code onDrop} and {@code onIgnore} ends it.
    */
   interface Ticket {
     Ticket UNTRACKED = new Ticket() {};

@@ -1,5 +1,6 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -94,8 +95,9 @@ public final class WorkerStage implements NodeStage {
     }
   }
 
-  @Override
-  public void evictQueuedWork() {
+  @Override public Responder trackDownstream(Responder responder) { return admission.trackDownstream(responder); }
+
+@Override public void evictQueuedWork() {
     for (int remaining = queue.size(); remaining > 0; remaining--) {
       Job job = dequeueJob();
       job.ticket().onIgnore();

@@ -145,7 +145,7 @@ class WorkerStageTest {
   }
 
   private AdmissionPolicy createAdmission() {
-    return new MeasuredAdmission(clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE);
+    return new MeasuredAdmission(clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE, 2 * SECOND, queueTimeoutNanos);
   }
 
   private WorkerStage createStage(double capacity, int serviceMillis, AdmissionPolicy admission) {
