@@ -1,5 +1,8 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.services.tier.AdmissionPolicy.Ticket;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.settings.CostModel;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
@@ -21,19 +24,20 @@ public final class WorkerStage implements NodeStage {
   /** Past this length the oldest request, whose caller has long gone, is dropped. */
   static final int MAX_QUEUE_LENGTH = 1_000_000;
 
-  private static final Work PROBE =
-      new Work() {
-        @Override
-        public void onServed() {}
+  /** Work that holds a worker, and for which no caller waits. */
+private enum UnansweredWork implements Work {
+  PROBE, REFUSAL;
 
-        @Override
-        public void onRefused(Refusal refusal) {}
-      };
+  @Override public void onServed() {}
 
-  private record Job(
-      Work work, RequestContext context, AdmissionPolicy.Ticket ticket, long arrivalNanos) {}
+  @Override public void onRefused(Refusal refusal) {}
+}
 
-  private record RunningJob(Job job, long startNanos, long endNanos) {}
+/** {@code cost} is in mean service times. */
+private record Job(Work work, RequestContext context, Ticket ticket, double cost, long arrivalNanos) {}
+
+/** An overhead job keeps the {@code ticket} of its worker's last query, so that admission measures the capacity that is left for queries. */
+private record RunningJob(Job job, boolean isOverhead, Ticket ticket, long startNanos, long endNanos) {}
 
   private final EventLoop loop;
   private final WorkerClock clock;
@@ -44,7 +48,12 @@ public final class WorkerStage implements NodeStage {
   private final int workerCount;
   private final double meanServiceNanos;
   private final long queueTimeoutNanos;
-  private final ArrayDeque<Job> queue = new ArrayDeque<>();
+  private final CostModel costs;
+private final ArrayDeque<Job> queue = new ArrayDeque<>();
+
+/** Polls and refusals that have a cost. They go before {@link #queue}. */
+private final ArrayDeque<Job> overheadQueue = new ArrayDeque<>();
+
   private final PriorityQueue<RunningJob> runningJobs =
       new PriorityQueue<>(Comparator.comparingLong(RunningJob::endNanos));
   private long timerNanos = Long.MAX_VALUE;
@@ -64,7 +73,7 @@ public final class WorkerStage implements NodeStage {
     this.random = random;
     this.admission = admission;
     this.deadlines = deadlines;
-    this.metrics = metrics;
+    this.metrics = metrics; this.costs = settings.costs();
     this.workerCount =
         (int) Math.max(1, Math.round(settings.capacity() * settings.serviceTimeNanos() / 1e9));
     this.meanServiceNanos = 1e9 * workerCount / settings.capacity();
@@ -81,21 +90,22 @@ public final class WorkerStage implements NodeStage {
     metrics.increment(Metric.REQUESTS);
     finishDueJobs();
     if (deadlines.isExpired(context, loop.nanoTime())) {
-      metrics.increment(Metric.EXPIRED);
-      work.onRefused(Refusal.SHED);
+      refuseWork(work, context, Metric.EXPIRED);
       return;
     }
-    AdmissionPolicy.Ticket ticket = admission.tryAdmit(request, context);
+    Ticket ticket = admission.tryAdmit(request, context);
     if (ticket != null) {
-      enqueueJob(new Job(ticket.isProbe() ? PROBE : work, context, ticket, clock.nanoTime()));
+      double cost = request instanceof BookSeat ? costs.bookingCost() : 1; enqueueJob(new Job(ticket.isProbe() ? UnansweredWork.PROBE : work, context, ticket, cost, clock.nanoTime()));
     }
     if (ticket == null || ticket.isProbe()) {
-      metrics.increment(Metric.SHED);
-      work.onRefused(Refusal.SHED);
+      refuseWork(work, context, Metric.SHED);
     }
   }
 
-  @Override public Responder trackDownstream(Responder responder) { return admission.trackDownstream(responder); }
+  @Override public void submitPoll(RequestContext context, Work work) {
+if (costs.pollCost() == 0) { work.onServed(); } else { finishDueJobs(); enqueueOverhead(work, context, costs.pollCost()); } }
+
+@Override public Responder trackDownstream(Responder responder) { return admission.trackDownstream(responder); }
 
 @Override public void evictQueuedWork() {
     for (int remaining = queue.size(); remaining > 0; remaining--) {
@@ -105,7 +115,18 @@ public final class WorkerStage implements NodeStage {
     }
   }
 
-  private void enqueueJob(Job job) {
+  private void refuseWork(Work work, RequestContext context, Metric counter) {
+metrics.increment(counter);
+if (costs.refusalCost() > 0) { enqueueOverhead(UnansweredWork.REFUSAL, context, costs.refusalCost()); }
+work.onRefused(Refusal.SHED); }
+
+private void enqueueOverhead(Work work, RequestContext context, double cost) {
+Job job = new Job(work, context, Ticket.UNTRACKED, cost, clock.nanoTime());
+if (runningJobs.size() < workerCount) { occupyWorker(job, /* isOverhead= */ true, Ticket.UNTRACKED, job.arrivalNanos()); finishDueJobs(); return; }
+overheadQueue.add(job);
+if (overheadQueue.size() > MAX_QUEUE_LENGTH) { overheadQueue.remove().work().onRefused(Refusal.SHED); } }
+
+private void enqueueJob(Job job) {
     if (runningJobs.size() < workerCount && queue.isEmpty()) {
       startJob(job, job.arrivalNanos());
       finishDueJobs();
@@ -130,10 +151,11 @@ public final class WorkerStage implements NodeStage {
   }
 
   private void startJob(Job job, long startNanos) {
-    long serviceNanos = Math.round(meanServiceNanos * slowdownFactor * (0.5 + random.nextDouble()));
-    runningJobs.add(new RunningJob(job, startNanos, startNanos + serviceNanos));
-    job.ticket().onStart();
-  }
+    occupyWorker(job, /* isOverhead= */ false, job.ticket(), startNanos); job.ticket().onStart(); }
+
+private void occupyWorker(Job job, boolean isOverhead, Ticket ticket, long startNanos) {
+long serviceNanos = Math.round(meanServiceNanos * slowdownFactor * job.cost() * costs.distribution().drawMultiple(random));
+runningJobs.add(new RunningJob(job, isOverhead, ticket, startNanos, startNanos + serviceNanos)); }
 
   /** Completes the services that have ended, in order, and waits for the next. */
   private void finishDueJobs() {
@@ -161,25 +183,26 @@ public final class WorkerStage implements NodeStage {
   }
 
   private void finishJob(RunningJob running) {
-    Job job = running.job();
-    long nowNanos = loop.nanoTime();
-    clock.stopAt(running.endNanos());
-    metrics.increment(Metric.SERVED);
-    metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount);
-    metrics.add(Metric.QUEUE_DELAY_NANOS, running.startNanos() - job.arrivalNanos());
-    if (nowNanos > job.context().deadline().getExpiryNanos() || job.work() == PROBE) {
-      metrics.increment(Metric.WASTED);
-    }
-    job.ticket().onSuccess();
-    while (runningJobs.size() < workerCount && !queue.isEmpty()) {
-      Job next = dequeueJob();
-      if (running.endNanos() - next.arrivalNanos() > queueTimeoutNanos
-          || deadlines.isExpired(next.context(), nowNanos)) {
-        expireJob(next);
-      } else {
-        startJob(next, running.endNanos());
-      }
-    }
-    job.work().onServed();
-  }
+Job job = running.job();
+clock.stopAt(running.endNanos());
+metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount);
+if (!running.isOverhead()) {
+metrics.increment(Metric.SERVED);
+metrics.add(Metric.QUEUE_DELAY_NANOS, running.startNanos() - job.arrivalNanos());
+if (loop.nanoTime() > job.context().deadline().getExpiryNanos() || job.work() == UnansweredWork.PROBE) { metrics.increment(Metric.WASTED); } }
+if (!tryStartOverhead(running)) {
+running.ticket().onSuccess();
+while (runningJobs.size() < workerCount && !queue.isEmpty()) {
+Job next = dequeueJob();
+if (isExpired(next, running.endNanos())) { expireJob(next); } else { startJob(next, running.endNanos()); } } }
+job.work().onServed(); }
+
+private boolean tryStartOverhead(RunningJob finished) {
+while (!overheadQueue.isEmpty()) {
+Job next = overheadQueue.remove();
+if (!isExpired(next, finished.endNanos())) { occupyWorker(next, /* isOverhead= */ true, finished.ticket(), finished.endNanos()); return true; }
+next.work().onRefused(Refusal.SHED); }
+return false; }
+
+private boolean isExpired(Job job, long startNanos) { return startNanos - job.arrivalNanos() > queueTimeoutNanos || deadlines.isExpired(job.context(), loop.nanoTime()); }
 }
