@@ -21,37 +21,40 @@ import org.jspecify.annotations.Nullable;
  * permits, so the controller is told neither the capacity nor the number of workers. Latency
  * without a queue is never taken for overload, and there is no latency baseline that could drift.
  *
- * <p>A burst may queue for as long as deadlines allow. Once it has filled that queue it is an overload, and the limit falls to that of the {@link QueueDelayLimit}.
+ * <p>A burst may queue for as long as deadlines allow. Once it has filled that queue it is an
+ * overload, and the limit falls to that of the {@link QueueDelayLimit}.
  */
 public final class AdmissionController implements AdmissionStatistics {
   /** Allowance for the spread of service times around a mean that is known exactly. */
-private static final double SERVICE_MARGIN = 1.5;
+  private static final double SERVICE_MARGIN = 1.5;
 
-/** Allowance for a queue delay that is predicted from such a mean. */
-private static final double QUEUE_MARGIN = 1.1;
+  /** Allowance for a queue delay that is predicted from such a mean. */
+  private static final double QUEUE_MARGIN = 1.1;
 
-/** The same, added, for one that is predicted from the first and fastest sample of a slowdown. */
-private static final double UNCERTAIN_QUEUE_MARGIN = 2.4;
+  /** The same, added, for one that is predicted from the first and fastest sample of a slowdown. */
+  private static final double UNCERTAIN_QUEUE_MARGIN = 2.4;
 
-/** The share of the longest feasible wait that ranked work leaves to overdue and critical work. */
-private static final double RESERVED_SHARE = 0.25;
+  /**
+   * The share of the longest feasible wait that ranked work leaves to overdue and critical work.
+   */
+  private static final double RESERVED_SHARE = 0.25;
 
-/** In an overload, the limit falls by this many seconds per second. */
-private static final double DRAIN_RATE = 0.25;
+  /** In an overload, the limit falls by this many seconds per second. */
+  private static final double DRAIN_RATE = 0.25;
 
-/** Time spent downstream counts this many times, since it may grow while a request waits here. */
-private static final double DOWNSTREAM_MARGIN = 4;
+  /** Time spent downstream counts this many times, since it may grow while a request waits here. */
+  private static final double DOWNSTREAM_MARGIN = 4;
 
-private static final long DOWNSTREAM_WINDOW_NANOS = 500_000_000;
+  private static final long DOWNSTREAM_WINDOW_NANOS = 500_000_000;
 
   /** How often a service that is too slow for every deadline is measured again. */
   private static final long PROBE_INTERVAL_NANOS = 50_000_000;
 
   private final QueueDelayLimit limit;
   private final QueueTracker queue;
-private final OverloadEpisode overload;
-private final OverloadEpisode downstreamOverload;
-private final RecentMaximum downstreamNanos;
+  private final OverloadEpisode overload;
+  private final OverloadEpisode downstreamOverload;
+  private final RecentMaximum downstreamNanos;
   private final Map<ShedReason, LongAdder> shedCounts = new EnumMap<>(ShedReason.class);
   private volatile Mode mode = Mode.ENFORCE;
 
@@ -63,7 +66,10 @@ private final RecentMaximum downstreamNanos;
   /** Creates a controller that measures service times on {@code clock}. */
   public AdmissionController(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
-    this.queue = new QueueTracker(clock); this.overload = new OverloadEpisode(clock); this.downstreamOverload = new OverloadEpisode(clock); this.downstreamNanos = new RecentMaximum(clock, DOWNSTREAM_WINDOW_NANOS);
+    this.queue = new QueueTracker(clock);
+    this.overload = new OverloadEpisode(clock);
+    this.downstreamOverload = new OverloadEpisode(clock);
+    this.downstreamNanos = new RecentMaximum(clock, DOWNSTREAM_WINDOW_NANOS);
     for (ShedReason reason : ShedReason.values()) {
       shedCounts.put(reason, new LongAdder());
     }
@@ -94,87 +100,129 @@ private final RecentMaximum downstreamNanos;
   }
 
   /**
- * Reports what became of a request after it had released its permit, on a server that then calls another. Queue delays
- * add up over tiers, so this controller shortens its queue while the next tier is slow, and keeps it within {@link
- * QueueDelayLimit#promptShedTime} while that tier sheds.
- */
-public void recordDownstreamCall(long latencyNanos, boolean wasShed) {
-  downstreamNanos.recordValue(latencyNanos);
-  if (wasShed) { downstreamOverload.recordFullQueue(); }
-}
-
-private @Nullable ShedReason findShedReason(Priority priority, Deadline deadline, Snapshot snapshot) {
-  long remainingNanos = deadline.getRemainingNanos();
-  if (remainingNanos <= 0) { return ShedReason.DEADLINE_EXPIRED; }
-  if (getServiceAllowanceNanos(snapshot) > remainingNanos) { return ShedReason.DEADLINE_UNREACHABLE; }
-  if (!snapshot.mustWait()) { return null; }
-  double intervalNanos = snapshot.estimateIntervalNanos();
-  double delayNanos = (snapshot.waitingCount() + 1) * intervalNanos;
-  if (snapshot.waitingCount() == 0) {
-    return delayNanos + getServiceAllowanceNanos(snapshot) > remainingNanos ? ShedReason.QUEUE_DELAY : null;
+   * Reports what became of a request after it had released its permit, on a server that then calls
+   * another. Queue delays add up over tiers, so this controller shortens its queue while the next
+   * tier is slow, and keeps it within {@link QueueDelayLimit#promptShedTime} while that tier sheds.
+   */
+  public void recordDownstreamCall(long latencyNanos, boolean wasShed) {
+    downstreamNanos.recordValue(latencyNanos);
+    if (wasShed) {
+      downstreamOverload.recordFullQueue();
+    }
   }
-  double feasibleNanos = getFeasibleWaitNanos(deadline, snapshot);
-  double limitNanos = getLimitNanos(priority, deadline, feasibleNanos, snapshot);
-  // Overdue work of lower priority may fill the queue past a critical request's limit.
-  double countedNanos = priority.isCritical() ? snapshot.criticalWaitingCount() * intervalNanos : delayNanos;
-  // Callers withhold what is over the limit, so a full queue is seen as an almost full one.
-  if (countedNanos > 0.9 * limitNanos && !priority.equals(Priority.BACKGROUND)) { overload.recordFullQueue(); }
-  return countedNanos > limitNanos || delayNanos > feasibleNanos ? ShedReason.QUEUE_DELAY : null;
-}
 
-private static double getServiceAllowanceNanos(Snapshot snapshot) {
-  return SERVICE_MARGIN * (1 + snapshot.service().uncertainty()) * snapshot.service().meanNanos();
-}
+  private @Nullable ShedReason findShedReason(
+      Priority priority, Deadline deadline, Snapshot snapshot) {
+    long remainingNanos = deadline.getRemainingNanos();
+    if (remainingNanos <= 0) {
+      return ShedReason.DEADLINE_EXPIRED;
+    }
+    if (getServiceAllowanceNanos(snapshot) > remainingNanos) {
+      return ShedReason.DEADLINE_UNREACHABLE;
+    }
+    if (!snapshot.mustWait()) {
+      return null;
+    }
+    double intervalNanos = snapshot.estimateIntervalNanos();
+    double delayNanos = (snapshot.waitingCount() + 1) * intervalNanos;
+    if (snapshot.waitingCount() == 0) {
+      return delayNanos + getServiceAllowanceNanos(snapshot) > remainingNanos
+          ? ShedReason.QUEUE_DELAY
+          : null;
+    }
+    double feasibleNanos = getFeasibleWaitNanos(deadline, snapshot);
+    double limitNanos = getLimitNanos(priority, deadline, feasibleNanos, snapshot);
+    // Overdue work of lower priority may fill the queue past a critical request's limit.
+    double countedNanos =
+        priority.isCritical() ? snapshot.criticalWaitingCount() * intervalNanos : delayNanos;
+    // Callers withhold what is over the limit, so a full queue is seen as an almost full one.
+    if (countedNanos > 0.9 * limitNanos && !priority.equals(Priority.BACKGROUND)) {
+      overload.recordFullQueue();
+    }
+    return countedNanos > limitNanos || delayNanos > feasibleNanos ? ShedReason.QUEUE_DELAY : null;
+  }
 
-/** Returns the longest predicted wait after which a request still meets {@code deadline}. */
-private double getFeasibleWaitNanos(Deadline deadline, Snapshot snapshot) {
-  long remainingNanos = deadline.getTimeoutNanos() == Deadline.NEVER ? limit.defaultTimeout().toNanos() : deadline.getRemainingNanos();
-  double slackNanos = remainingNanos - getServiceAllowanceNanos(snapshot);
-  // Few requests take as long downstream as the slowest, and the others must keep the workers busy.
-  return Math.max(slackNanos / 8, slackNanos - downstreamNanos.getValue())
-      / (QUEUE_MARGIN + UNCERTAIN_QUEUE_MARGIN * snapshot.service().uncertainty());
-}
+  private static double getServiceAllowanceNanos(Snapshot snapshot) {
+    return SERVICE_MARGIN * (1 + snapshot.service().uncertainty()) * snapshot.service().meanNanos();
+  }
 
-private double getLimitNanos(Priority priority, Deadline deadline, double feasibleNanos, Snapshot snapshot) {
-  double share = QueueDelayLimit.getShare(priority);
-  double overloadLimitNanos = limit.getLimitNanos(priority, deadline, snapshot.getFluctuationNanos());
-  boolean isOverdue = limit.isOverdue(priority, deadline);
-  double burstLimitNanos = share * feasibleNanos * (isOverdue || priority.isCritical() ? 1 : 1 - RESERVED_SHARE);
-  if (priority.equals(Priority.BACKGROUND)) { return Math.min(overloadLimitNanos, burstLimitNanos); }
-  double reductionNanos = DRAIN_RATE * overload.getDurationNanos() + (isOverdue ? 0 : DOWNSTREAM_MARGIN * downstreamNanos.getValue());
-  double limitNanos = Math.min(burstLimitNanos, Math.max(overloadLimitNanos, burstLimitNanos - share * reductionNanos));
-  if (isOverdue || priority.isCritical() || downstreamOverload.getDurationNanos() == 0) { return limitNanos; }
-  return Math.min(limitNanos, share * limit.promptShedTime().toNanos());
-}
+  /** Returns the longest predicted wait after which a request still meets {@code deadline}. */
+  private double getFeasibleWaitNanos(Deadline deadline, Snapshot snapshot) {
+    long remainingNanos =
+        deadline.getTimeoutNanos() == Deadline.NEVER
+            ? limit.defaultTimeout().toNanos()
+            : deadline.getRemainingNanos();
+    double slackNanos = remainingNanos - getServiceAllowanceNanos(snapshot);
+    // Few requests take as long downstream as the slowest, and the others must keep the workers
+    // busy.
+    return Math.max(slackNanos / 8, slackNanos - downstreamNanos.getValue())
+        / (QUEUE_MARGIN + UNCERTAIN_QUEUE_MARGIN * snapshot.service().uncertainty());
+  }
 
-private static boolean isProbeDue(Snapshot snapshot) {
-  return snapshot.waitingCount() == 0 && (snapshot.runningCount() == 0 || snapshot.stallNanos() > PROBE_INTERVAL_NANOS);
-}
+  private double getLimitNanos(
+      Priority priority, Deadline deadline, double feasibleNanos, Snapshot snapshot) {
+    double share = QueueDelayLimit.getShare(priority);
+    double overloadLimitNanos =
+        limit.getLimitNanos(priority, deadline, snapshot.getFluctuationNanos());
+    boolean isOverdue = limit.isOverdue(priority, deadline);
+    double burstLimitNanos =
+        share * feasibleNanos * (isOverdue || priority.isCritical() ? 1 : 1 - RESERVED_SHARE);
+    if (priority.equals(Priority.BACKGROUND) || snapshot.isStalled()) { return Math.min(overloadLimitNanos, burstLimitNanos);
+    }
+    double reductionNanos =
+        DRAIN_RATE * overload.getDurationNanos()
+            + (isOverdue ? 0 : DOWNSTREAM_MARGIN * downstreamNanos.getValue());
+    double limitNanos =
+        Math.min(
+            burstLimitNanos,
+            Math.max(overloadLimitNanos, burstLimitNanos - share * reductionNanos));
+    if (isOverdue || priority.isCritical() || downstreamOverload.getDurationNanos() == 0) {
+      return limitNanos;
+    }
+    return Math.min(limitNanos, share * limit.promptShedTime().toNanos());
+  }
 
-private LongAdder getShedCounter(ShedReason reason) {
+  private static boolean isProbeDue(Snapshot snapshot) {
+    return snapshot.waitingCount() == 0
+        && (snapshot.runningCount() == 0 || snapshot.stallNanos() > PROBE_INTERVAL_NANOS);
+  }
+
+  private LongAdder getShedCounter(ShedReason reason) {
     return Objects.requireNonNull(shedCounts.get(reason));
   }
 
   @Override
   public long getQueueDelayNanos() {
-  Snapshot snapshot = queue.takeSnapshot();
-  return (long) (snapshot.waitingCount() * snapshot.estimateIntervalNanos());
-}
+    Snapshot snapshot = queue.takeSnapshot();
+    return (long) (snapshot.waitingCount() * snapshot.estimateIntervalNanos());
+  }
 
-/**
- * Returns the value to report to a caller's {@link RefillLimiter}: the queue delay, scaled so that it reaches the
- * limits of the plain {@link QueueDelayLimit} when the queue reaches this controller's current ones.
- */
-public long getBacklogNanos() {
-  Snapshot snapshot = queue.takeSnapshot();
-  if (snapshot.waitingCount() == 0) { return 0; }
-  double delayNanos = snapshot.waitingCount() * snapshot.estimateIntervalNanos();
-  double feasibleNanos = getFeasibleWaitNanos(Deadline.NONE, snapshot);
-  ToDoubleFunction<Priority> scaleDelay = priority -> delayNanos * limit.getLimitNanos(priority, Deadline.NONE, 0)
-      / Math.max(Math.max(1, snapshot.getMeanIntervalNanos()), getLimitNanos(priority, Deadline.NONE, feasibleNanos, snapshot));
-  double rankedFloorNanos = QueueDelayLimit.LOWEST_RANK_SHARE * limit.getBaseNanos(Deadline.NONE, 0);
-  return (long) Math.max(Math.min(scaleDelay.applyAsDouble(Priority.BACKGROUND), rankedFloorNanos), scaleDelay.applyAsDouble(Priority.NORMAL));
-}
+  /**
+   * Returns the value to report to a caller's {@link RefillLimiter}: the queue delay, scaled so
+   * that it reaches the limits of the plain {@link QueueDelayLimit} when the queue reaches this
+   * controller's current ones.
+   */
+  public long getBacklogNanos() {
+    Snapshot snapshot = queue.takeSnapshot();
+    if (snapshot.waitingCount() == 0) {
+      return 0;
+    }
+    double delayNanos = snapshot.waitingCount() * snapshot.estimateIntervalNanos();
+    double feasibleNanos = getFeasibleWaitNanos(Deadline.NONE, snapshot);
+    ToDoubleFunction<Priority> scaleDelay =
+        priority ->
+            delayNanos
+                * limit.getLimitNanos(priority, Deadline.NONE, 0)
+                / Math.max(
+                    Math.max(1, snapshot.getMeanIntervalNanos()),
+                    getLimitNanos(priority, Deadline.NONE, feasibleNanos, snapshot));
+    double rankedFloorNanos =
+        QueueDelayLimit.LOWEST_RANK_SHARE * limit.getBaseNanos(Deadline.NONE, 0);
+    return (long)
+        Math.max(
+            Math.min(scaleDelay.applyAsDouble(Priority.BACKGROUND), rankedFloorNanos),
+            scaleDelay.applyAsDouble(Priority.NORMAL));
+  }
 
 @Override
   public long getServiceTimeNanos() {

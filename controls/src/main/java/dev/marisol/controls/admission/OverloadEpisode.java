@@ -2,7 +2,10 @@ package dev.marisol.controls.admission;
 
 import dev.marisol.controls.NanoClock;
 
-/** Tells a burst, which a long queue absorbs, from an overload that has filled that queue. Thread-safe. */
+/**
+ * Tells a burst, which a long queue absorbs, from an overload that has filled that queue.
+ * Thread-safe.
+ */
 final class OverloadEpisode {
   /** An episode ends once the queue has stayed clear of its limits for this long. */
   private static final long END_NANOS = 1_000_000_000;

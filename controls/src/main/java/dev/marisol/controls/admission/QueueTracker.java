@@ -10,26 +10,44 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueueTracker {
   /**
- * The queue at one instant.
- *
- * @param criticalWaitingCount part of {@code waitingCount}
- * @param mustWait whether a new request finds others waiting, or as many running as ever did
- * @param stallNanos the time since a request last started or completed, or 0 if none is running
- */
-record Snapshot(int waitingCount, int criticalWaitingCount, int runningCount, boolean mustWait, long stallNanos, ServiceTimeEstimator.Estimate service) {
-  /** A gap this many times the mean interval between regular completions is taken as a slowdown. */
-  private static final double STALL_RATIO = 3;
+   * The queue at one instant.
+   *
+   * @param criticalWaitingCount part of {@code waitingCount}
+   * @param mustWait whether a new request finds others waiting, or as many running as ever did
+   * @param stallNanos the time since a request last started or completed, or 0 if none is running
+   */
+  record Snapshot(
+      int waitingCount,
+      int criticalWaitingCount,
+      int runningCount,
+      boolean mustWait,
+      long stallNanos,
+      ServiceTimeEstimator.Estimate service) {
+    /**
+     * A gap this many times the mean interval between regular completions is taken as a slowdown.
+     */
+    private static final double STALL_RATIO = 3;
 
-  double getMeanIntervalNanos() { return service.meanNanos() / Math.max(1, runningCount); }
+    double getMeanIntervalNanos() {
+      return service.meanNanos() / Math.max(1, runningCount);
+    }
 
-  /** Returns the mean interval, scaled by how much the spread of service times lengthens a queue. */
-  double getFluctuationNanos() { return getMeanIntervalNanos() * (1 + service.relativeVariance()); }
+    /**
+     * Returns the mean interval, scaled by how much the spread of service times lengthens a queue.
+     */
+    double getFluctuationNanos() {
+      return getMeanIntervalNanos() * (1 + service.relativeVariance());
+    }
 
-  /** Returns the interval between completions, raised while the next one is overdue. */
-  double estimateIntervalNanos() {
-    return Math.max(getMeanIntervalNanos(), stallNanos / (STALL_RATIO * (1 + service.relativeVariance())));
+    /** Returns whether the service has slowed by a factor that no completion has shown yet. */
+boolean isStalled() { return estimateIntervalNanos() > 2 * getMeanIntervalNanos(); }
+
+    /** Returns the interval between completions, raised while the next one is overdue. */
+    double estimateIntervalNanos() {
+      return Math.max(
+          getMeanIntervalNanos(), stallNanos / (STALL_RATIO * (1 + service.relativeVariance())));
+    }
   }
-}
 
   private enum State {
     WAITING,
@@ -41,7 +59,8 @@ record Snapshot(int waitingCount, int criticalWaitingCount, int runningCount, bo
   private final NanoClock clock;
   private int waitingCount;
   private int criticalWaitingCount;
-  private int runningCount; private int maxRunningCount;
+  private int runningCount;
+  private int maxRunningCount;
   private long grantedCount;
   private long progressNanos;
 
@@ -57,8 +76,14 @@ record Snapshot(int waitingCount, int criticalWaitingCount, int runningCount, bo
   }
 
   synchronized Snapshot takeSnapshot() {
-return new Snapshot(waitingCount, criticalWaitingCount, runningCount, waitingCount > 0 || (runningCount > 0 && runningCount == maxRunningCount),
- runningCount == 0 ? 0 : clock.nanoTime() - progressNanos, serviceTime.getEstimate()); }
+    return new Snapshot(
+        waitingCount,
+        criticalWaitingCount,
+        runningCount,
+        waitingCount > 0 || (runningCount > 0 && runningCount == maxRunningCount),
+        runningCount == 0 ? 0 : clock.nanoTime() - progressNanos,
+        serviceTime.getEstimate());
+  }
 
   synchronized long getGrantedCount() {
     return grantedCount;
@@ -75,7 +100,8 @@ return new Snapshot(waitingCount, criticalWaitingCount, runningCount, waitingCou
       permit.state = State.RUNNING;
       permit.startNanos = progressNanos;
       addWaiting(permit.priority, -1);
-      runningCount++; maxRunningCount = Math.max(maxRunningCount, runningCount);
+      runningCount++;
+      maxRunningCount = Math.max(maxRunningCount, runningCount);
     }
   }
 

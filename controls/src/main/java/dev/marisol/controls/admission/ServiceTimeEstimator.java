@@ -1,9 +1,10 @@
 package dev.marisol.controls.admission;
 
 /**
- * The mean and spread of service times. The mean is a moving average that restarts when a two-sided CUSUM test on the
- * logarithms of the samples finds a change. The test is scaled by the measured spread, so it follows a slowdown of a
- * regular service within three requests, and does not take a heavy tail for one. Not thread-safe. See journal/admission.md.
+ * The mean and spread of service times. The mean is a moving average that restarts when a two-sided
+ * CUSUM test on the logarithms of the samples finds a change. The test is scaled by the measured
+ * spread, so it follows a slowdown of a regular service within three requests, and does not take a
+ * heavy tail for one. Not thread-safe. See journal/admission.md.
  */
 final class ServiceTimeEstimator {
   /**
@@ -11,7 +12,8 @@ final class ServiceTimeEstimator {
    *
    * @param meanNanos 0 before the first sample
    * @param relativeVariance the variance divided by the square of the mean
-   * @param uncertainty 1 after a restart from one sample, and falling with the square root of the sample count
+   * @param uncertainty 1 after a restart from one sample, and falling with the square root of the
+   *     sample count
    */
   record Estimate(double meanNanos, double relativeVariance, double uncertainty) {}
 
@@ -19,10 +21,15 @@ final class ServiceTimeEstimator {
   private static final int SPREAD_SAMPLE_COUNT = 512;
   private static final double MIN_LOG_DEVIATION = 0.25;
 
-  /** The standard deviation of a normal variable over the mean distance between two of its samples. */
+  /**
+   * The standard deviation of a normal variable over the mean distance between two of its samples.
+   */
   private static final double DEVIATION_PER_DISTANCE = Math.sqrt(Math.PI) / 2;
 
-  /** These three are in standard deviations. A steady service restarts about once in 100,000 samples. */
+  /**
+   * These three are in standard deviations. A steady service restarts about once in 100,000
+   * samples.
+   */
   private static final double TOLERATED_SCORE = 0.5;
 
   private static final double MAX_SCORE = 5;
@@ -44,7 +51,9 @@ final class ServiceTimeEstimator {
   private double lastLog;
   private long lastEndNanos;
 
-  Estimate getEstimate() { return estimate; }
+  Estimate getEstimate() {
+    return estimate;
+  }
 
   void addSample(long startNanos, long endNanos) {
     double sampleNanos = Math.max(1, endNanos - startNanos);
@@ -69,7 +78,8 @@ final class ServiceTimeEstimator {
     slower.addSample(score, sampleNanos, log);
     faster.addSample(-score, sampleNanos, log);
     Drift drift = slower.score > faster.score ? slower : faster;
-    if (stallNanos > Math.max(MIN_STALL_NANOS, MAX_SCORE * (1 + relativeVariance) * meanNanos) && score > MAX_SCORE) {
+    if (stallNanos > Math.max(MIN_STALL_NANOS, MAX_SCORE * (1 + relativeVariance) * meanNanos)
+        && score > MAX_SCORE) {
       // One very slow sample is enough if nothing else finished meanwhile.
       restartMean(sampleNanos, log, 1);
     } else if (drift.score > CHANGE_THRESHOLD) {

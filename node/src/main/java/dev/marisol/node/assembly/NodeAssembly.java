@@ -121,7 +121,12 @@ public final class NodeAssembly {
     boolean hasAdmission = controls.has(Control.ADMISSION);
     WorkerClock clock = new WorkerClock(loop);
     MeasuredAdmission measured =
-        new MeasuredAdmission(clock, limit, hasAdmission ? Mode.ENFORCE : Mode.OFF);
+        new MeasuredAdmission(
+            clock,
+            limit,
+            hasAdmission ? Mode.ENFORCE : Mode.OFF,
+            settings.cache().maxStalenessNanos(),
+            settings.getStage(tier).queueTimeoutNanos());
     metrics.bind(Metric.BACKLOG_NANOS, measured::getQueueDelayNanos);
     AdmissionPolicy admission =
         peer == null ? measured : new ChainedAdmission(peer.createStagePolicy(), measured);

@@ -33,8 +33,16 @@ public record ChainSettings(
    * @param maxConcurrency the static pool of a node without controls, or {@code Integer.MAX_VALUE}
    */
   public record Stage(
-      double capacity, long serviceTimeNanos, int maxConcurrency, long queueTimeoutNanos, CostModel costs) {
-public Stage(double capacity, long serviceTimeNanos, int maxConcurrency, long queueTimeoutNanos) { this(capacity, serviceTimeNanos, maxConcurrency, queueTimeoutNanos, CostModel.DEFAULT); } }
+      double capacity,
+      long serviceTimeNanos,
+      int maxConcurrency,
+      long queueTimeoutNanos,
+      CostModel costs) {
+    public Stage(
+        double capacity, long serviceTimeNanos, int maxConcurrency, long queueTimeoutNanos) {
+      this(capacity, serviceTimeNanos, maxConcurrency, queueTimeoutNanos, CostModel.DEFAULT);
+    }
+  }
 
   /** {@code maxEntries} is per node. */
   public record Cache(long ttlNanos, long maxStalenessNanos, boolean changeFeed, int maxEntries) {}

@@ -10,10 +10,19 @@ import java.util.random.RandomGenerator;
  * @param factor for {@code BIMODAL}, how many times as long a slow request takes
  */
 public record ServiceTimeDistribution(Type type, double sigma, double share, double factor) {
-  public static final ServiceTimeDistribution UNIFORM = new ServiceTimeDistribution(Type.UNIFORM, 0, 0, 1);
+  public static final ServiceTimeDistribution UNIFORM =
+      new ServiceTimeDistribution(Type.UNIFORM, 0, 0, 1);
 
-  /** {@code UNIFORM} spans half the mean to 1.5 times the mean, as does each mode of {@code BIMODAL}. */
-  public enum Type { UNIFORM, EXPONENTIAL, LOGNORMAL, BIMODAL }
+  /**
+   * {@code UNIFORM} spans half the mean to 1.5 times the mean, as does each mode of {@code
+   * BIMODAL}.
+   */
+  public enum Type {
+    UNIFORM,
+    EXPONENTIAL,
+    LOGNORMAL,
+    BIMODAL
+  }
 
   /** Returns a random multiple of the mean service time, whose own mean is 1. */
   public double drawMultiple(RandomGenerator random) {
@@ -21,7 +30,10 @@ public record ServiceTimeDistribution(Type type, double sigma, double share, dou
       case UNIFORM -> 0.5 + random.nextDouble();
       case EXPONENTIAL -> random.nextExponential();
       case LOGNORMAL -> Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
-      case BIMODAL -> UNIFORM.drawMultiple(random) * (random.nextDouble() < share ? factor : 1) / (1 + share * (factor - 1));
+      case BIMODAL ->
+          UNIFORM.drawMultiple(random)
+              * (random.nextDouble() < share ? factor : 1)
+              / (1 + share * (factor - 1));
     };
   }
 }

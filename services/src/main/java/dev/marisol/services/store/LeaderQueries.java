@@ -73,7 +73,7 @@ final class LeaderQueries {
   private final class Query implements ServiceStage.Work, ReadBarrier.Read {
     private final Message request;
     private final long round = barrier.getNextRound();
-    private final Responder responder;
+    private Responder responder;
 
     Query(Message request, Responder responder) {
       this.request = request;
@@ -88,6 +88,7 @@ final class LeaderQueries {
 
     @Override
     public void onServed() {
+      responder = stage.trackDownstream(responder);
       if (redirect != null) {
         responder.reply(redirect);
       } else if (!(request instanceof BookSeat booking)) {

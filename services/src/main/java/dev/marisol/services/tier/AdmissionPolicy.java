@@ -1,8 +1,8 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.Responder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +17,12 @@ public interface AdmissionPolicy {
   @Nullable Ticket tryAdmit(Message request, RequestContext context);
 
   /** See {@link ServiceStage#trackDownstream}. */
-default Responder trackDownstream(Responder responder) { return responder; }
+  default Responder trackDownstream(Responder responder) {
+    return responder;
+  }
 
-/** Admitted work. Exactly one of {@code onSuccess}, {@code onDrop} and {@code onIgnore} ends it.
+  /**
+   * Admitted work. Exactly one of {@code onSuccess}, {@code onDrop} and {@code onIgnore} ends it.
    */
   interface Ticket {
     Ticket UNTRACKED = new Ticket() {};

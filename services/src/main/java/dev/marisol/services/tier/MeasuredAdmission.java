@@ -1,8 +1,5 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
-import dev.marisol.services.protocol.Refusal;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.RequestContext;
@@ -10,16 +7,32 @@ import dev.marisol.controls.admission.AdmissionController;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code admission} control for a stage with workers: an {@link AdmissionController}. */
 public final class MeasuredAdmission implements AdmissionPolicy {
 
-  private final AdmissionController controller; private final WorkerClock clock; private final long maxStalenessNanos; private final long queueTimeoutNanos;
+  private final AdmissionController controller;
+  private final WorkerClock clock;
+  private final long maxStalenessNanos;
+  private final long queueTimeoutNanos;
 
-  /** Creates the policy of a stage whose queue refuses work that has waited for {@code queueTimeoutNanos}. */
-public MeasuredAdmission(WorkerClock workerClock, QueueDelayLimit limit, Mode mode, long maxStalenessNanos, long queueTimeoutNanos) {
-this.clock = workerClock; this.maxStalenessNanos = maxStalenessNanos; this.queueTimeoutNanos = queueTimeoutNanos;
+  /**
+   * Creates the policy of a stage whose queue refuses work that has waited for {@code
+   * queueTimeoutNanos}.
+   */
+  public MeasuredAdmission(
+      WorkerClock workerClock,
+      QueueDelayLimit limit,
+      Mode mode,
+      long maxStalenessNanos,
+      long queueTimeoutNanos) {
+    this.clock = workerClock;
+    this.maxStalenessNanos = maxStalenessNanos;
+    this.queueTimeoutNanos = queueTimeoutNanos;
 
     this.controller = new AdmissionController(limit, workerClock);
     controller.setMode(mode);
@@ -35,27 +48,38 @@ this.clock = workerClock; this.maxStalenessNanos = maxStalenessNanos; this.queue
 
   @Override
   public @Nullable Ticket tryAdmit(Message request, RequestContext context) {
-    Permit permit = controller.acquire(context.priority(), shortenDeadline(request, context.deadline()));
+    Permit permit =
+        controller.acquire(context.priority(), shortenDeadline(request, context.deadline()));
     return permit.isGranted() ? new PermitTicket(permit) : null;
   }
 
-  /** A read's wait counts against its staleness twice: in its age, and in the rider's round trip. */
-private Deadline shortenDeadline(Message request, Deadline deadline) {
-  long elapsedNanos = deadline.getElapsedNanos();
-  long allowedNanos = elapsedNanos + Math.min(queueTimeoutNanos, request instanceof ReadAvailability ? (maxStalenessNanos - elapsedNanos) / 2 : Long.MAX_VALUE);
-  return allowedNanos < deadline.getTimeoutNanos() ? deadline.withExpiry(deadline.getStartNanos() + allowedNanos) : deadline;
-}
+  /**
+   * A read's wait counts against its staleness twice: in its age, and in the rider's round trip.
+   */
+  private Deadline shortenDeadline(Message request, Deadline deadline) {
+    long elapsedNanos = deadline.getElapsedNanos();
+    long allowedNanos =
+        elapsedNanos
+            + Math.min(
+                queueTimeoutNanos,
+                request instanceof ReadAvailability
+                    ? (maxStalenessNanos - elapsedNanos) / 2
+                    : Long.MAX_VALUE);
+    return allowedNanos < deadline.getTimeoutNanos()
+        ? deadline.withExpiry(deadline.getStartNanos() + allowedNanos)
+        : deadline;
+  }
 
-@Override
-public Responder trackDownstream(Responder responder) {
-  long servedNanos = clock.nanoTime();
-  return reply -> {
-    controller.recordDownstreamCall(clock.nanoTime() - servedNanos, reply == Refusal.SHED);
-    responder.reply(reply);
-  };
-}
+  @Override
+  public Responder trackDownstream(Responder responder) {
+    long servedNanos = clock.nanoTime();
+    return reply -> {
+      controller.recordDownstreamCall(clock.nanoTime() - servedNanos, reply == Refusal.SHED);
+      responder.reply(reply);
+    };
+  }
 
-private record PermitTicket(Permit permit) implements Ticket {
+  private record PermitTicket(Permit permit) implements Ticket {
     @Override
     public boolean isProbe() {
       return permit.isProbe();

@@ -1,8 +1,8 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 
 /** A node's admission, FIFO queue and service-time workers. Confined to its event loop. */
@@ -19,11 +19,18 @@ public interface ServiceStage {
   void submit(Message request, RequestContext context, Work work);
 
   /** Serves a change feed poll ahead of the queue, without admission. */
-default void submitPoll(RequestContext context, Work work) { work.onServed(); }
+  default void submitPoll(RequestContext context, Work work) {
+    work.onServed();
+  }
 
-/** Wraps the responder of work that was served just now, so that admission learns what follows the stage. */
-default Responder trackDownstream(Responder responder) { return responder; }
+  /**
+   * Wraps the responder of work that was served just now, so that admission learns what follows the
+   * stage.
+   */
+  default Responder trackDownstream(Responder responder) {
+    return responder;
+  }
 
-/** Refuses all queued work with {@link Refusal#UNAVAILABLE}. Work in service still completes. */
+  /** Refuses all queued work with {@link Refusal#UNAVAILABLE}. Work in service still completes. */
   void evictQueuedWork();
 }

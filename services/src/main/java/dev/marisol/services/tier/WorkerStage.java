@@ -1,14 +1,14 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.services.tier.AdmissionPolicy.Ticket;
-import dev.marisol.services.protocol.RiderRequest.BookSeat;
-import dev.marisol.services.settings.CostModel;
-import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.CostModel;
+import dev.marisol.services.tier.AdmissionPolicy.Ticket;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -25,19 +25,27 @@ public final class WorkerStage implements NodeStage {
   static final int MAX_QUEUE_LENGTH = 1_000_000;
 
   /** Work that holds a worker, and for which no caller waits. */
-private enum UnansweredWork implements Work {
-  PROBE, REFUSAL;
+  private enum UnansweredWork implements Work {
+    PROBE,
+    REFUSAL;
 
-  @Override public void onServed() {}
+    @Override
+    public void onServed() {}
 
-  @Override public void onRefused(Refusal refusal) {}
-}
+    @Override
+    public void onRefused(Refusal refusal) {}
+  }
 
-/** {@code cost} is in mean service times. */
-private record Job(Work work, RequestContext context, Ticket ticket, double cost, long arrivalNanos) {}
+  /** {@code cost} is in mean service times. */
+  private record Job(
+      Work work, RequestContext context, Ticket ticket, double cost, long arrivalNanos) {}
 
-/** An overhead job keeps the {@code ticket} of its worker's last query, so that admission measures the capacity that is left for queries. */
-private record RunningJob(Job job, boolean isOverhead, Ticket ticket, long startNanos, long endNanos) {}
+  /**
+   * An overhead job keeps the {@code ticket} of its worker's last query, so that admission measures
+   * the capacity that is left for queries.
+   */
+  private record RunningJob(
+      Job job, boolean isOverhead, Ticket ticket, long startNanos, long endNanos) {}
 
   private final EventLoop loop;
   private final WorkerClock clock;
@@ -49,10 +57,10 @@ private record RunningJob(Job job, boolean isOverhead, Ticket ticket, long start
   private final double meanServiceNanos;
   private final long queueTimeoutNanos;
   private final CostModel costs;
-private final ArrayDeque<Job> queue = new ArrayDeque<>();
+  private final ArrayDeque<Job> queue = new ArrayDeque<>();
 
-/** Polls and refusals that have a cost. They go before {@link #queue}. */
-private final ArrayDeque<Job> overheadQueue = new ArrayDeque<>();
+  /** Polls and refusals that have a cost. They go before {@link #queue}. */
+  private final ArrayDeque<Job> overheadQueue = new ArrayDeque<>();
 
   private final PriorityQueue<RunningJob> runningJobs =
       new PriorityQueue<>(Comparator.comparingLong(RunningJob::endNanos));
@@ -73,7 +81,8 @@ private final ArrayDeque<Job> overheadQueue = new ArrayDeque<>();
     this.random = random;
     this.admission = admission;
     this.deadlines = deadlines;
-    this.metrics = metrics; this.costs = settings.costs();
+    this.metrics = metrics;
+    this.costs = settings.costs();
     this.workerCount =
         (int) Math.max(1, Math.round(settings.capacity() * settings.serviceTimeNanos() / 1e9));
     this.meanServiceNanos = 1e9 * workerCount / settings.capacity();
@@ -95,19 +104,37 @@ private final ArrayDeque<Job> overheadQueue = new ArrayDeque<>();
     }
     Ticket ticket = admission.tryAdmit(request, context);
     if (ticket != null) {
-      double cost = request instanceof BookSeat ? costs.bookingCost() : 1; enqueueJob(new Job(ticket.isProbe() ? UnansweredWork.PROBE : work, context, ticket, cost, clock.nanoTime()));
+      double cost = request instanceof BookSeat ? costs.bookingCost() : 1;
+      enqueueJob(
+          new Job(
+              ticket.isProbe() ? UnansweredWork.PROBE : work,
+              context,
+              ticket,
+              cost,
+              clock.nanoTime()));
     }
     if (ticket == null || ticket.isProbe()) {
       refuseWork(work, context, Metric.SHED);
     }
   }
 
-  @Override public void submitPoll(RequestContext context, Work work) {
-if (costs.pollCost() == 0) { work.onServed(); } else { finishDueJobs(); enqueueOverhead(work, context, costs.pollCost()); } }
+  @Override
+  public void submitPoll(RequestContext context, Work work) {
+    if (costs.pollCost() == 0) {
+      work.onServed();
+    } else {
+      finishDueJobs();
+      enqueueOverhead(work, context, costs.pollCost());
+    }
+  }
 
-@Override public Responder trackDownstream(Responder responder) { return admission.trackDownstream(responder); }
+  @Override
+  public Responder trackDownstream(Responder responder) {
+    return admission.trackDownstream(responder);
+  }
 
-@Override public void evictQueuedWork() {
+  @Override
+  public void evictQueuedWork() {
     for (int remaining = queue.size(); remaining > 0; remaining--) {
       Job job = dequeueJob();
       job.ticket().onIgnore();
@@ -116,17 +143,27 @@ if (costs.pollCost() == 0) { work.onServed(); } else { finishDueJobs(); enqueueO
   }
 
   private void refuseWork(Work work, RequestContext context, Metric counter) {
-metrics.increment(counter);
-if (costs.refusalCost() > 0) { enqueueOverhead(UnansweredWork.REFUSAL, context, costs.refusalCost()); }
-work.onRefused(Refusal.SHED); }
+    metrics.increment(counter);
+    if (costs.refusalCost() > 0) {
+      enqueueOverhead(UnansweredWork.REFUSAL, context, costs.refusalCost());
+    }
+    work.onRefused(Refusal.SHED);
+  }
 
-private void enqueueOverhead(Work work, RequestContext context, double cost) {
-Job job = new Job(work, context, Ticket.UNTRACKED, cost, clock.nanoTime());
-if (runningJobs.size() < workerCount) { occupyWorker(job, /* isOverhead= */ true, Ticket.UNTRACKED, job.arrivalNanos()); finishDueJobs(); return; }
-overheadQueue.add(job);
-if (overheadQueue.size() > MAX_QUEUE_LENGTH) { overheadQueue.remove().work().onRefused(Refusal.SHED); } }
+  private void enqueueOverhead(Work work, RequestContext context, double cost) {
+    Job job = new Job(work, context, Ticket.UNTRACKED, cost, clock.nanoTime());
+    if (runningJobs.size() < workerCount) {
+      occupyWorker(job, /* isOverhead= */ true, Ticket.UNTRACKED, job.arrivalNanos());
+      finishDueJobs();
+      return;
+    }
+    overheadQueue.add(job);
+    if (overheadQueue.size() > MAX_QUEUE_LENGTH) {
+      overheadQueue.remove().work().onRefused(Refusal.SHED);
+    }
+  }
 
-private void enqueueJob(Job job) {
+  private void enqueueJob(Job job) {
     if (runningJobs.size() < workerCount && queue.isEmpty()) {
       startJob(job, job.arrivalNanos());
       finishDueJobs();
@@ -151,11 +188,19 @@ private void enqueueJob(Job job) {
   }
 
   private void startJob(Job job, long startNanos) {
-    occupyWorker(job, /* isOverhead= */ false, job.ticket(), startNanos); job.ticket().onStart(); }
+    occupyWorker(job, /* isOverhead= */ false, job.ticket(), startNanos);
+    job.ticket().onStart();
+  }
 
-private void occupyWorker(Job job, boolean isOverhead, Ticket ticket, long startNanos) {
-long serviceNanos = Math.round(meanServiceNanos * slowdownFactor * job.cost() * costs.distribution().drawMultiple(random));
-runningJobs.add(new RunningJob(job, isOverhead, ticket, startNanos, startNanos + serviceNanos)); }
+  private void occupyWorker(Job job, boolean isOverhead, Ticket ticket, long startNanos) {
+    long serviceNanos =
+        Math.round(
+            meanServiceNanos
+                * slowdownFactor
+                * job.cost()
+                * costs.distribution().drawMultiple(random));
+    runningJobs.add(new RunningJob(job, isOverhead, ticket, startNanos, startNanos + serviceNanos));
+  }
 
   /** Completes the services that have ended, in order, and waits for the next. */
   private void finishDueJobs() {
@@ -183,26 +228,45 @@ runningJobs.add(new RunningJob(job, isOverhead, ticket, startNanos, startNanos +
   }
 
   private void finishJob(RunningJob running) {
-Job job = running.job();
-clock.stopAt(running.endNanos());
-metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount);
-if (!running.isOverhead()) {
-metrics.increment(Metric.SERVED);
-metrics.add(Metric.QUEUE_DELAY_NANOS, running.startNanos() - job.arrivalNanos());
-if (loop.nanoTime() > job.context().deadline().getExpiryNanos() || job.work() == UnansweredWork.PROBE) { metrics.increment(Metric.WASTED); } }
-if (!tryStartOverhead(running)) {
-running.ticket().onSuccess();
-while (runningJobs.size() < workerCount && !queue.isEmpty()) {
-Job next = dequeueJob();
-if (isExpired(next, running.endNanos())) { expireJob(next); } else { startJob(next, running.endNanos()); } } }
-job.work().onServed(); }
+    Job job = running.job();
+    clock.stopAt(running.endNanos());
+    metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount);
+    if (!running.isOverhead()) {
+      metrics.increment(Metric.SERVED);
+      metrics.add(Metric.QUEUE_DELAY_NANOS, running.startNanos() - job.arrivalNanos());
+      if (loop.nanoTime() > job.context().deadline().getExpiryNanos()
+          || job.work() == UnansweredWork.PROBE) {
+        metrics.increment(Metric.WASTED);
+      }
+    }
+    if (!tryStartOverhead(running)) {
+      running.ticket().onSuccess();
+      while (runningJobs.size() < workerCount && !queue.isEmpty()) {
+        Job next = dequeueJob();
+        if (isExpired(next, running.endNanos())) {
+          expireJob(next);
+        } else {
+          startJob(next, running.endNanos());
+        }
+      }
+    }
+    job.work().onServed();
+  }
 
-private boolean tryStartOverhead(RunningJob finished) {
-while (!overheadQueue.isEmpty()) {
-Job next = overheadQueue.remove();
-if (!isExpired(next, finished.endNanos())) { occupyWorker(next, /* isOverhead= */ true, finished.ticket(), finished.endNanos()); return true; }
-next.work().onRefused(Refusal.SHED); }
-return false; }
+  private boolean tryStartOverhead(RunningJob finished) {
+    while (!overheadQueue.isEmpty()) {
+      Job next = overheadQueue.remove();
+      if (!isExpired(next, finished.endNanos())) {
+        occupyWorker(next, /* isOverhead= */ true, finished.ticket(), finished.endNanos());
+        return true;
+      }
+      next.work().onRefused(Refusal.SHED);
+    }
+    return false;
+  }
 
-private boolean isExpired(Job job, long startNanos) { return startNanos - job.arrivalNanos() > queueTimeoutNanos || deadlines.isExpired(job.context(), loop.nanoTime()); }
+  private boolean isExpired(Job job, long startNanos) {
+    return startNanos - job.arrivalNanos() > queueTimeoutNanos
+        || deadlines.isExpired(job.context(), loop.nanoTime());
+  }
 }

@@ -15,18 +15,26 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.CostModel;
+import dev.marisol.services.settings.ServiceTimeDistribution;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerStageTest {
   private static final long SECOND = SECONDS.toNanos(1);
   private static final Message READ = new ReadAvailability(0);
+
+  private static final Message BOOKING = new BookSeat(0, "id", 0, 0);
 
   private final SimulatedWorld world = new SimulatedWorld(1, 1);
   private final Environment environment = world.getNode(0).start();
@@ -35,6 +43,8 @@ class WorkerStageTest {
   private final Metrics metrics = new Metrics();
   private final Map<Priority, Integer> refusedCounts = new HashMap<>();
   private long queueTimeoutNanos = 10 * SECOND;
+  private CostModel costs = CostModel.DEFAULT;
+  private long timeoutNanos = SECOND;
   private long maxLatencyNanos;
   private long maxRefusalNanos;
 
@@ -55,6 +65,11 @@ class WorkerStageTest {
   void keepsItsCapacityWhenTheLoopPollsLessOftenThanServicesEnd() {
     WorkerStage stage = createStage(5000, 1, createAdmission());
     for (int poll = 0; poll < 1000; poll++) {
+      if (poll == 600) {
+        // Until now the overload could have been a burst, which may queue for longer.
+        assertThat(maxLatencyNanos).isLessThan(SECOND / 2);
+        maxLatencyNanos = 0;
+      }
       for (int request = 0; request < 40; request++) {
         submitRequest(stage, Priority.NORMAL);
       }
@@ -144,14 +159,108 @@ class WorkerStageTest {
     assertThat(metrics.getValue(Metric.SERVED)).isCloseTo(20_000, withinPercentage(1));
   }
 
+  @ParameterizedTest
+  @EnumSource(ServiceTimeDistribution.Type.class)
+  void keepsItsMeanAndShedsAlmostNothingAtSeventyPercentLoad(ServiceTimeDistribution.Type type) {
+    costs = new CostModel(new ServiceTimeDistribution(type, 1.5, 0.05, 20), 1, 0, 0);
+    offerLoad(createStage(1000, 5, createAdmission()), 700, 200 * SECOND, Priority.NORMAL);
+    world.runFor(200 * SECOND);
+    assertThat(metrics.getValue(Metric.BUSY_NANOS)).isCloseTo(140 * SECOND, withinPercentage(3));
+    assertThat(metrics.getValue(Metric.SHED)).isLessThan(20);
+  }
+
+  @Test
+  void chargesBookingsAndRefusalsTheirCosts() {
+    costs = new CostModel(ServiceTimeDistribution.UNIFORM, 5, 0.1, 0);
+    offerLoad(createStage(1000, 5, createAdmission()), 5100, 20 * SECOND, Priority.CRITICAL);
+    world.runFor(20 * SECOND);
+    // Each second, 100 bookings and 5,000 refusals cost 500 queries each.
+    assertThat(metrics.getValue(Metric.SERVED)).isCloseTo(2000, withinPercentage(5));
+  }
+
+  @Test
+  void servesPollsBeforeTheQueueAndChargesThem() {
+    costs = new CostModel(ServiceTimeDistribution.UNIFORM, 1, 0, 2);
+    WorkerStage stage = createStage(1000, 5, createAdmission());
+    offerLoad(stage, 2000, 10 * SECOND, Priority.NORMAL);
+    List<Boolean> pollResults = new ArrayList<>();
+    for (int poll = 1; poll <= 500; poll++) {
+      stage.submitPoll(
+          RequestContext.DEFAULT,
+          new ServiceStage.Work() {
+            @Override
+            public void onServed() {
+              pollResults.add(true);
+            }
+
+            @Override
+            public void onRefused(Refusal refusal) {
+              pollResults.add(false);
+            }
+          });
+      world.runFor(MILLISECONDS.toNanos(20));
+      assertThat(pollResults.size()).isBetween(poll - 1, poll);
+    }
+    assertThat(pollResults).containsOnly(true);
+    assertThat(metrics.getValue(Metric.SERVED)).isCloseTo(9000, withinPercentage(2));
+  }
+
+  @Test
+  void absorbsBurstThatFitsTheDeadline() {
+    WorkerStage stage = createStage(1000, 5, createAdmission());
+    offerLoad(stage, 500, 10 * SECOND, Priority.NORMAL);
+    world.runFor(2 * SECOND);
+    offerLoad(stage, 3000, SECOND / 10, Priority.NORMAL);
+    world.runFor(8 * SECOND);
+    assertThat(refusedCounts).isEmpty();
+    assertThat(maxLatencyNanos).isBetween(SECOND / 5, SECOND / 2);
+  }
+
+  @Test
+  void leavesRoomForBookingsWhenTheDeadlineBoundsTheQueue() {
+    timeoutNanos = SECOND / 10;
+    WorkerStage stage = createStage(200, 25, createAdmission());
+    offerLoad(stage, 90, 21 * SECOND, Priority.CRITICAL);
+    world.runFor(SECOND);
+    offerLoad(stage, 700, 20 * SECOND, Priority.NORMAL);
+    world.runFor(20 * SECOND);
+    assertThat(refusedCounts.getOrDefault(Priority.CRITICAL, 0)).isLessThan(36);
+    assertThat(maxLatencyNanos).isLessThan(timeoutNanos);
+  }
+
+  @Test
+  void admitsNoReadThatItsWaitWouldMakeStale() {
+    timeoutNanos = 30 * SECOND;
+    offerLoad(createStage(1000, 5, createAdmission()), 3000, 20 * SECOND, Priority.ofRank(1));
+    world.runFor(20 * SECOND);
+    assertThat(maxLatencyNanos).isLessThan(SECOND);
+  }
+
+  @Test
+  void queuesOnlyBrieflyWhileTheNextTierSheds() {
+    WorkerStage stage = createStage(10_000, 1, createAdmission());
+    offerLoad(stage, 20_000, 5 * SECOND, Priority.NORMAL);
+    for (int step = 0; step < 500; step++) {
+      stage.trackDownstream(reply -> {}).reply(Refusal.SHED);
+      world.runFor(MILLISECONDS.toNanos(10));
+    }
+    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(20));
+    assertThat(metrics.getValue(Metric.SERVED)).isCloseTo(50_000, withinPercentage(1));
+  }
+
   private AdmissionPolicy createAdmission() {
-    return new MeasuredAdmission(clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE, 2 * SECOND, queueTimeoutNanos);
+    return new MeasuredAdmission(
+        clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE, 2 * SECOND, queueTimeoutNanos);
   }
 
   private WorkerStage createStage(double capacity, int serviceMillis, AdmissionPolicy admission) {
     ChainSettings.Stage settings =
         new ChainSettings.Stage(
-            capacity, MILLISECONDS.toNanos(serviceMillis), Integer.MAX_VALUE, queueTimeoutNanos);
+            capacity,
+            MILLISECONDS.toNanos(serviceMillis),
+            Integer.MAX_VALUE,
+            queueTimeoutNanos,
+            costs);
     DeadlinePolicy deadlines =
         admission instanceof MeasuredAdmission
             ? DeadlinePolicy.END_TO_END
@@ -175,8 +284,8 @@ class WorkerStageTest {
   private void submitRequest(WorkerStage stage, Priority priority) {
     long startNanos = loop.nanoTime();
     stage.submit(
-        READ,
-        new RequestContext(Deadline.of(loop, startNanos, SECOND), priority, false),
+        priority.isCritical() ? BOOKING : READ,
+        new RequestContext(Deadline.of(loop, startNanos, timeoutNanos), priority, false),
         new ServiceStage.Work() {
           @Override
           public void onServed() {

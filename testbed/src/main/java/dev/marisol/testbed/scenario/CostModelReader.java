@@ -13,15 +13,21 @@ final class CostModelReader {
   private CostModelReader() {}
 
   static CostModel readCosts(Field store) {
-    return new CostModel(readDistribution(store.get("distribution")), store.get("booking_cost").readDouble(0.001, MAX_COST),
-        store.get("refusal_cost").readDouble(0, MAX_COST), store.get("poll_cost").readDouble(0, MAX_COST));
+    return new CostModel(
+        readDistribution(store.get("distribution")),
+        store.get("booking_cost").readDouble(0.001, MAX_COST),
+        store.get("refusal_cost").readDouble(0, MAX_COST),
+        store.get("poll_cost").readDouble(0, MAX_COST));
   }
 
   /** Reads a type's name, or a mapping of the type and its parameters. */
   private static ServiceTimeDistribution readDistribution(Field field) {
     boolean isMapping = field.value() instanceof Value.Mapping;
     Type type = (isMapping ? field.get("type") : field).readEnum(Type.class);
-    Field keys = isMapping ? field : new Field(field.path(), new Value.Mapping(field.value().origin(), Map.of()));
+    Field keys =
+        isMapping
+            ? field
+            : new Field(field.path(), new Value.Mapping(field.value().origin(), Map.of()));
     return switch (type) {
       case UNIFORM, EXPONENTIAL -> {
         keys.rejectUnknownKeys(List.of("type"));
@@ -33,7 +39,11 @@ final class CostModelReader {
       }
       case BIMODAL -> {
         keys.rejectUnknownKeys(List.of("type", "share", "factor"));
-        yield new ServiceTimeDistribution(type, 0, keys.get("share").readDouble(0, 1), keys.get("factor").readDouble(1, MAX_COST));
+        yield new ServiceTimeDistribution(
+            type,
+            0,
+            keys.get("share").readDouble(0, 1),
+            keys.get("factor").readDouble(1, MAX_COST));
       }
     };
   }
