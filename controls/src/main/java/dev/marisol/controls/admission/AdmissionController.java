@@ -167,7 +167,8 @@ public final class AdmissionController implements AdmissionStatistics {
     boolean isOverdue = limit.isOverdue(priority, deadline);
     double burstLimitNanos =
         share * feasibleNanos * (isOverdue || priority.isCritical() ? 1 : 1 - RESERVED_SHARE);
-    if (priority.equals(Priority.BACKGROUND) || snapshot.isStalled()) { return Math.min(overloadLimitNanos, burstLimitNanos);
+    if (priority.equals(Priority.BACKGROUND) || snapshot.isStalled()) {
+      return Math.min(overloadLimitNanos, burstLimitNanos);
     }
     double reductionNanos =
         DRAIN_RATE * overload.getDurationNanos()
@@ -224,7 +225,7 @@ public final class AdmissionController implements AdmissionStatistics {
             scaleDelay.applyAsDouble(Priority.NORMAL));
   }
 
-@Override
+  @Override
   public long getServiceTimeNanos() {
     return (long) queue.takeSnapshot().service().meanNanos();
   }

@@ -40,7 +40,9 @@ final class QueueTracker {
     }
 
     /** Returns whether the service has slowed by a factor that no completion has shown yet. */
-boolean isStalled() { return estimateIntervalNanos() > 2 * getMeanIntervalNanos(); }
+    boolean isStalled() {
+      return estimateIntervalNanos() > 2 * getMeanIntervalNanos();
+    }
 
     /** Returns the interval between completions, raised while the next one is overdue. */
     double estimateIntervalNanos() {

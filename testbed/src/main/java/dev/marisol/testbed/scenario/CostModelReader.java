@@ -2,7 +2,6 @@ package dev.marisol.testbed.scenario;
 
 import dev.marisol.services.settings.CostModel;
 import dev.marisol.services.settings.ServiceTimeDistribution;
-import dev.marisol.services.settings.ServiceTimeDistribution.Type;
 import java.util.List;
 import java.util.Map;
 
@@ -23,7 +22,7 @@ final class CostModelReader {
   /** Reads a type's name, or a mapping of the type and its parameters. */
   private static ServiceTimeDistribution readDistribution(Field field) {
     boolean isMapping = field.value() instanceof Value.Mapping;
-    Type type = (isMapping ? field.get("type") : field).readEnum(Type.class);
+    ServiceTimeDistribution.Type type = (isMapping ? field.get("type") : field).readEnum(ServiceTimeDistribution.Type.class);
     Field keys =
         isMapping
             ? field

@@ -2,6 +2,7 @@ package dev.marisol.testbed.scenario;
 
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.CostModel;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -96,7 +97,8 @@ public record Scenario(
   }
 
   /** {@code capacity} is the queries/s of all shards together. */
-  public record Store(double capacity, Duration serviceTime, Duration queueTimeout) {}
+  public record Store(
+      double capacity, Duration serviceTime, Duration queueTimeout, CostModel costs) {}
 
   /** Returns the popularity of the keys before any day is released. */
   public KeyDistribution createKeyDistribution() {
@@ -183,6 +185,7 @@ public record Scenario(
         getCapacity(tier) / (isStore ? topology.storeShards() : topology.countNodes(tier)),
         (isStore ? store.serviceTime() : TIER_SERVICE_TIME).toNanos(),
         maxConcurrency,
-        queueTimeout.toNanos());
+        queueTimeout.toNanos(),
+        isStore ? store.costs() : CostModel.DEFAULT);
   }
 }

@@ -190,7 +190,8 @@ final class ScenarioReader {
     return new Scenario.Store(
         readCapacity(section),
         section.get("service_time").readDuration(Duration.ofNanos(1000)),
-        section.get("queue_timeout").readDuration(MIN_TIMEOUT));
+        section.get("queue_timeout").readDuration(MIN_TIMEOUT),
+        CostModelReader.readCosts(section));
   }
 
   private double readOptionalCapacity(Field section) {
