@@ -22,7 +22,8 @@ final class CostModelReader {
   /** Reads a type's name, or a mapping of the type and its parameters. */
   private static ServiceTimeDistribution readDistribution(Field field) {
     boolean isMapping = field.value() instanceof Value.Mapping;
-    ServiceTimeDistribution.Type type = (isMapping ? field.get("type") : field).readEnum(ServiceTimeDistribution.Type.class);
+    ServiceTimeDistribution.Type type =
+        (isMapping ? field.get("type") : field).readEnum(ServiceTimeDistribution.Type.class);
     Field keys =
         isMapping
             ? field
