@@ -11,6 +11,7 @@ import dev.marisol.checker.safety.SafetyChecks;
 import dev.marisol.checker.traffic.BookingGaps;
 import dev.marisol.checker.traffic.KeyTally;
 import dev.marisol.checker.traffic.LossTally;
+import dev.marisol.checker.traffic.LossTimeline;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
 import dev.marisol.checker.verdict.GeneratorHealth;
@@ -33,6 +34,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   final BookingGaps bookingGaps;
   final GeneratorHealth generators = new GeneratorHealth();
   final ShardTraffic shards;
+  final LossTimeline lossTimeline = new LossTimeline();
   final FaultCoverage faultCoverage;
 
   /** Why the histories are incomplete. */
@@ -81,6 +83,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     traffic.addAll(other.traffic);
     loss.addAll(other.loss);
     keys.addAll(other.keys);
+    shards.addAll(other.shards);
+    lossTimeline.addAll(other.lossTimeline);
+    faultCoverage.addAll(other.faultCoverage);
     bookingGaps.addAll(other.bookingGaps);
     generators.addAll(other.generators);
     problems.addAll(other.problems);
@@ -141,6 +146,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     shards.addRequest(deciding, booking, answered);
     loss.addRequest(deciding, booking, answered);
     keys.addRequest(deciding, answered);
+    if (!answered) {
+      lossTimeline.addLoss(deciding, booking);
+    }
   }
 
   private boolean isAnswerInTime(Attempt attempt) {

@@ -1,8 +1,10 @@
 package dev.marisol.checker;
 
 import dev.marisol.checker.events.EventLog;
+import dev.marisol.checker.explanation.Explainer;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.result.Explanation;
 import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseResult;
@@ -87,15 +89,17 @@ public final class RunChecker {
     }
     RunFigures figures = new RunFigures(events, history);
     List<Figures> timeline = figures.measureTimeline();
+    Verdict verdict = valid ? recovery.getVerdict() : Verdict.INVALID;
     return new RunResult(
         events.run(),
-        valid ? recovery.getVerdict() : Verdict.INVALID,
+        verdict,
         invalidReasons,
         valid ? recovery.getRecoverySeconds() : Double.NaN,
         valid ? recovery.getOutageSeconds() : Double.NaN,
         valid ? recovery.getActionRecoverySeconds() : Double.NaN,
         valid ? recovery.getCollapsedShards() : List.of(),
         loss.complete() ? history.faultCoverage.createWarnings() : List.of(),
+        explainRun(verdict, events, history),
         promises,
         events.getTrigger(),
         events.faults(),
@@ -107,6 +111,17 @@ public final class RunChecker {
         history.safety.createFigures(),
         figures.measureChain(timeline),
         timeline);
+  }
+
+  private static Explanation explainRun(
+      Verdict verdict, RunEvents events, HistoryAnalysis history) {
+    Explainer explainer =
+        new Explainer(events, history.traffic, history.shards, history.lossTimeline);
+    return switch (verdict) {
+      case RECOVERED -> explainer.explainLosses();
+      case COLLAPSED, DEGRADED -> explainer.explainFailure();
+      case INVALID -> Explanation.NONE;
+    };
   }
 
   private static PromiseResult markUnknown(PromiseResult result) {

@@ -3,7 +3,6 @@ package dev.marisol.checker;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.Interval;
-import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
@@ -42,15 +41,9 @@ final class RunFigures {
   RunResult.Periods measurePeriods() {
     Interval preTrigger = events.getPreTriggerPeriod();
     return new RunResult.Periods(
-        measureInterval(preTrigger, trimLastSample(preTrigger)),
+        measureInterval(preTrigger, preTrigger.trimLastSample()),
         measureInterval(events.getTrigger(), events.getTrigger()),
-        measureInterval(events.getFinalPeriod(), trimLastSample(events.getFinalPeriod())));
-  }
-
-  /** Drops the last second, whose node samples are interpolated with what follows the interval. */
-  private static Interval trimLastSample(Interval interval) {
-    long trimNanos = Math.min(Nanos.SECOND, (interval.endNanos() - interval.startNanos()) / 2);
-    return new Interval(interval.startNanos(), interval.endNanos() - trimNanos);
+        measureInterval(events.getFinalPeriod(), events.getFinalPeriod().trimLastSample()));
   }
 
   private Figures measureInterval(Interval riderInterval, Interval nodeInterval) {
@@ -66,9 +59,7 @@ final class RunFigures {
   RunResult.Chain measureChain(List<Figures> timeline) {
     Interval measured = new Interval(0, events.endNanos());
     return new RunResult.Chain(
-        IntStream.range(0, events.run().countGroups(Tier.STORE))
-            .mapToLong(shard -> findTerm(shard, events.endNanos()) - findTerm(shard, 0))
-            .sum(),
+        samples.countElections(measured),
         history.bookingGaps.measureLongestGapsMillis(events.endNanos()),
         timeline.stream()
             .mapToDouble(row -> row.get(Figure.STORE_ATTEMPT_RATE))
@@ -88,14 +79,6 @@ final class RunFigures {
             .mapToDouble(stall -> Nanos.toMillis((double) stall.durationNanos()))
             .max()
             .orElse(0));
-  }
-
-  private long findTerm(int shard, long timeNanos) {
-    return events.run().findReplicas(shard).stream()
-        .mapToLong(
-            node -> samples.getSeries(node, SampledMetric.STORE_TERM).getMaximumUntil(timeNanos))
-        .max()
-        .orElse(0);
   }
 
   /** Returns the rows during the trigger or those after it, whichever are more. */
@@ -129,7 +112,7 @@ final class RunFigures {
     Interval last = events.getFinalPeriod();
     for (Fault fault : events.faults()) {
       Interval before =
-          trimLastSample(Interval.createEndingAt(fault.startNanos(), RunEvents.PERIOD_NANOS));
+          Interval.createEndingAt(fault.startNanos(), RunEvents.PERIOD_NANOS).trimLastSample();
       Interval after = new Interval(fault.endNanos(), fault.endNanos() + 2 * Nanos.SECOND);
       for (int node : NodeFigures.findEmptiedCaches(samples, fault)) {
         Series entries = samples.getSeries(node, SampledMetric.CACHE_ENTRIES);

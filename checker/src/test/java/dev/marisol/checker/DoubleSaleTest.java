@@ -83,4 +83,34 @@ class DoubleSaleTest extends RunTest {
     run.addBooking(15_000, Outcome.SEAT_TAKEN, NO_SEAT).setRequestedSeat(1);
     assertStatus(NO_DOUBLE_SALE, UNKNOWN);
   }
+
+  @ParameterizedTest
+  @CsvSource({"BOOKED, 2, has seats 1 and 2", "SOLD_OUT, -1, got both a seat and a 409"})
+  void failsWhenOverlappingAttemptsGetDifferentAnswers(Outcome outcome, int seat, String expected) {
+    run.addRequest(15_000)
+        .addBooking(15_000, 15_300, outcome, seat)
+        .addBooking(15_200, 15_210, Outcome.BOOKED, 1)
+        .addReadBack(1);
+    assertViolation(NO_DOUBLE_SALE, expected);
+  }
+
+  @Test
+  void datesHedgedBookingFromItsEarliestSend() {
+    run.addRequest(15_000)
+        .addBooking(15_000, 15_300, Outcome.BOOKED, 1)
+        .addBooking(15_200, 15_210, Outcome.BOOKED, 1)
+        .addReadBack(1);
+    run.addBooking(15_100, Outcome.SEAT_TAKEN, NO_SEAT).setRequestedSeat(1);
+    assertStatus(NO_DOUBLE_SALE, PASS);
+  }
+
+  @Test
+  void needsReadBackOfConflictWhoseOtherAttemptWasAbandoned() {
+    run.addSale(14_000, 1);
+    run.addRequest(15_000)
+        .setRequestedSeat(1)
+        .addBooking(15_000, 15_211, Outcome.ABANDONED, NO_SEAT)
+        .addBooking(15_200, 15_210, Outcome.SEAT_TAKEN, NO_SEAT);
+    assertStatus(NO_DOUBLE_SALE, UNKNOWN);
+  }
 }

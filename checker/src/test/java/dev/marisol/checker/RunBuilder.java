@@ -70,7 +70,6 @@ final class RunBuilder {
   int actionCount = 0;
   long riderTimeoutMillis = 1000;
   RunDescription.ScheduledTrigger scheduledTrigger;
-  List<Node> nodes = NODES;
 
   private record Write(long endNanos, Consumer<RiderHistoryWriter> action) {}
 
@@ -250,7 +249,8 @@ final class RunBuilder {
         cooperativeRiders,
         2 * SECOND,
         recoveryWindowMillis * MILLISECOND,
-        nodes,
+        1,
+        NODES,
         List.of(
             new TierSettings(Tier.GATEWAY, gatewayCapacity, 0, SECOND),
             new TierSettings(Tier.CACHE, 0, 0, 250 * MILLISECOND),

@@ -14,16 +14,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLogWriter;
+import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.history.RiderHistoryWriter;
+import dev.marisol.checker.result.PromiseResult;
+import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -143,6 +147,57 @@ class ValidityTest extends RunTest {
     assertThatThrownBy(() -> RunChecker.checkRun(List.of(directory, directory)))
         .isInstanceOf(HistoryFormatException.class)
         .hasMessageContaining("second log of host 0");
+  }
+
+  @Test
+  void rejectsHistoryOfAnotherRun() throws IOException {
+    Path otherDirectory = Files.createDirectory(directory.resolve("other"));
+    RunBuilder other = new RunBuilder(otherDirectory);
+    other.backgroundLatencies = time -> 3L;
+    other.writeFiles();
+    run.writeFiles();
+    Files.write(
+        directory.resolve("riders-0.history"),
+        Files.readAllBytes(otherDirectory.resolve("riders-0.history")));
+    RunResult result = RunChecker.checkRun(List.of(directory));
+    assertInvalid(result, "is not the history of this run");
+    assertThat(result.loss().complete()).isFalse();
+  }
+
+  @Test
+  void acceptsReplyThatArrivesAfterTwentyFourHours() {
+    run.addAcceptedRead(Duration.ofHours(24).toMillis() - 1, 0);
+    assertThat(run.checkRun().invalidReasons()).isEmpty();
+  }
+
+  @Test
+  void opensRunOfFormatVersionOne() throws IOException {
+    RunResult result = RunChecker.checkRun(List.of(Path.of("src/test/resources/run-0.1.0")));
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(
+            List.of(
+                result.loss().requestCount(),
+                result.loss().lostRequests(),
+                result.loss().lostBookings()))
+        .containsExactly(823L, 9L, 6L);
+    assertThat(result.faults()).extracting(Fault::getLabel).containsExactly("partition store");
+    assertThat(result.promises().values())
+        .extracting(PromiseResult::status)
+        .hasSize(6)
+        .containsOnly(PromiseStatus.PASS);
+  }
+
+  @Test
+  void findsCollapsedShardInSecondHistory() throws IOException {
+    run.generatorCount = 2;
+    try (RiderHistoryWriter history = new RiderHistoryWriter(directory, 1)) {
+      for (long time = 30 * SECOND; time < 40 * SECOND; time += SECOND) {
+        history.writeFailedRead(
+            new Attempt(-time, 0, true, time, time, time, 0, 0, 0, 0, 0, Outcome.SHED));
+      }
+      history.writeEnd(10);
+    }
+    assertThat(run.checkRun().collapsedShards()).containsExactly(0);
   }
 
   @Test

@@ -37,6 +37,7 @@ final class EventLogFormat {
       run.set("limits", MAPPER.valueToTree(RunDescription.Limits.NONE));
       run.putNull("scheduled_trigger");
       run.put("action_count", 0);
+      run.put("final_query_ratio", 1);
     }
   }
 

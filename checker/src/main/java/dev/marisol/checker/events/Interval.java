@@ -22,4 +22,9 @@ public record Interval(long startNanos, long endNanos) {
   public boolean contains(long timeNanos) {
     return startNanos <= timeNanos && timeNanos <= endNanos;
   }
+
+  /** Drops the last second, whose node samples are interpolated with what follows the interval. */
+  public Interval trimLastSample() {
+    return new Interval(startNanos, endNanos - Math.min(Nanos.SECOND, (endNanos - startNanos) / 2));
+  }
 }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param scheduledTrigger the part of the trigger that no fault event records, if there is one
  * @param faultCount faults in the schedule; each index below this must be recorded by some host
  * @param actionCount the same for actions
+ * @param finalQueryRatio a healthy chain's predicted store load per request at the run's last rate,
+ *     as a multiple of that at its rate before the trigger; only the explanation uses it
  * @param nodes every node of the run, in the order of the node indexes that events use
  * @param tiers one entry for each tier
  * @param metricNames the name of each position in {@link Event.NodeSample#values}
@@ -40,6 +42,7 @@ public record RunDescription(
     boolean cooperativeRiders,
     long maxStalenessNanos,
     long recoveryWindowNanos,
+    double finalQueryRatio,
     List<Node> nodes,
     List<TierSettings> tiers,
     List<String> metricNames) {

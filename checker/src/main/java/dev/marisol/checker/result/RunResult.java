@@ -28,6 +28,7 @@ public record RunResult(
     double actionRecoverySeconds,
     List<Integer> collapsedShards,
     List<String> warnings,
+    Explanation explanation,
     Map<Promise, PromiseResult> promises,
     Interval trigger,
     List<Fault> faults,

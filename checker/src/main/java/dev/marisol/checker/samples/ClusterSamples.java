@@ -141,6 +141,22 @@ public final class ClusterSamples {
         : Math.min(1, busySeconds / interval.getLengthSeconds() / groupCount);
   }
 
+  /** Returns how many Raft terms began in {@code interval}, over all shards. */
+  public long countElections(Interval interval) {
+    return replicasByShard.stream()
+        .mapToLong(
+            replicas ->
+                findTerm(replicas, interval.endNanos()) - findTerm(replicas, interval.startNanos()))
+        .sum();
+  }
+
+  private long findTerm(List<Integer> replicas, long timeNanos) {
+    return replicas.stream()
+        .mapToLong(node -> getSeries(node, SampledMetric.STORE_TERM).getMaximumUntil(timeNanos))
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the CPU time of all node processes, or NaN if none was sampled. */
   public double sumCpuNanos(Interval interval) {
     double sum = cpuNanos.stream().mapToDouble(series -> series.getIncrease(interval)).sum();

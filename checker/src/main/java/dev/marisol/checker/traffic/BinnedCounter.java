@@ -48,4 +48,10 @@ public final class BinnedCounter {
   public long sumAll() {
     return Arrays.stream(counts).asLongStream().sum();
   }
+
+  /** Returns the count per second in the bins that {@link #sumInterval} adds up. */
+  public double getRate(Interval interval) {
+    int binCount = toBin(interval.endNanos()) - toBin(interval.startNanos());
+    return sumInterval(interval) / Nanos.toSeconds((double) binCount * BIN_NANOS);
+  }
 }

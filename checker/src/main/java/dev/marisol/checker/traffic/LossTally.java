@@ -72,7 +72,7 @@ public final class LossTally {
     return counts;
   }
 
-  private static LossCause getCause(Outcome outcome) {
+  static LossCause getCause(Outcome outcome) {
     return switch (outcome) {
       case AVAILABILITY, BOOKED, SEAT_TAKEN, SOLD_OUT -> LossCause.LATE;
       case SHED -> LossCause.SHED;

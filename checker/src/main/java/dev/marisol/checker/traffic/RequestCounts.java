@@ -14,6 +14,15 @@ public record RequestCounts(BinnedCounter requests, BinnedCounter answered) {
     return (double) answered.sumInterval(interval) / requests.sumInterval(interval);
   }
 
+  public long countLost(Interval interval) {
+    return requests.sumInterval(interval) - answered.sumInterval(interval);
+  }
+
+  /** Returns the lost requests per second. */
+  public double getLostRate(Interval interval) {
+    return requests.getRate(interval) - answered.getRate(interval);
+  }
+
   void addRequest(long arrivalNanos, boolean isAnswered) {
     requests.increment(arrivalNanos);
     if (isAnswered) {

@@ -21,10 +21,17 @@ public final class ShardTraffic {
     return counts.size() / 2;
   }
 
+  public RequestCounts getReads(int shard) {
+    return counts.get(2 * shard);
+  }
+
+  public RequestCounts getBookings(int shard) {
+    return counts.get(2 * shard + 1);
+  }
+
   /** Counts the request that {@code deciding} decided. */
   public void addRequest(Attempt deciding, boolean booking, boolean answered) {
-    counts
-        .get(2 * deciding.shard() + (booking ? 1 : 0))
+    (booking ? getBookings(deciding.shard()) : getReads(deciding.shard()))
         .addRequest(deciding.arrivalNanos(), answered);
   }
 
@@ -38,13 +45,10 @@ public final class ShardTraffic {
    * Returns whether {@code shard} lost most of its reads or of its bookings in {@code interval}.
    */
   public boolean isCollapsed(int shard, Interval interval) {
-    for (RequestCounts requestClass : counts.subList(2 * shard, 2 * shard + 2)) {
-      long answeredCount = requestClass.answered().sumInterval(interval);
-      long lostCount = requestClass.requests().sumInterval(interval) - answeredCount;
-      if (lostCount >= MIN_LOST_COUNT && lostCount > answeredCount) {
-        return true;
-      }
-    }
-    return false;
+    return Stream.of(getReads(shard), getBookings(shard))
+        .anyMatch(
+            requestClass ->
+                requestClass.countLost(interval) >= MIN_LOST_COUNT
+                    && requestClass.getGoodput(interval) < 0.5);
   }
 }

@@ -89,21 +89,19 @@ public final class Traffic {
 
   /** Adds the riders' figures of {@code interval} to {@code figures}. */
   public void addFigures(Figures figures, Interval interval) {
-    int binCount =
-        BinnedCounter.toBin(interval.endNanos()) - BinnedCounter.toBin(interval.startNanos());
-    double seconds = Nanos.toSeconds((double) binCount * BinnedCounter.BIN_NANOS);
+
     double requestCount = (double) all.requests().sumInterval(interval);
     long answeredCount = all.answered().sumInterval(interval);
-    figures.put(Figure.REQUEST_RATE, requestCount / seconds);
+    figures.put(Figure.REQUEST_RATE, all.requests().getRate(interval));
     figures.put(Figure.GOODPUT, all.getGoodput(interval));
     figures.put(Figure.READ_GOODPUT, reads.getGoodput(interval));
     figures.put(Figure.BOOKING_GOODPUT, bookings.getGoodput(interval));
     figures.put(
         Figure.GOODPUT_WITH_LATE_ANSWERS,
         (answeredCount + lateAnswers.sumInterval(interval)) / requestCount);
-    figures.put(Figure.LOST_RATE, (requestCount - answeredCount) / seconds);
-    figures.put(Figure.ATTEMPT_RATE, attempts.sumInterval(interval) / seconds);
-    figures.put(Figure.SHED_RATE, shedReplies.sumInterval(interval) / seconds);
+    figures.put(Figure.LOST_RATE, all.getLostRate(interval));
+    figures.put(Figure.ATTEMPT_RATE, attempts.getRate(interval));
+    figures.put(Figure.SHED_RATE, shedReplies.getRate(interval));
     figures.put(Figure.P50_LATENCY_MS, latencies.getPercentileMillis(50, interval));
     figures.put(Figure.P99_LATENCY_MS, latencies.getPercentileMillis(99, interval));
     figures.put(

@@ -7,6 +7,7 @@ import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioShrinker;
+import dev.marisol.testbed.scenario.Trigger;
 import dev.marisol.testbed.scenario.Variant;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -51,6 +52,7 @@ final class ValidateCommand implements Callable<Integer> {
     Scenario scenario = document.resolve();
     Prediction prediction = Prediction.of(scenario);
     printPrediction(scenario, prediction, out);
+    printPeak(scenario, prediction, out);
     printWarnings(scenario, prediction, out);
     return ExitStatus.EXPECTED;
   }
@@ -60,23 +62,48 @@ final class ValidateCommand implements Callable<Integer> {
     out.printf(
         "%s is valid. Predicted before the trigger, at scale %s:%n",
         scenario.name(), scenario.scale());
-    out.printf("  request rate       %,.0f/s%n", prediction.requestRate());
-    out.printf("  hit ratio          %.1f%%%n", 100 * prediction.hitRatio());
-    out.printf(
-        "  store utilization  %.1f%% (busiest shard %.1f%%)%n",
-        100 * prediction.storeUtilization(), 100 * prediction.maxShardUtilization());
+    printLoad(prediction, out);
     out.printf("  node processes     %d%n", scenario.topology().countNodes());
     out.printf("  memory             %s%n", ResourceEstimate.formatMemory(resources.memoryBytes()));
     out.printf("  cores              %.1f%n", resources.cores());
     out.printf(
         "  measured period    %s%n",
         Durations.format(scenario.getMeasuredDuration(scenario.getTriggerEnd())));
+    Trigger trigger = scenario.trigger();
+    if (trigger != null) {
+      out.printf(
+          "  %-17s  from %s to %s%n",
+          trigger.explicit() ? "trigger" : "ramps and spikes",
+          Durations.format(trigger.start()),
+          Durations.format(trigger.end()));
+    }
     for (Fault fault : scenario.faults()) {
       out.printf(
           "  fault              %s at %s%s%n",
           fault.getLabel(),
           Durations.format(fault.at()),
           fault.duration().isZero() ? "" : " for " + Durations.format(fault.duration()));
+    }
+  }
+
+  private static void printLoad(Prediction prediction, PrintWriter out) {
+    out.printf("  request rate       %,.0f/s%n", prediction.requestRate());
+    out.printf("  hit ratio          %.1f%%%n", 100 * prediction.hitRatio());
+    out.printf(
+        "  store utilization  %.1f%% (busiest shard %.1f%%)%n",
+        100 * prediction.storeUtilization(), 100 * prediction.maxShardUtilization());
+  }
+
+  private static void printPeak(Scenario scenario, Prediction beforeTrigger, PrintWriter out) {
+    double peakRate = scenario.workload().rateProfile().getMaxRate();
+    if (peakRate <= beforeTrigger.requestRate()) {
+      return;
+    }
+    Prediction peak = Prediction.of(scenario, peakRate);
+    out.println("Predicted at the peak of the rate profile, once the cache has filled:");
+    printLoad(peak, out);
+    if (peak.maxShardUtilization() > 1) {
+      out.println("Warning: the peak overloads a shard even with a filled cache.");
     }
   }
 

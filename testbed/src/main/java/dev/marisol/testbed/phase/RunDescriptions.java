@@ -7,6 +7,8 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.scenario.Expectation;
+import dev.marisol.testbed.scenario.Prediction;
+import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.Trigger;
 import java.util.Arrays;
@@ -49,6 +51,7 @@ public final class RunDescriptions {
         scenario.rider().cooperative(),
         settings.cache().maxStalenessNanos(),
         scenario.recoveryWindow().toNanos(),
+        predictFinalQueryRatio(scenario),
         IntStream.range(0, topology.countNodes())
             .mapToObj(node -> describeNode(topology, node))
             .toList(),
@@ -56,6 +59,23 @@ public final class RunDescriptions {
             .map(tier -> describeTier(settings, tier, scenario.getCapacity(tier)))
             .toList(),
         Arrays.stream(Metric.values()).map(Metric::name).toList());
+  }
+
+  /** The result is rounded, since the descriptions of all hosts must be equal. */
+  private static double predictFinalQueryRatio(Scenario scenario) {
+    RateProfile profile = scenario.workload().rateProfile();
+    double rateBefore = profile.getRate(scenario.getTriggerStart().toNanos());
+    double finalRate =
+        profile.getRate(scenario.getMeasuredDuration(scenario.getTriggerEnd()).toNanos());
+    if (finalRate == rateBefore || finalRate == 0 || rateBefore == 0) {
+      return 1;
+    }
+    double ratio =
+        Prediction.of(scenario, finalRate).storeUtilization()
+            / Prediction.of(scenario).storeUtilization()
+            * rateBefore
+            / finalRate;
+    return Math.round(1000 * ratio) / 1000.0;
   }
 
   private static RunDescription.Node describeNode(Topology topology, int node) {

@@ -104,12 +104,11 @@ final class Headline {
     if (result.outageSeconds() == 0) {
       return result.faults().isEmpty() ? "stayed healthy" : "recovered at once";
     }
-    return "recovered %s (%s after the trigger began)"
-        .formatted(
-            result.recoverySeconds() > 0
-                ? "in " + formatSeconds(result.recoverySeconds())
-                : "at once",
-            formatSeconds(result.outageSeconds()));
+    String outage = formatSeconds(result.outageSeconds());
+    return result.recoverySeconds() > 0
+        ? "recovered in %s (%s after the trigger began)"
+            .formatted(formatSeconds(result.recoverySeconds()), outage)
+        : "recovered " + outage + " into the trigger";
   }
 
   private static String formatSeconds(double seconds) {

@@ -69,6 +69,7 @@ final class ResultFile {
     entry.put("expected_limits", result.run().limits());
     entry.put("collapsed_shards", result.collapsedShards());
     entry.put("warnings", result.warnings());
+    entry.put("explanation", result.explanation());
     entry.put("label", run.label());
     putDescription(entry, result.run());
     entry.put(

@@ -9,11 +9,15 @@ import static dev.marisol.testbed.report.Formats.formatPercent;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.Verdict;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Prints the runs side by side, the verdict, and each reason for a nonzero exit status. */
+/**
+ * Prints the runs side by side, the verdict, each reason for a nonzero exit status, and the
+ * explanations.
+ */
 final class TerminalSummary {
   private static final int COLUMN_GAP = 3;
 
@@ -47,6 +51,18 @@ final class TerminalSummary {
         .flatMap(run -> run.result().warnings().stream())
         .distinct()
         .forEach(warning -> lines.add("Warning: " + warning));
+    for (LabelledRun run : runs) {
+      List<String> steps = run.result().explanation().formatLines();
+      if (!steps.isEmpty()) {
+        lines.add("");
+        lines.add(
+            run.label()
+                + (run.result().verdict() == Verdict.RECOVERED
+                    ? ": why requests were lost"
+                    : ": why it did not recover"));
+        steps.forEach(step -> lines.add("  " + step));
+      }
+    }
     out.println();
     lines.stream().map(Formats::replaceControlCharacters).forEach(out::println);
     out.flush();

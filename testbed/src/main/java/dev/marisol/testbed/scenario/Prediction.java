@@ -4,7 +4,7 @@ import dev.marisol.services.settings.Placement;
 import java.util.Arrays;
 
 /**
- * The predicted steady state just before a scenario's trigger.
+ * The predicted steady state of a scenario at one request rate.
  *
  * @param storeUtilization store queries divided by capacity; above 1 the store is overloaded
  * @param maxShardUtilization the same for the busiest shard
@@ -12,8 +12,14 @@ import java.util.Arrays;
 public record Prediction(
     double requestRate, double hitRatio, double storeUtilization, double maxShardUtilization) {
 
+  /** Predicts the steady state just before the trigger. */
   public static Prediction of(Scenario scenario) {
-    double rate = scenario.workload().rateProfile().getRate(scenario.getTriggerStart().toNanos());
+    return of(
+        scenario, scenario.workload().rateProfile().getRate(scenario.getTriggerStart().toNanos()));
+  }
+
+  /** Predicts the steady state at {@code rate} requests/s. */
+  public static Prediction of(Scenario scenario, double rate) {
     double readShare = 1 - scenario.workload().bookingShare();
     CacheModel cache = new CacheModel(scenario, rate);
     KeyDistribution keys = scenario.createKeyDistribution();

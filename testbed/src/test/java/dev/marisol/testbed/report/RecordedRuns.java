@@ -57,6 +57,7 @@ final class RecordedRuns {
         true,
         2 * SECOND,
         5 * SECOND,
+        1,
         List.of(new Node("gateway-0", Tier.GATEWAY, 0), new Node("store-0-0", Tier.STORE, 0)),
         List.of(),
         List.of("REQUESTS", "STORE_ARRIVALS", "SERVED", "BUSY_NANOS"));

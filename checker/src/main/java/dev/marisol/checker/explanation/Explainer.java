@@ -1,0 +1,205 @@
+package dev.marisol.checker.explanation;
+
+import java.util.EnumSet;
+import java.util.Set;
+import static dev.marisol.checker.result.Explanation.createStep;
+
+import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.result.Explanation;
+import dev.marisol.checker.result.OverloadCause;
+import dev.marisol.checker.traffic.BinnedCounter;
+import dev.marisol.checker.traffic.LossTimeline;
+import dev.marisol.checker.traffic.ShardTraffic;
+import dev.marisol.checker.traffic.Traffic;
+import dev.marisol.checker.verdict.RunEvents;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the explanation of a valid run from its record. */
+public final class Explainer {
+  private static final int MAX_FAULTS_NAMED = 3;
+
+  private final RunEvents events;
+  private final Traffic traffic;
+  private final ShardTraffic shards;
+  private final List<Resource> resources;
+  private final LossEpisodes episodes;
+
+  public Explainer(RunEvents events, Traffic traffic, ShardTraffic shards, LossTimeline losses) {
+    this.events = events;
+    this.traffic = traffic;
+    this.shards = shards;
+    resources = Resource.listResources(events);
+    episodes = new LossEpisodes(events, traffic, losses, resources);
+  }
+
+  /** Explains the losses of a run that recovered. */
+  public Explanation explainLosses() {
+    return createExplanation(episodes.findSteps(), null);
+  }
+
+  /** Explains why a run did not recover. */
+  public Explanation explainFailure() {
+    Interval last = events.getFinalPeriod().trimLastSample();
+    List<Resource> bottlenecks = findBottlenecks(last);
+    if (bottlenecks.isEmpty()) {
+      List<Explanation.Step> steps = new ArrayList<>(episodes.findSteps());
+      steps.add(describeRiders(last));
+      return createExplanation(steps, null);
+    }
+    Explanation.Overload overload = measureOverload(bottlenecks, last);
+    List<Explanation.Step> steps =
+        new ArrayList<>(new OverloadOnset(events, traffic, resources).findSteps());
+    steps.add(describeDemand(overload));
+    if (!overload.causes().isEmpty()) {
+      steps.add(describeRemedy(overload));
+    }
+    return createExplanation(steps, overload);
+  }
+
+  /** Returns the busiest resource of each overloaded tier, the busiest of all first. */
+  private List<Resource> findBottlenecks(Interval last) {
+    return Arrays.stream(RunDescription.Tier.values())
+        .flatMap(
+            tier ->
+                Resource.findBusiest(
+                    resources.stream().filter(resource -> resource.tier() == tier).toList(), last)
+                    .stream())
+        .filter(resource -> resource.isOverloaded(last))
+        .sorted(Comparator.comparingDouble(resource -> -resource.getUtilization(last)))
+        .toList();
+  }
+
+  private Explanation.Overload measureOverload(List<Resource> bottlenecks, Interval last) {
+    Resource resource = bottlenecks.get(0);
+    Demand demand = Demand.measureDemand(resource, events, traffic, shards);
+    double abandonedShare = resource.getAbandonedShare(last);
+    Set<OverloadCause> causes = EnumSet.noneOf(OverloadCause.class);
+for (Resource each : bottlenecks) { causes.addAll(findCauses(each, last)); }
+    return new Explanation.Overload(
+        resource.name(),
+        demand.getTotalRate() / demand.capacity(),
+        demand.computeShares(),
+        abandonedShare, List.copyOf(causes),
+        causes.stream().flatMap(cause -> cause.getControls().stream()).distinct().toList());
+  }
+
+  /** Abandoned work is a cause if there is no other, or if the backlog alone would prevent recovery. */
+private List<OverloadCause> findCauses(Resource resource, Interval last) {
+ Demand demand = Demand.measureDemand(resource, events, traffic, shards);
+ List<OverloadCause> causes = new ArrayList<>(demand.findCauses());
+ // The backlog may be in the pool of an earlier tier.
+double backlogNanos = resources.stream().mapToDouble(each -> each.getQueueDelayNanos(last)).filter(Double::isFinite).max().orElse(0);
+boolean drainsTooSlowly = demand.getDrainNanos(backlogNanos) > events.run().recoveryWindowNanos();
+ if (resource.isServingAbandonedWork(last) && (causes.isEmpty() || drainsTooSlowly)) { causes.add(OverloadCause.ABANDONED_WORK); }
+ return causes;
+}
+
+private Explanation.Step describeDemand(Explanation.Overload overload) {
+    return createStep(
+        events.endNanos(),
+        "The demand on %s was %.1f times its capacity: %s. Of the work that it did, %.0f%% had been abandoned.",
+        overload.resource(),
+        overload.demandRatio(),
+        overload.demandShares().entrySet().stream()
+            .filter(share -> share.getValue() >= 0.0005)
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .map(
+                share ->
+                    String.format(
+                        Locale.ROOT,
+                        "%.1f%% %s",
+                        100 * share.getValue(),
+                        share.getKey().getPhrase()))
+            .collect(Collectors.joining(", ")),
+        100 * overload.abandonedShare());
+  }
+
+  private Explanation.Step describeRemedy(Explanation.Overload overload) {
+    return createStep(
+        events.endNanos(),
+        "Sustained by: %s. %s: %s.",
+        overload.causes().stream()
+            .map(OverloadCause::getPhrase)
+            .collect(Collectors.joining(", ")),
+        overload.causes().contains(OverloadCause.EXCESS_LOAD)
+            ? "Unless the capacity or the hit ratio rises, some load must be shed. Controls that limit the loss"
+            : "Controls that break the loop",
+        String.join(", ", overload.controls()));
+  }
+
+  private Explanation.Step describeRiders(Interval last) {
+    double resendShare =
+        Math.max(
+            0,
+            1
+                - traffic.getRequests().requests().getRate(last)
+                    / traffic.getAttempts().getRate(last));
+    return createStep(
+        events.endNanos(),
+        "Goodput was %.1f%%, and %.0f%% of the attempts were resends. %s",
+        100 * traffic.getRequests().getGoodput(last),
+        100 * resendShare,
+        events.run().isExternalService()
+            ? "The record does not show the service's resources."
+            : "No resource was saturated.");
+  }
+
+  /** Puts {@code findings} in time order, each after the fault or load change that preceded it. */
+  private Explanation createExplanation(
+      List<Explanation.Step> findings, Explanation.@Nullable Overload overload) {
+    List<Explanation.Step> triggers = new ArrayList<>();
+    RunDescription.ScheduledTrigger scheduled = events.run().scheduledTrigger();
+    if (scheduled != null) {
+      triggers.add(
+          describeTrigger(
+              scheduled.explicit() ? "as stated" : "the rate changed",
+              scheduled.startNanos(),
+              scheduled.endNanos()));
+    }
+    events
+        .faults()
+        .forEach(
+            fault ->
+                triggers.add(
+                    describeTrigger(fault.getLabel(), fault.startNanos(), fault.endNanos())));
+    Comparator<Explanation.Step> byTime = Comparator.comparingDouble(Explanation.Step::timeSeconds);
+    Stream<Explanation.Step> named =
+        triggers.size() <= MAX_FAULTS_NAMED
+            ? triggers.stream()
+            // Losses are timed by their arrival, which can be before the fault that caused them.
+            : findings.stream()
+                .flatMap(
+                    finding ->
+                        triggers.stream()
+                            .filter(trigger -> trigger.timeSeconds() <= finding.timeSeconds() + 1)
+                            .max(byTime)
+                            .stream())
+                .distinct();
+    return findings.isEmpty()
+        ? Explanation.NONE
+        : new Explanation(
+            Stream.concat(named, findings.stream()).sorted(byTime).toList(), overload);
+  }
+
+  private static Explanation.Step describeTrigger(String label, long startNanos, long endNanos) {
+    long binStartNanos = BinnedCounter.toBin(startNanos) * BinnedCounter.BIN_NANOS;
+    long durationNanos = endNanos - startNanos;
+    return durationNanos == 0
+        ? createStep(binStartNanos, "Trigger: %s.", label)
+        : createStep(
+            binStartNanos,
+            durationNanos < Nanos.SECOND ? "Trigger: %s, for %.3f s." : "Trigger: %s, for %.1f s.",
+            label,
+            Nanos.toSeconds((double) durationNanos));
+  }
+}
