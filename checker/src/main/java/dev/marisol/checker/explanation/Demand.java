@@ -25,7 +25,8 @@ import java.util.Map;
 record Demand(
     double capacity,
     double healthyRate,
-    double originalRate, double eventualRate,
+    double originalRate,
+    double eventualRate,
     double retryFactor,
     double connectionRate) {
   /** A backlog drains too slowly, or not at all, above this share of the capacity. */
@@ -69,10 +70,14 @@ record Demand(
             reads.requests().getRate(last),
             Math.max(queryRate, firstRate / resendFactor) - healthyRate);
     double originalRate = healthyRate + Math.max(0, missRate);
-return new Demand(
+    return new Demand(
         resource.getCapacity(last),
         healthyRate,
-        originalRate, resource.isServingAbandonedWork(last) ? Math.max(originalRate, reads.requests().getRate(last) + bookings.requests().getRate(last)) : originalRate,
+        originalRate,
+        resource.isServingAbandonedWork(last)
+            ? Math.max(
+                originalRate, reads.requests().getRate(last) + bookings.requests().getRate(last))
+            : originalRate,
         resendFactor
             * Math.max(
                 1, resource.getRate(SampledMetric.STORE_ARRIVALS, last) / Math.max(1, firstRate)),
@@ -87,25 +92,28 @@ return new Demand(
         node.samples().getRate(node.tier(), SampledMetric.REQUESTS, last)
             / (growth * tierRateBefore);
     double healthyRate = node.getRate(SampledMetric.REQUESTS, last) / arrivalFactor;
-    double connectionRate =
-        node.getRate(SampledMetric.CONNECTIONS_ACCEPTED, last)
-            - growth * node.getRate(SampledMetric.CONNECTIONS_ACCEPTED, before);
+
     return new Demand(
         node.getCapacity(last),
         healthyRate,
-        healthyRate, healthyRate,
+        healthyRate,
+        healthyRate,
         Math.max(resendFactor, arrivalFactor),
-        Math.max(0, connectionRate));
+        0);
   }
 
   double getTotalRate() {
     return originalRate * retryFactor + connectionRate;
   }
 
-  /** Returns how long the healthy demand would take to drain a backlog; infinite if it would not. */
-double getDrainNanos(double backlogNanos) { return backlogNanos / Math.max(0, 1 - healthyRate / capacity); }
+  /**
+   * Returns how long the healthy demand would take to drain a backlog; infinite if it would not.
+   */
+  double getDrainNanos(double backlogNanos) {
+    return backlogNanos / Math.max(0, 1 - healthyRate / capacity);
+  }
 
-Map<OverloadCause, Double> computeShares() {
+  Map<OverloadCause, Double> computeShares() {
     Map<OverloadCause, Double> shares = new EnumMap<>(OverloadCause.class);
     shares.put(OverloadCause.RETRIES, originalRate * (retryFactor - 1));
     shares.put(OverloadCause.LOST_FILLS, originalRate - healthyRate);

@@ -1,7 +1,5 @@
 package dev.marisol.checker.explanation;
 
-import java.util.EnumSet;
-import java.util.Set;
 import static dev.marisol.checker.result.Explanation.createStep;
 
 import dev.marisol.checker.events.Interval;
@@ -17,9 +15,11 @@ import dev.marisol.checker.verdict.RunEvents;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,27 +84,40 @@ public final class Explainer {
     Demand demand = Demand.measureDemand(resource, events, traffic, shards);
     double abandonedShare = resource.getAbandonedShare(last);
     Set<OverloadCause> causes = EnumSet.noneOf(OverloadCause.class);
-for (Resource each : bottlenecks) { causes.addAll(findCauses(each, last)); }
+    for (Resource each : bottlenecks) {
+      causes.addAll(findCauses(each, last));
+    }
     return new Explanation.Overload(
         resource.name(),
         demand.getTotalRate() / demand.capacity(),
         demand.computeShares(),
-        abandonedShare, List.copyOf(causes),
+        abandonedShare,
+        List.copyOf(causes),
         causes.stream().flatMap(cause -> cause.getControls().stream()).distinct().toList());
   }
 
-  /** Abandoned work is a cause if there is no other, or if the backlog alone would prevent recovery. */
-private List<OverloadCause> findCauses(Resource resource, Interval last) {
- Demand demand = Demand.measureDemand(resource, events, traffic, shards);
- List<OverloadCause> causes = new ArrayList<>(demand.findCauses());
- // The backlog may be in the pool of an earlier tier.
-double backlogNanos = resources.stream().mapToDouble(each -> each.getQueueDelayNanos(last)).filter(Double::isFinite).max().orElse(0);
-boolean drainsTooSlowly = demand.getDrainNanos(backlogNanos) > events.run().recoveryWindowNanos();
- if (resource.isServingAbandonedWork(last) && (causes.isEmpty() || drainsTooSlowly)) { causes.add(OverloadCause.ABANDONED_WORK); }
- return causes;
-}
+  /**
+   * Abandoned work is a cause if there is no other, or if the backlog alone would prevent recovery.
+   */
+  private List<OverloadCause> findCauses(Resource resource, Interval last) {
+    Demand demand = Demand.measureDemand(resource, events, traffic, shards);
+    List<OverloadCause> causes = new ArrayList<>(demand.findCauses());
+    // The backlog may be in the pool of an earlier tier.
+    double backlogNanos =
+        resources.stream()
+            .mapToDouble(each -> each.getQueueDelayNanos(last))
+            .filter(Double::isFinite)
+            .max()
+            .orElse(0);
+    boolean drainsTooSlowly =
+        demand.getDrainNanos(backlogNanos) > events.run().recoveryWindowNanos();
+    if (resource.isServingAbandonedWork(last) && (causes.isEmpty() || drainsTooSlowly)) {
+      causes.add(OverloadCause.ABANDONED_WORK);
+    }
+    return causes;
+  }
 
-private Explanation.Step describeDemand(Explanation.Overload overload) {
+  private Explanation.Step describeDemand(Explanation.Overload overload) {
     return createStep(
         events.endNanos(),
         "The demand on %s was %.1f times its capacity: %s. Of the work that it did, %.0f%% had been abandoned.",
@@ -128,9 +141,7 @@ private Explanation.Step describeDemand(Explanation.Overload overload) {
     return createStep(
         events.endNanos(),
         "Sustained by: %s. %s: %s.",
-        overload.causes().stream()
-            .map(OverloadCause::getPhrase)
-            .collect(Collectors.joining(", ")),
+        overload.causes().stream().map(OverloadCause::getPhrase).collect(Collectors.joining(", ")),
         overload.causes().contains(OverloadCause.EXCESS_LOAD)
             ? "Unless the capacity or the hit ratio rises, some load must be shed. Controls that limit the loss"
             : "Controls that break the loop",

@@ -52,9 +52,11 @@ record Resource(String name, Tier tier, int group, List<Integer> nodes, ClusterS
 
   /** Shards behind one exhausted pool saturate in turn, so that none is busy all the time. */
   boolean isOverloaded(Interval interval) {
-    return isSaturated(interval) || isServingAbandonedWork(interval); }
+    return isSaturated(interval) || isServingAbandonedWork(interval);
+  }
 
-boolean isServingAbandonedWork(Interval interval) { return getAbandonedShare(interval) > 0.5;
+  boolean isServingAbandonedWork(Interval interval) {
+    return getAbandonedShare(interval) > 0.5;
   }
 
   /** Returns the rate at which the resource served while it was busy. */

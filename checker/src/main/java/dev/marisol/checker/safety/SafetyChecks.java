@@ -181,7 +181,7 @@ public final class SafetyChecks {
 
   public RunResult.Safety createFigures() {
     return new RunResult.Safety(
-        Nanos.toMillis((double) staleness.maxStalenessNanos),
+        run.isExternalService() ? Double.NaN : Nanos.toMillis((double) staleness.maxStalenessNanos),
         staleness.maxAgeMillis,
         durability.acknowledgedCount,
         durability.unknownSavedCount,

@@ -15,7 +15,7 @@ public enum SampledMetric {
   RIDER_ANSWER_NANOS(true),
   RIDER_FAILURES(true),
   RIDER_FAILURE_NANOS(true),
-  CONNECTIONS_ACCEPTED(true),
+
   READ_HITS(true),
   READ_MISSES(true),
   FILLS_PACED(true),

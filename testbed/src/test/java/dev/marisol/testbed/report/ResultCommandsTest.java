@@ -38,6 +38,7 @@ class ResultCommandsTest {
     "off, COLLAPSE, COLLAPSED, 0",
     "off, COLLAPSE, , 0",
     "on, COLLAPSE, , 1",
+    "netflix, COLLAPSE, COLLAPSED, 0",
     "off, HEALTHY, COLLAPSED, 1",
     "off, LOST_BOOKING, , 1",
     "off, NO_READ_BACK, , 3",

@@ -1,26 +1,28 @@
 package dev.marisol.testbed.search;
 
-import java.util.ArrayList;
-import dev.marisol.services.settings.ControlSet;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.EnumSet;
-import dev.marisol.checker.result.Explanation;
-import dev.marisol.checker.events.FaultType;
-import java.io.IOException;
-import java.util.List;
-import dev.marisol.checker.result.OverloadCause;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.marisol.testbed.run.ProgressListener;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.marisol.checker.RunChecker;
+import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.result.Explanation;
+import dev.marisol.checker.result.OverloadCause;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulatedRunner;
-import org.junit.jupiter.api.io.TempDir;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import dev.marisol.checker.result.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Tests explanations by removing the causes that they name, or the others, and running again. */
 class ExplanationCounterfactualTest {
   private static final int FIRST_SEED = Integer.getInteger("explanation.firstSeed", 1);
@@ -34,45 +36,98 @@ class ExplanationCounterfactualTest {
     "huang-spike-cache, LOST_FILLS", "huang-slowdown-cache, LOST_FILLS"
   })
   void namesTheOneLoopOfPublishedFailure(String name, OverloadCause expected) throws Exception {
-    ScenarioDocument document = assign(ScenarioDocument.load(name), "scale=0.4", "duration=1s", "faults.0.at=5s");
-    assertThat(simulate(document, "off").explanation().overload().causes()).containsExactly(expected);
-    assertThat(simulate(removeCause(document, expected), "off").verdict()).isEqualTo(Verdict.RECOVERED);
+    ScenarioDocument document =
+        assign(ScenarioDocument.load(name), "scale=0.4", "duration=1s", "faults.0.at=5s");
+    assertThat(simulate(document, "off").explanation().overload().causes())
+        .containsExactly(expected);
+    assertThat(simulate(removeCause(document, expected), "off").verdict())
+        .isEqualTo(Verdict.RECOVERED);
   }
 
   @Test
   void namesAbandonedWorkWhenOnlyBacklogRemains() throws Exception {
-    ScenarioDocument document = assign(ScenarioDocument.load("huang-spike-retries"),
-        "scale=0.2", "duration=1s", "recovery_window=5s", "faults.0.factor=5", "booking.retries=0", "booking.max_concurrency=1000000", "store.queue_timeout=10m");
-    assertThat(simulate(document, "off").explanation().overload().causes()).containsExactly(OverloadCause.ABANDONED_WORK);
-    assertThat(simulate(removeCause(document, OverloadCause.ABANDONED_WORK), "off").verdict()).isEqualTo(Verdict.RECOVERED);
+    ScenarioDocument document =
+        assign(
+            ScenarioDocument.load("huang-spike-retries"),
+            "scale=0.2",
+            "duration=1s",
+            "recovery_window=5s",
+            "faults.0.factor=5",
+            "booking.retries=0",
+            "booking.max_concurrency=1000000",
+            "store.queue_timeout=10m");
+    assertThat(simulate(document, "off").explanation().overload().causes())
+        .containsExactly(OverloadCause.ABANDONED_WORK);
+    assertThat(simulate(removeCause(document, OverloadCause.ABANDONED_WORK), "off").verdict())
+        .isEqualTo(Verdict.RECOVERED);
   }
 
   @ParameterizedTest
   @CsvSource({"0.01, false", "0.15, true"})
-  void blamesLoadAfterRampOnlyIfFilledCacheCouldNotBearIt(double bookingShare, boolean expected) throws Exception {
-    ScenarioDocument document = assign(ScenarioDocument.load("steady"),
-        "scale=0.04", "topology.store_shards=1", "duration=1s", "recovery_window=5s", "workload.booking_share=" + bookingShare,
-        "workload.rate_profile=[{at: 10s, rate: 2000}, {at: 11s, rate: 40000}]");
-    assertThat(simulate(document, "off").explanation().overload().causes().contains(OverloadCause.EXCESS_LOAD)).isEqualTo(expected);
+  void blamesLoadAfterRampOnlyIfFilledCacheCouldNotBearIt(double bookingShare, boolean expected)
+      throws Exception {
+    ScenarioDocument document =
+        assign(
+            ScenarioDocument.load("steady"),
+            "scale=0.04",
+            "topology.store_shards=1",
+            "duration=1s",
+            "recovery_window=5s",
+            "workload.booking_share=" + bookingShare,
+            "workload.rate_profile=[{at: 10s, rate: 2000}, {at: 11s, rate: 40000}]");
+    assertThat(
+            simulate(document, "off")
+                .explanation()
+                .overload()
+                .causes()
+                .contains(OverloadCause.EXCESS_LOAD))
+        .isEqualTo(expected);
   }
 
   @Test
   void saysWhereControlledRunLostRequests() throws Exception {
-    ScenarioDocument document = assign(ScenarioDocument.load("bookings-overload"),
-        "scale=0.2", "duration=1s", "recovery_window=2s", "faults.0.at=5s", "faults.0.target=store-3");
+    ScenarioDocument document =
+        assign(
+            ScenarioDocument.load("bookings-overload"),
+            "scale=0.2",
+            "duration=1s",
+            "recovery_window=2s",
+            "faults.0.at=5s",
+            "faults.0.target=store-3");
     assertThat(String.join("\n", simulate(document, "on").explanation().formatLines()))
-        .contains("5.0 s: Trigger: slowdown store-3", "100% were for keys of store-3", "store-3 was saturated", "times slower");
+        .contains(
+            "5.0 s: Trigger: slowdown store-3",
+            "100% were for keys of store-3",
+            "store-3 was saturated",
+            "times slower");
   }
 
   @Test
   void recoversFromSearchedCollapsesWithoutNamedCausesOrWithNamedControls() throws Exception {
-    Scenario chain = assign(ScenarioDocument.load("steady"), "scale=0.06", "topology.store_shards=1", "recovery_window=20s").resolve();
-    IncidentGenerator generator = new IncidentGenerator(chain,
-        EnumSet.of(Variation.TIMEOUTS, Variation.SKEWS, Variation.CAPACITIES, Variation.SERVICE_TIMES),
-        EnumSet.of(FaultType.RESTART, FaultType.FLUSH, FaultType.PAUSE, FaultType.PARTITION, FaultType.SLOWDOWN, FaultType.SURGE));
+    Scenario chain =
+        assign(
+                ScenarioDocument.load("steady"),
+                "scale=0.06",
+                "topology.store_shards=1",
+                "recovery_window=20s")
+            .resolve();
+    IncidentGenerator generator =
+        new IncidentGenerator(
+            chain,
+            EnumSet.of(
+                Variation.TIMEOUTS, Variation.SKEWS, Variation.CAPACITIES, Variation.SERVICE_TIMES),
+            EnumSet.of(
+                FaultType.RESTART,
+                FaultType.FLUSH,
+                FaultType.PAUSE,
+                FaultType.PARTITION,
+                FaultType.SLOWDOWN,
+                FaultType.SURGE));
     List<String> failures = new ArrayList<>();
     int collapseCount = 0;
-    for (long seed = FIRST_SEED; collapseCount < COLLAPSE_COUNT && seed < FIRST_SEED + 20L * COLLAPSE_COUNT; seed++) {
+    for (long seed = FIRST_SEED;
+        collapseCount < COLLAPSE_COUNT && seed < FIRST_SEED + 20L * COLLAPSE_COUNT;
+        seed++) {
       ScenarioDocument document = generator.createDocument(generator.drawIncident(seed));
       RunResult result = simulate(document, "off");
       if (result.verdict() != Verdict.COLLAPSED) {
@@ -85,7 +140,8 @@ class ExplanationCounterfactualTest {
         failures.add("no cause, " + context);
         continue;
       }
-      if (simulate(document, "off-with-" + String.join("+", overload.controls())).verdict() != Verdict.RECOVERED) {
+      if (simulate(document, "off-with-" + String.join("+", overload.controls())).verdict()
+          != Verdict.RECOVERED) {
         failures.add("with the controls, " + context);
       }
       for (OverloadCause cause : overload.causes()) {
@@ -93,7 +149,12 @@ class ExplanationCounterfactualTest {
       }
       RunResult counterfactual = simulate(document, "off");
       if (counterfactual.verdict() != Verdict.RECOVERED) {
-        failures.add("without the causes, " + context + ", then " + counterfactual.explanation().formatLines() + counterfactual.invalidReasons());
+        failures.add(
+            "without the causes, "
+                + context
+                + ", then "
+                + counterfactual.explanation().formatLines()
+                + counterfactual.invalidReasons());
       }
     }
     assertThat(collapseCount).isEqualTo(COLLAPSE_COUNT);
@@ -102,22 +163,27 @@ class ExplanationCounterfactualTest {
 
   /** No fill is lost if the store serves only queries whose caller still waits. */
   private static ScenarioDocument removeCause(ScenarioDocument document, OverloadCause cause) {
-    Scenario scenario = document.resolve(); return switch (cause) {
+    Scenario scenario = document.resolve();
+    return switch (cause) {
       case RETRIES -> assign(document, "rider.retries=0", "gateway.retries=0", "booking.retries=0");
       case LOST_FILLS -> limitQueue(document, "store", scenario.booking().calls());
-      case ABANDONED_WORK -> { ScenarioDocument limited = limitQueue(document, "store", scenario.booking().calls());
- limited = limitQueue(limited, "cache", scenario.booking().calls());
- limited = limitQueue(limited, "booking", scenario.gateway().calls());
- yield limitQueue(limited, "gateway", scenario.rider().calls()); }
+      case ABANDONED_WORK -> {
+        ScenarioDocument limited = limitQueue(document, "store", scenario.booking().calls());
+        limited = limitQueue(limited, "cache", scenario.booking().calls());
+        limited = limitQueue(limited, "booking", scenario.gateway().calls());
+        yield limitQueue(limited, "gateway", scenario.rider().calls());
+      }
       case RECONNECTIONS -> assign(document, "rider.protocol=h2c");
       case EXCESS_LOAD -> assign(document, "workload.rate_factor=0.7");
     };
   }
 
-  private static ScenarioDocument limitQueue(ScenarioDocument document, String tier, Scenario.Calls calls) {
- return assign(document, tier + ".queue_timeout=" + calls.timeout().toMillis() / 2 + "ms"); }
+  private static ScenarioDocument limitQueue(
+      ScenarioDocument document, String tier, Scenario.Calls calls) {
+    return assign(document, tier + ".queue_timeout=" + calls.timeout().toMillis() / 2 + "ms");
+  }
 
-private static ScenarioDocument assign(ScenarioDocument document, String... assignments) {
+  private static ScenarioDocument assign(ScenarioDocument document, String... assignments) {
     ScenarioDocument changed = document;
     for (String assignment : assignments) {
       changed = changed.withAssignment(assignment);
@@ -125,8 +191,10 @@ private static ScenarioDocument assign(ScenarioDocument document, String... assi
     return changed;
   }
 
-  private RunResult simulate(ScenarioDocument document, String controls) throws IOException, InterruptedException {
-    new SimulatedRunner().run(document.resolve(), ControlSet.parse(controls), directory, ProgressListener.SILENT);
+  private RunResult simulate(ScenarioDocument document, String controls)
+      throws IOException, InterruptedException {
+    new SimulatedRunner()
+        .run(document.resolve(), ControlSet.parse(controls), directory, ProgressListener.SILENT);
     return RunChecker.checkRun(List.of(directory));
   }
 }

@@ -1,0 +1,138 @@
+package dev.marisol.testbed.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The verdicts and exit statuses of small simulated runs, as a user sees them. */
+class VerdictCommandTest {
+  private static final String SMALL_CHAIN =
+      """
+      duration: 1s
+      recovery_window: 5s
+      topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
+      """;
+
+  private static final String STEEP_RAMP =
+      SMALL_CHAIN
+          + """
+      workload: {booking_share: 0.15, rate_profile: [{at: 10s, rate: 1000}, {at: 15s, rate: 60000}]}
+      """;
+
+  @TempDir Path directory;
+  private final StringWriter terminal = new StringWriter();
+
+  @Test
+  void failsControlledRunThatDoesNotRecoverUnlessExpected() throws IOException {
+    assertThat(runScenario(STEEP_RAMP, "0.04", "on")).isOne();
+    assertThat(terminal.toString())
+        .containsPattern("recovery +not_applicable")
+        .contains("must recover");
+    assertThat(runScenario(STEEP_RAMP + "expect: {controls_on: degraded}", "0.04", "on"))
+        .as(terminal.toString())
+        .isZero();
+  }
+
+  @Test
+  void takesSpikeOfProfileAsTrigger() throws IOException {
+    String yaml =
+        SMALL_CHAIN
+            + "workload: {rate_profile: [{at: 20s, rate: 30000}, {at: 22s, rate: 300000}, {at: 24s, rate: 30000}]}";
+    runScenario(yaml, "0.04", "off,on");
+    assertThat(terminal.toString())
+        .containsPattern("verdict +collapsed +recovered")
+        .containsPattern("per first attempt, worst 10 s +([2-9]|1\\d)\\.")
+        .contains(
+            "exempt late failures",
+            "20.0 s: Trigger: the rate changed, for 4.0 s.",
+            "Sustained by: retries");
+  }
+
+  @Test
+  void predictsPeakOfProfile() throws IOException {
+    assertThat(runCommand("validate", writeScenario(STEEP_RAMP), "--scale", "0.04")).isZero();
+    assertThat(terminal.toString())
+        .contains("from 10s to 15s", "2,400/s", "the peak overloads a shard");
+  }
+
+  @Test
+  void namesShardThatStaysCollapsed() throws IOException {
+    runScenario(
+        """
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 16, replicas: 1}
+        booking: {max_concurrency: 1000000}
+        workload: {rate: 3000, booking_share: 1}
+        duration: 1s
+        recovery_window: 2s
+        faults: [{at: 2s, type: slowdown, target: store-3, factor: 10, duration: 2s}]
+        """,
+        "0.5",
+        "off");
+    assertThat(terminal.toString()).contains("stayed degraded with store-3 collapsed");
+  }
+
+  @Test
+  void keepsViolationWhenUnusedCacheIsDelayed() throws IOException {
+    String yaml =
+        SMALL_CHAIN
+            + """
+        workload: {rate: 3500, booking_share: 1}
+        faults:
+          - {at: 5s, type: slowdown, target: store, factor: 5, duration: 2s}
+          - {at: 6s, type: delay, target: cache-0, latency: 1ms, duration: 1s}
+          - {at: 8s, type: delay, target: cache-0, latency: 1ms, duration: 1s}
+        """;
+    assertThat(runScenario(yaml, "0.04", "on-without-admission")).isOne();
+    assertThat(terminal.toString())
+        .contains("violating shed_latency", "'delay cache-0' at 6.000 s touched no traffic");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, 0", "10, 1"})
+  void reportsEachLimitAsTestCase(int maxLostBookings, int expectedFailures) throws IOException {
+    String yaml =
+        SMALL_CHAIN
+            + """
+        workload: {rate: 3500, booking_share: 1}
+        faults: [{at: 5s, type: surge, factor: 3, duration: 2s}]
+        expect:
+          controls_on: {max_lost_requests: 100000, max_lost_bookings: %d, max_recovery_seconds: 2.5}
+        """
+                .formatted(maxLostBookings);
+    assertThat(runScenario(yaml, "0.04", "on")).as(terminal.toString()).isEqualTo(expectedFailures);
+    assertThat(Files.readString(directory.resolve("output/junit.xml")))
+        .contains(
+            "tests=\"10\" failures=\"" + expectedFailures, "max_lost_requests", "the limit is 2.5.")
+        .contains("\"max_lost_bookings\"><" + (expectedFailures == 0 ? "system-out" : "failure"));
+  }
+
+  private int runScenario(String yaml, String scale, String controls) throws IOException {
+    return runCommand(
+        "run",
+        writeScenario(yaml),
+        "--simulate",
+        "--scale",
+        scale,
+        "--controls",
+        controls,
+        "--output",
+        directory.resolve("output").toString());
+  }
+
+  private String writeScenario(String yaml) throws IOException {
+    return Files.writeString(directory.resolve("input.yaml"), yaml).toString();
+  }
+
+  private int runCommand(String... arguments) {
+    PrintWriter out = new PrintWriter(terminal, true);
+    return MarisolCommand.execute(out, out, arguments);
+  }
+}
