@@ -81,7 +81,7 @@ class ExternalServiceTest {
       log.writeEvent(new Event.FaultEnded(12 * SECOND, 0));
       log.writeEvent(new Event.RunEnded(30 * SECOND));
       for (int id = 0; id < 3000; id++) {
-        long time = id * 10 * MILLISECOND;
+        long time = id * 10L * MILLISECOND;
         boolean critical = id % 10 == 0;
         Outcome answer = critical ? Outcome.BOOKED : Outcome.AVAILABILITY;
         Attempt attempt =
@@ -106,6 +106,7 @@ class ExternalServiceTest {
           history.writeFailedRead(attempt);
         }
       }
+      history.writeEnd(3000);
     }
   }
 }

@@ -77,7 +77,10 @@ record Resource(String name, Tier tier, int group, List<Integer> nodes, ClusterS
     if (servedRate * interval.getLengthSeconds() < 1) {
       return Double.NaN;
     }
-    double arrivalRate = Math.max(servedRate, getRate(SampledMetric.REQUESTS, interval));
+    // A retry waits for a slot of the pool again.
+    double arrivalRate =
+        Math.max(servedRate, getRate(SampledMetric.REQUESTS, interval))
+            + getRate(SampledMetric.RETRIES, interval);
     long queueLength = samples.sumLevels(nodes, SampledMetric.QUEUE_LENGTH, interval.endNanos());
     return Math.max(
         getRate(SampledMetric.QUEUE_DELAY_NANOS, interval) / servedRate,

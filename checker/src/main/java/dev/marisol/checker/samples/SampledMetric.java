@@ -16,6 +16,7 @@ public enum SampledMetric {
   RIDER_FAILURES(true),
   RIDER_FAILURE_NANOS(true),
 
+  RETRIES(true),
   READ_HITS(true),
   READ_MISSES(true),
   FILLS_PACED(true),

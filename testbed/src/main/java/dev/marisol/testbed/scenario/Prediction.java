@@ -25,7 +25,9 @@ public record Prediction(
     KeyDistribution keys = scenario.createKeyDistribution();
     double[] shardRates = new double[scenario.topology().storeShards()];
     for (int key = 0; key < scenario.inventory().countKeys(); key++) {
-      double queriesPerRequest = 1 - readShare * cache.getPresenceProbability(key);
+      double queriesPerRequest =
+          (1 - readShare) * scenario.store().costs().bookingCost()
+              + readShare * (1 - cache.getPresenceProbability(key));
       shardRates[Placement.getShard(key, scenario.topology())] +=
           rate * keys.getProbability(key) * queriesPerRequest;
     }

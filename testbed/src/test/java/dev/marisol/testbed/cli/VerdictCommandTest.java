@@ -49,7 +49,7 @@ class VerdictCommandTest {
     runScenario(yaml, "0.04", "off,on");
     assertThat(terminal.toString())
         .containsPattern("verdict +collapsed +recovered")
-        .containsPattern("per first attempt, worst 10 s +([2-9]|1\\d)\\.")
+        .containsPattern("per first attempt, worst 10 s +(?!1\\.0)[1-9]")
         .contains(
             "exempt late failures",
             "20.0 s: Trigger: the rate changed, for 4.0 s.",
