@@ -11,7 +11,6 @@ import dev.marisol.controls.retry.RetryExecutor;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.RequestHandler;
-import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
@@ -22,24 +21,34 @@ import dev.marisol.services.tier.DeadlinePolicy;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The controls on every call of one gateway or booking node, in the order in which a call passes
  * them.
+ *
+ * <p>The bound on store attempts is kept in one place: a booking node pays for every query that
+ * repeats work, whichever layer repeated it. The layers above it only bound their futile attempts.
  */
 public final class CallStacks {
-  /** The two ratios add up to 8%. Credit that is 2 s old lifts that to 9.6% of a 10 s window. */
-  private static final double GATEWAY_RETRY_RATIO = 0.03;
+  /** The futile retries and hedges that a layer above the store's callers may make per request. */
+  public static final double FUTILE_RETRY_RATIO = 0.1;
 
-  private static final double BOOKING_RETRY_RATIO = 0.05;
-  private static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
+  public static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
+
+  /** Credit that is 2 s old lifts this to 9.6% of a 10 s window. */
+  private static final double STORE_RETRY_RATIO = 0.08;
 
   private final EventLoop loop;
-  private final Tier tier;
+  private final ControlSet controls;
+  private final DeadlinePolicy deadlines;
+  private final Metrics metrics;
   private final EndpointFactory endpoints;
-  private final RetryBudget budget;
+  private final RetryAccount account;
   private final RetryFilter retries;
   private final TimeoutFilter timeout;
+  private final @Nullable CallFilter retryCharge;
+  private final @Nullable CallFilter cacheHedges;
 
   public CallStacks(
       ChainSettings settings,
@@ -49,75 +58,68 @@ public final class CallStacks {
       DeadlinePolicy deadlines,
       ConcurrencyPool pool,
       Metrics metrics) {
-    ControlSet controls = settings.controls();
-    ChainSettings.Calls calls =
-        tier == Tier.GATEWAY ? settings.gatewayCalls() : settings.bookingCalls();
     this.loop = environment.loop();
-    this.tier = tier;
-    this.endpoints =
-        new EndpointFactory(
-            environment,
-            limit,
-            metrics,
-            controls.has(Control.FAILOVER)
-                ? new FailoverTimes(settings.riderTimeoutNanos())
-                : null);
-    this.budget =
-        new RetryBudget(
-            tier == Tier.GATEWAY ? GATEWAY_RETRY_RATIO : BOOKING_RETRY_RATIO,
-            CREDIT_LIFETIME,
-            loop);
-    budget.setMode(controls.has(Control.RETRY_BUDGET) ? Mode.ENFORCE : Mode.OFF);
-    long initialDeniedCount = metrics.getValue(Metric.RETRIES_DENIED);
-    metrics.bind(Metric.RETRIES_DENIED, () -> initialDeniedCount + budget.getDeniedCount());
+    this.controls = settings.controls();
+    this.deadlines = deadlines;
+    this.metrics = metrics;
+    boolean isGateway = tier == Tier.GATEWAY;
+    ChainSettings.Calls calls = isGateway ? settings.gatewayCalls() : settings.bookingCalls();
+    FailoverTimes failover =
+        controls.has(Control.FAILOVER) ? new FailoverTimes(settings.riderTimeoutNanos()) : null;
+    this.endpoints = new EndpointFactory(environment, limit, metrics, failover);
+    RetryBudget callBudget = createBudget(isGateway ? FUTILE_RETRY_RATIO : STORE_RETRY_RATIO);
     RetryExecutor.Builder executor =
-        RetryExecutor.newBuilder(budget, loop)
+        RetryExecutor.newBuilder(callBudget, loop)
             .maxRetries(calls.retries())
             .backoff(Backoff.fixed(Duration.ofNanos(calls.backoffNanos())))
             .random(environment.random());
+    if (failover != null) {
+      executor.hedgeAfter(failover.getMinHedgeDelay(isGateway ? Tier.BOOKING : Tier.STORE));
+    }
+    if (isGateway) {
+      executor.refundOnSuccess();
+      this.account = new RetryAccount.Gateway(callBudget, createBudget(FUTILE_RETRY_RATIO));
+      this.cacheHedges = null;
+    } else {
+      RetryBudget cacheBudget = createBudget(FUTILE_RETRY_RATIO);
+      this.account = new RetryAccount.BookingNode(callBudget, cacheBudget);
+      this.cacheHedges = failover == null ? null : createCacheHedges(cacheBudget, failover);
+    }
     // A shared lookup must not wait for a slot, since the reads that wait for it hold the slots.
     ConcurrencyPool retryPool = controls.has(Control.COALESCING) ? ConcurrencyPool.UNBOUNDED : pool;
+    boolean hasBudget = controls.has(Control.RETRY_BUDGET);
     this.retries =
         new RetryFilter(
             executor.build(),
-            !controls.has(Control.RETRY_BUDGET),
+            hasBudget ? RetryFilter.Scope.FAILURES : RetryFilter.Scope.FAILURES_AND_SHEDS,
             deadlines,
             retryPool,
             loop,
             metrics);
+    this.retryCharge = hasBudget ? new RetryChargeFilter(callBudget, loop) : null;
     this.timeout = new TimeoutFilter(deadlines, calls.timeoutNanos(), loop);
+  }
+
+  /** Returns a handler whose original requests earn this node's retries. */
+  public RequestHandler wrapHandler(RequestHandler handler) {
+    return controls.has(Control.RETRY_BUDGET) ? account.wrapHandler(handler) : handler;
   }
 
   public Destination wrapBookingTier(Destination bookingTier) {
     return wrapDestination(bookingTier, retries, timeout);
   }
 
+  public Destination wrapCache(Destination cache) {
+    return wrapDestination(cache, cacheHedges, timeout);
+  }
+
   public Destination wrapShard(ShardClient shard, AdmissionPolicy limiter) {
-    return wrapDestination(shard, retries, timeout, new LimiterFilter(limiter, loop));
+    return wrapDestination(shard, retryCharge, retries, timeout, new LimiterFilter(limiter, loop));
   }
 
   /** Returns a shard for work that is not worth a second attempt. */
   public Destination wrapShardOnce(ShardClient shard, AdmissionPolicy limiter) {
-    return wrapDestination(shard, timeout, new LimiterFilter(limiter, loop));
-  }
-
-  public Destination wrapCache(Destination cache) {
-    return wrapDestination(cache, timeout);
-  }
-
-  /** Returns a handler whose original requests earn this node's retries. */
-  public RequestHandler wrapHandler(RequestHandler handler) {
-    return budget.getMode() == Mode.OFF
-        ? handler
-        : (request, context, responder) -> {
-          if (!context.isRetry()) {
-            budget.recordRequest();
-          } else if (tier == Tier.GATEWAY && !budget.tryAcquireRetry()) {
-            responder.reply(Refusal.SHED);
-            return;
-          }
-          handler.handle(request, context, responder);
-        };
+    return wrapDestination(shard, retryCharge, timeout, new LimiterFilter(limiter, loop));
   }
 
   public EndpointFactory getEndpoints() {
@@ -127,5 +129,27 @@ public final class CallStacks {
   /** Returns the timeout of an attempt sent now. */
   public long getTimeoutNanos(RequestContext context) {
     return timeout.getTimeoutNanos(context);
+  }
+
+  private CallFilter createCacheHedges(RetryBudget budget, FailoverTimes failover) {
+    RetryExecutor executor =
+        RetryExecutor.newBuilder(budget, loop)
+            .hedgeAfter(failover.getMinHedgeDelay(Tier.CACHE))
+            .refundOnSuccess()
+            .build();
+    return new RetryFilter(
+        executor,
+        RetryFilter.Scope.HEDGES_ONLY,
+        deadlines,
+        ConcurrencyPool.UNBOUNDED,
+        loop,
+        metrics);
+  }
+
+  private RetryBudget createBudget(double retryRatio) {
+    RetryBudget budget = new RetryBudget(retryRatio, CREDIT_LIFETIME, loop);
+    budget.setMode(controls.has(Control.RETRY_BUDGET) ? Mode.ENFORCE : Mode.OFF);
+    metrics.addSource(Metric.RETRIES_DENIED, budget::getDeniedCount);
+    return budget;
   }
 }

@@ -34,8 +34,7 @@ public record EndpointFactory(
     }
     OutlierDetector outliers =
         failover.createOutlierDetector(nodeCount, messageCount, environment.loop());
-    long initialCount = metrics.getValue(Metric.EJECTIONS);
-    metrics.bind(Metric.EJECTIONS, () -> initialCount + outliers.getEjectionCount());
+    metrics.addSource(Metric.EJECTIONS, outliers::getEjectionCount);
     return outliers;
   }
 

@@ -7,6 +7,7 @@ import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.OutlierDetector;
+import dev.marisol.services.settings.Tier;
 import java.time.Duration;
 
 /**
@@ -42,8 +43,22 @@ public record FailoverTimes(long riderTimeoutNanos) {
     return new OutlierDetector(nodeCount, getLatencyShare(1.0 / (messageCount + 1)), clock);
   }
 
+  /**
+   * Returns the least time after which a call to {@code calledTier} is hedged. Lower layers hedge
+   * first, since their hedge repeats the least work.
+   */
+  public Duration getMinHedgeDelay(Tier calledTier) {
+    return getLatencyShare(
+        switch (calledTier) {
+          case CACHE -> 0.05;
+          case STORE -> 0.15;
+          case BOOKING -> 0.2;
+          case GATEWAY -> 0.3;
+        });
+  }
+
   /** Returns {@code share} of the time that a request may take. */
-  public Duration getLatencyShare(double share) {
+  private Duration getLatencyShare(double share) {
     return Duration.ofNanos(
         Math.max(MIN_DELAY_NANOS, (long) (share * Math.min(MAX_LATENCY_NANOS, riderTimeoutNanos))));
   }

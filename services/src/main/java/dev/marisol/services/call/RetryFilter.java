@@ -22,12 +22,11 @@ import dev.marisol.services.tier.Metrics;
  * Runs a call on a {@link RetryExecutor}, and reduces its attempts to one reply: an answer, or a
  * refusal that is true of all of them.
  *
- * @param retriesSheds whether a prompt shed is retried like any failure
  * @param pool bounds attempts, so a retry waits for a slot like a new request
  */
 record RetryFilter(
     RetryExecutor executor,
-    boolean retriesSheds,
+    Scope scope,
     DeadlinePolicy deadlines,
     ConcurrencyPool pool,
     EventLoop loop,
@@ -35,6 +34,13 @@ record RetryFilter(
     implements CallFilter {
   private static final long MAX_PROMPT_LAG_NANOS =
       QueueDelayLimit.DEFAULT.promptShedTime().toNanos();
+
+  /** What is repeated, besides an attempt that may be lost. */
+  enum Scope {
+    HEDGES_ONLY,
+    FAILURES,
+    FAILURES_AND_SHEDS
+  }
 
   static Refusal toRefusal(Message request, CallFailure failure) {
     return switch (failure) {
@@ -53,7 +59,7 @@ record RetryFilter(
     return switch (refusal) {
       // A shed that waited through a stall of this node is too late to pass on as a prompt one.
       case SHED ->
-          retriesSheds || loop.getLagNanos() > MAX_PROMPT_LAG_NANOS
+          scope == Scope.FAILURES_AND_SHEDS || loop.getLagNanos() > MAX_PROMPT_LAG_NANOS
               ? AttemptStatus.FAILED
               : AttemptStatus.REJECTED;
       case STALE, UNAVAILABLE, OUTCOME_UNKNOWN -> AttemptStatus.FAILED;
@@ -93,7 +99,8 @@ record RetryFilter(
 
     @Override
     public boolean canRetry(long backoffNanos) {
-      return !deadlines.isExpired(call.context(), loop.nanoTime() + backoffNanos)
+      return scope != Scope.HEDGES_ONLY
+          && !deadlines.isExpired(call.context(), loop.nanoTime() + backoffNanos)
           && next.getHealth() != Health.DOWN;
     }
 

@@ -13,6 +13,7 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StoreMessage;
+import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the leader of one shard. The leader is found by asking the replicas, never by sending them
- * queries, so a failover adds no store attempts.
+ * queries, so a failover adds no store attempts. With {@code failover}, a follower that answers
+ * much better than its leader is told so, and the store decides whether to move the leadership.
  */
 public final class ShardClient extends HoldingDestination {
   private static final long MIN_SEARCH_NANOS = MILLISECONDS.toNanos(15);
@@ -34,8 +36,13 @@ public final class ShardClient extends HoldingDestination {
   private static final long SEARCH_NANOS_PER_CLIENT = MICROSECONDS.toNanos(200);
 
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(1);
-
   private static final long KEEP_ALIVE_NANOS = FailureDetector.KEEP_ALIVE_INTERVAL.toNanos();
+
+  /** How long calls are held when the age of an outage is unknown, as after a start or a pause. */
+  private static final long DISCOVERY_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final int SLOW_LEADER_FACTOR = 4;
+  private static final long SLOW_LEADER_MARGIN_NANOS = MILLISECONDS.toNanos(30);
 
   private final EventLoop loop;
   private final int shard;
@@ -46,7 +53,9 @@ public final class ShardClient extends HoldingDestination {
   private int leaderReplica = StoreMessage.NO_LEADER;
   private int leaderTerm;
   private long confirmedNanos;
+  private long discoveryEndNanos;
   private boolean isSearching;
+  private boolean hasComplained;
 
   private ShardClient(int shard, Topology topology, Tier clientTier, EndpointFactory endpoints) {
     super(endpoints.environment().loop());
@@ -59,18 +68,27 @@ public final class ShardClient extends HoldingDestination {
           public void onUnhealthy() {
             searchIfLeaderless();
           }
+
+          @Override
+          public void onRoundTripMeasured(long roundTripNanos) {
+            Endpoint leader = findLeader();
+            if (leader != null
+                && roundTripNanos == leader.getRoundTripNanos()
+                && roundTripNanos > SLOW_LEADER_MARGIN_NANOS) {
+              searchLeader();
+            }
+          }
         };
     Arrays.setAll(
         replicas,
         replica -> endpoints.createEndpoint(topology.getStoreIndex(shard, replica), observer));
-    this.holdNanos =
-        endpoints.failover() == null
-            ? Long.MAX_VALUE
-            : endpoints.failover().getHoldTime().toNanos();
-    this.hasFailover = endpoints.failover() != null;
+    FailoverTimes failover = endpoints.failover();
+    this.hasFailover = failover != null;
+    this.holdNanos = failover == null ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
     this.searchNanos =
         Math.max(MIN_SEARCH_NANOS, SEARCH_NANOS_PER_CLIENT * topology.countNodes(clientTier));
-    this.confirmedNanos = loop.nanoTime();
+    this.confirmedNanos = loop.nanoTime() - (hasFailover ? holdNanos : 0);
+    this.discoveryEndNanos = loop.nanoTime() + DISCOVERY_NANOS;
   }
 
   /** Returns one client for each shard, for a node of {@code clientTier}. */
@@ -98,7 +116,10 @@ public final class ShardClient extends HoldingDestination {
     if (findLeader() != null) {
       return Health.HEALTHY;
     }
-    return loop.nanoTime() - confirmedNanos < holdNanos ? Health.SUSPECT : Health.DOWN;
+    long nowNanos = loop.nanoTime();
+    return nowNanos - confirmedNanos < holdNanos || nowNanos < discoveryEndNanos
+        ? Health.SUSPECT
+        : Health.DOWN;
   }
 
   /**
@@ -120,6 +141,7 @@ public final class ShardClient extends HoldingDestination {
       return;
     }
     isSearching = true;
+    hasComplained = false;
     for (int replica = 0; replica < replicas.length; replica++) {
       if (replicas[replica].getHealth() == Health.HEALTHY) {
         probeReplica(replica);
@@ -129,7 +151,9 @@ public final class ShardClient extends HoldingDestination {
         searchNanos,
         () -> {
           isSearching = false;
-          searchIfLeaderless();
+          if (hasComplained || findLeader() == null) {
+            searchLeader();
+          }
         });
   }
 
@@ -173,37 +197,27 @@ public final class ShardClient extends HoldingDestination {
     }
   }
 
-  private void confirmLeader(int replica, int term) {
-    boolean isNewTerm = term > leaderTerm;
-    leaderReplica = replica;
-    leaderTerm = term;
-    confirmedNanos = loop.nanoTime();
-    for (int other = 0; isNewTerm && hasFailover && other < replicas.length; other++) {
-      if (other != replica) {
-        replicas[other].warnPendingCalls();
-      }
-    }
-  }
-
   private void forgetLeader(int replica) {
     if (leaderReplica == replica) {
       leaderReplica = StoreMessage.NO_LEADER;
+      discoveryEndNanos = loop.nanoTime() + searchNanos + DISCOVERY_NANOS;
       searchLeader();
     }
   }
 
   private void probeReplica(int replica) {
+    long sentNanos = loop.nanoTime();
     replicas[replica].call(
         new ReadLeader(),
         RequestContext.DEFAULT,
-        PROBE_TIMEOUT_NANOS,
+        PROBE_TIMEOUT_NANOS + replicas[replica].getRoundTripNanos(),
         new ReplyHandler() {
           @Override
           public void onReply(Message reply) {
-            if (!(reply instanceof LeaderStatus status) || status.leaderReplica() != replica) {
+            if (reply instanceof LeaderStatus status) {
+              applyStatus(replica, status, loop.nanoTime() - sentNanos);
+            } else {
               forgetLeader(replica);
-            } else if (status.term() >= leaderTerm) {
-              confirmLeader(replica, status.term());
             }
           }
 
@@ -214,5 +228,37 @@ public final class ShardClient extends HoldingDestination {
             }
           }
         });
+  }
+
+  private void applyStatus(int replica, LeaderStatus status, long roundTripNanos) {
+    if (status.leaderReplica() != replica) {
+      forgetLeader(replica);
+      if (hasFailover
+          && status.leaderReplica() != StoreMessage.NO_LEADER
+          && isMuchWorse(replicas[status.leaderReplica()], roundTripNanos)) {
+        hasComplained = true;
+        replicas[replica].send(new LeaderComplaint(status.term()));
+      }
+    } else if (status.term() >= leaderTerm) {
+      confirmLeader(replica, status.term());
+    }
+  }
+
+  private static boolean isMuchWorse(Endpoint leader, long followerRoundTripNanos) {
+    return leader.getHealth() != Health.HEALTHY
+        || leader.getRoundTripNanos()
+            > SLOW_LEADER_FACTOR * followerRoundTripNanos + SLOW_LEADER_MARGIN_NANOS;
+  }
+
+  private void confirmLeader(int replica, int term) {
+    boolean isNewTerm = term > leaderTerm;
+    leaderReplica = replica;
+    leaderTerm = term;
+    confirmedNanos = loop.nanoTime();
+    for (int other = 0; isNewTerm && hasFailover && other < replicas.length; other++) {
+      if (other != replica) {
+        replicas[other].warnPendingCalls();
+      }
+    }
   }
 }

@@ -24,6 +24,12 @@ public final class Metrics {
     sources[metric.ordinal()] = source;
   }
 
+  /** Adds {@code source} to what the counter {@code metric} reads from. */
+  public void addSource(Metric metric, LongSupplier source) {
+    LongSupplier previous = sources[metric.ordinal()];
+    bind(metric, previous == null ? source : () -> previous.getAsLong() + source.getAsLong());
+  }
+
   public long getValue(Metric metric) {
     LongSupplier source = sources[metric.ordinal()];
     return source == null ? values[metric.ordinal()] : source.getAsLong();

@@ -133,7 +133,9 @@ class RetryingCallerTest {
     new FilteredDestination(
             new RetryFilter(
                 executor,
-                budgetMode == Mode.OFF,
+                budgetMode == Mode.OFF
+                    ? RetryFilter.Scope.FAILURES_AND_SHEDS
+                    : RetryFilter.Scope.FAILURES,
                 DeadlinePolicy.PER_ATTEMPT,
                 ConcurrencyPool.UNBOUNDED,
                 loop,

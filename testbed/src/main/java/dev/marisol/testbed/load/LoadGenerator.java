@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +54,18 @@ public final class LoadGenerator {
     this.scenario = scenario;
     this.history = history;
     RiderPolicy policy = RiderPolicy.fromScenario(scenario, controls);
-    context = new LoadPeriod.Context(loop, List.copyOf(gateways), scenario, policy, partition);
+    List<Caller> clients = List.copyOf(gateways);
+    RandomGenerator random =
+        new SplittableRandom(LoadSeeds.getArrivalSeed(scenario) + 1 + partition.generatorIndex());
+    context =
+        new LoadPeriod.Context(
+            loop,
+            clients,
+            scenario,
+            policy,
+            partition,
+            new GatewayRouter(clients, policy.failover(), loop),
+            RiderRetries.create(policy, loop, random));
   }
 
   /**

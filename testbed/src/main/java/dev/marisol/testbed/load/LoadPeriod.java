@@ -17,7 +17,9 @@ final class LoadPeriod {
       List<Caller> gateways,
       Scenario scenario,
       RiderPolicy policy,
-      KeyPartition partition) {}
+      KeyPartition partition,
+      GatewayRouter router,
+      RiderRetries retries) {}
 
   private final long originNanos;
   private final RequestFactory requests;

@@ -3,22 +3,25 @@ package dev.marisol.testbed.load;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.retry.AttemptStatus;
+import dev.marisol.controls.retry.CallAttempt;
+import dev.marisol.controls.retry.RetryableCall;
+import dev.marisol.controls.routing.Route;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
-import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.testbed.scenario.Scenario;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each request as a rider's app would, and records every attempt. Confined to one loop. */
 final class RiderClient {
   private final EventLoop loop;
-  private final List<Caller> gateways;
+  private final GatewayRouter router;
+  private final RiderRetries retries;
   private final Scenario scenario;
   private final RiderPolicy policy;
   private final ReplyClassifier classifier;
@@ -33,7 +36,8 @@ final class RiderClient {
   /** Creates a client whose recorded times count from {@code originNanos}. */
   RiderClient(LoadPeriod.Context context, AttemptRecorder recorder, long originNanos) {
     loop = context.loop();
-    gateways = context.gateways();
+    router = context.router();
+    retries = context.retries();
     scenario = context.scenario();
     policy = context.policy();
     this.recorder = recorder;
@@ -44,7 +48,10 @@ final class RiderClient {
   void sendRequest(Arrival arrival, RiderRequest message) {
     requestCount++;
     openRequestCount++;
-    new OpenRequest(arrival, message).sendAttempt();
+    if (policy.failover() != null) {
+      retries.budget().recordRequest();
+    }
+    retries.executor().execute(RequestContext.DEFAULT, new OpenRequest(arrival, message));
   }
 
   /** Makes each open attempt the last of its request. */
@@ -60,99 +67,165 @@ final class RiderClient {
     return openRequestCount == 0;
   }
 
-  private final class OpenRequest implements ReplyHandler {
+  /**
+   * With failover, a failed request is resent to another gateway at once. If that fails too, the
+   * outage is not the gateway's, and the remaining resends are deferred.
+   */
+  private final class OpenRequest implements RetryableCall<Outcome> {
     private final Arrival arrival;
     private final RiderRequest message;
-    private int gateway;
-    private int attemptIndex;
-    private long sendNanos;
-    private boolean sentBefore;
-    private boolean lost;
+    private final Route route = new Route();
+    private int nextGateway;
+    private int attemptCount;
+    private int openCount;
+    private boolean finished;
+    private boolean counted;
 
     OpenRequest(Arrival arrival, RiderRequest message) {
       this.arrival = arrival;
       this.message = message;
-      gateway = arrival.gateway();
-    }
-
-    void sendAttempt() {
-      sendNanos = loop.nanoTime();
-      RequestContext context = RequestContext.DEFAULT;
-      // If no attempt has left this process, the chain sees an original request.
-      boolean marked = policy.cooperative() && sentBefore;
-      gateways
-          .get(gateway)
-          .call(message, marked ? context.asRetry() : context, policy.timeoutNanos(), this);
+      nextGateway = arrival.gateway();
     }
 
     @Override
-    public void onReply(Message reply) {
-      long endNanos = loop.nanoTime();
-      sentBefore = true;
-      endAttempt(classifier.classifyReply(arrival, reply, endNanos - sendNanos), reply, endNanos);
+    public void sendAttempt(CallAttempt<Outcome> attempt) {
+      openCount++;
+      int gateway = router.selectGateway(arrival, nextGateway, route);
+      router
+          .getGateway(gateway)
+          .call(
+              message,
+              policy.cooperative() ? attempt.getContext() : RequestContext.DEFAULT,
+              policy.timeoutNanos(),
+              new OpenAttempt(attempt, gateway));
     }
 
     @Override
-    public void onFailure(CallFailure failure) {
-      sentBefore |= failure != CallFailure.NOT_SENT;
-      endAttempt(ReplyClassifier.classifyFailure(failure), null, loop.nanoTime());
+    public boolean canRetry(long backoffNanos) {
+      return hasResendLeft()
+          && (policy.failover() == null || attemptCount == 1 || getRemainingNanos() <= 0);
     }
 
-    private void endAttempt(Outcome outcome, @Nullable Message reply, long endNanos) {
-      boolean last = !resending || !policy.shouldResend(outcome, attemptIndex);
-      Attempt attempt =
-          new Attempt(
-              arrival.requestId(),
-              attemptIndex,
-              last,
-              arrival.timeNanos(),
-              sendNanos - originNanos,
-              endNanos - originNanos,
-              scenario.inventory().getTrain(arrival.key()),
-              scenario.inventory().getDay(arrival.key()),
-              Placement.getShard(arrival.key(), scenario.topology()),
-              Placement.getCacheNode(arrival.key(), scenario.topology()),
-              gateway,
-              outcome);
-      recorder.recordAttempt(arrival, attempt, reply);
-      countOutcome(attempt);
-      if (last) {
-        openRequestCount--;
-        return;
+    @Override
+    public boolean canHedge() {
+      return hasResendLeft() && getRemainingNanos() > 0;
+    }
+
+    @Override
+    public void onResult(Outcome outcome) {
+      finished =
+          policy.failover() == null || outcome.isAnswer() || outcome == Outcome.SHED || !canHedge();
+      if (!finished) {
+        deferResend(policy.retries() + 1 - attemptCount);
       }
-      attemptIndex++;
-      if (reply == null) {
-        selectNextGateway();
-      }
-      if (policy.backoffNanos() == 0) {
-        sendAttempt();
-      } else {
-        loop.schedule(policy.backoffNanos(), this::sendAttempt);
-      }
+    }
+
+    private void deferResend(int resendCount) {
+      long delayNanos =
+          Math.max(
+              retries.drawDeferralNanos(getRemainingNanos(), resendCount),
+              policy.backoff().drawDelayNanos(attemptCount - 1, retries.random()));
+      loop.schedule(
+          delayNanos,
+          () -> {
+            // The history already says that another attempt follows, so the last needs no credit.
+            if (resendCount == 1 || retries.budget().getCredit() >= 1) {
+              retries.executor().execute(RequestContext.DEFAULT.asRetry(), this);
+            } else {
+              deferResend(resendCount - 1);
+            }
+          });
+    }
+
+    private boolean hasResendLeft() {
+      return resending && attemptCount <= policy.retries();
+    }
+
+    private long getRemainingNanos() {
+      return originNanos + arrival.timeNanos() + policy.timeoutNanos() - loop.nanoTime();
     }
 
     private void countOutcome(Attempt attempt) {
       long slackNanos = attempt.arrivalNanos() + policy.timeoutNanos() - attempt.endNanos();
+      if (counted) {
+        return;
+      }
       if (attempt.outcome().isAnswer() && slackNanos >= 0) {
+        counted = true;
         answeredCount++;
-      } else if (!lost && (attempt.last() || slackNanos <= 0)) {
-        lost = true;
+      } else if (attempt.last() || slackNanos < 0) {
+        counted = true;
         lostCount++;
       }
     }
 
-    /**
-     * Visits the other gateways in turn, from a seeded one, so that a failed gateway's riders
-     * spread evenly and none is tried twice before all have been.
-     */
-    private void selectNextGateway() {
-      int otherCount = gateways.size() - 1;
-      if (otherCount > 0) {
-        int offset =
-            gateway == arrival.gateway()
-                ? Math.floorMod(HashCommon.murmurHash3(arrival.requestId()), otherCount)
-                : Math.floorMod(gateway - arrival.gateway(), gateways.size()) % otherCount;
-        gateway = (arrival.gateway() + 1 + offset) % gateways.size();
+    private final class OpenAttempt implements ReplyHandler {
+      private final CallAttempt<Outcome> attempt;
+      private final int gateway;
+      private final int attemptIndex = attemptCount++;
+      private final long sendNanos = loop.nanoTime();
+
+      OpenAttempt(CallAttempt<Outcome> attempt, int gateway) {
+        this.attempt = attempt;
+        this.gateway = gateway;
+      }
+
+      @Override
+      public void onReply(Message reply) {
+        long endNanos = loop.nanoTime();
+        endAttempt(
+            classifier.classifyReply(arrival, reply, endNanos - sendNanos),
+            reply,
+            reply != Refusal.NOT_FORWARDED,
+            endNanos);
+      }
+
+      @Override
+      public void onFailure(CallFailure failure) {
+        nextGateway = router.getNextGateway(arrival, gateway);
+        endAttempt(
+            ReplyClassifier.classifyFailure(failure),
+            null,
+            failure != CallFailure.NOT_SENT,
+            loop.nanoTime());
+      }
+
+      @Override
+      public void onEndpointSilent() {
+        attempt.requestHedge();
+      }
+
+      private void endAttempt(
+          Outcome outcome, @Nullable Message reply, boolean forwarded, long endNanos) {
+        openCount--;
+        if (outcome.isAnswer()) {
+          router.recordAnswer(gateway, route);
+          attempt.complete(outcome, AttemptStatus.SUCCEEDED);
+        } else if (policy.isRetryable(outcome, getRemainingNanos() > 0)) {
+          attempt.complete(outcome, forwarded ? AttemptStatus.FAILED : AttemptStatus.NOT_FORWARDED);
+        } else {
+          attempt.complete(outcome, AttemptStatus.REJECTED);
+        }
+        boolean last = finished && openCount == 0;
+        Attempt ended =
+            new Attempt(
+                arrival.requestId(),
+                attemptIndex,
+                last,
+                arrival.timeNanos(),
+                sendNanos - originNanos,
+                endNanos - originNanos,
+                scenario.inventory().getTrain(arrival.key()),
+                scenario.inventory().getDay(arrival.key()),
+                Placement.getShard(arrival.key(), scenario.topology()),
+                Placement.getCacheNode(arrival.key(), scenario.topology()),
+                gateway,
+                outcome);
+        recorder.recordAttempt(arrival, ended, reply);
+        countOutcome(ended);
+        if (last) {
+          openRequestCount--;
+        }
       }
     }
   }

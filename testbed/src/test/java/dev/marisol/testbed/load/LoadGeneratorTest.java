@@ -86,9 +86,9 @@ class LoadGeneratorTest {
   @CsvSource({
     "off, true, SHED, 4, false",
     "on, true, SHED, 1, false",
-    "on, true, STALE, 1, false",
+    "on-without-failover, true, STALE, 1, false",
     "netflix, true, UNAVAILABLE, 1, false",
-    "on, true, OUTCOME_UNKNOWN, 4, true",
+    "on-without-failover, true, OUTCOME_UNKNOWN, 4, true",
     "on, false, SHED, 4, false",
     "on, false, OUTCOME_UNKNOWN, 4, false"
   })
@@ -110,7 +110,7 @@ class LoadGeneratorTest {
   @CsvSource({"TIMEOUT, true", "CONNECTION_LOST, true", "NOT_SENT, false"})
   void triesEveryGatewayAfterFailuresWithBackoff(CallFailure failure, boolean marked)
       throws IOException {
-    Fixture fixture = new Fixture(BOOKINGS + "\nrider: {backoff: 20ms}", "on");
+    Fixture fixture = new Fixture(BOOKINGS + "\nrider: {backoff: 20ms}", "on-without-failover");
     fixture.gateways.script = failWith(failure);
     for (List<Call> attempts : fixture.measureAttemptsByRequest()) {
       assertThat(attempts).extracting(Call::gateway).containsExactlyInAnyOrder(0, 1, 2, 3);
@@ -120,8 +120,49 @@ class LoadGeneratorTest {
     }
   }
 
-  @Test
-  void conflictIsAnAnswer() throws IOException {
+  @ParameterizedTest
+@CsvSource({"NOT_FORWARDED, false", "UNAVAILABLE, true", "OUTCOME_UNKNOWN, true"})
+void failsOverFromRefusingGatewayAndEjectsIt(Refusal refusal, boolean marked) throws IOException {
+  Fixture fixture = createWarmFixture();
+  fixture.gateways.script = (call, handler) -> handler.onReply(call.gateway() == 0 ? refusal : SOLD_OUT);
+
+  List<List<Call>> resent = fixture.measureAttemptsByRequest().stream().filter(attempts -> attempts.size() > 1).toList();
+
+  assertThat(fixture.generator.getCounts().lostCount()).isZero();
+  assertThat(resent).hasSizeBetween(5, 20).allMatch(attempts -> attempts.size() == 2 && attempts.get(1).retry() == marked);
+}
+
+@Test void hedgesRequestsThatAGatewayHolds() throws IOException {
+  Fixture fixture = createWarmFixture();
+  fixture.gateways.script = (call, handler) -> {
+    if (call.gateway() == 0) { fixture.world.getLoop().schedule(SECOND, () -> handler.onFailure(CallFailure.TIMEOUT)); } else { handler.onReply(SOLD_OUT); }
+  };
+
+  LoadCounts counts = fixture.measureOneSecond();
+
+  assertThat(counts.answeredCount()).isEqualTo(counts.requestCount());
+}
+
+@Test void defersResendsUntilAnOutageOfAllGatewaysHasEnded() throws IOException {
+  Fixture fixture = createWarmFixture();
+  long outageEndNanos = fixture.world.nanoTime() + 400 * MILLISECOND;
+  fixture.gateways.script = (call, handler) -> handler.onReply(call.timeNanos() < outageEndNanos ? Refusal.NOT_FORWARDED : SOLD_OUT);
+
+  LoadCounts counts = fixture.measureOneSecond();
+
+  assertThat(counts.answeredCount()).isEqualTo(counts.requestCount());
+}
+
+/** Returns a fixture whose riders have earned retry credit. */
+private static Fixture createWarmFixture() throws IOException {
+  Fixture fixture = new Fixture(BOOKINGS, "on");
+  fixture.gateways.script = replyWith(SOLD_OUT);
+  fixture.runStep(onFinished -> fixture.generator.warmUp(1, 2 * SECOND, onFinished));
+  fixture.gateways.calls.clear();
+  return fixture;
+}
+
+@Test void conflictIsAnAnswer() throws IOException {
     Fixture fixture = new Fixture(BOOKINGS, "off");
     fixture.gateways.script = replyWith(SOLD_OUT);
     long requestCount = fixture.measureOneSecond().requestCount();

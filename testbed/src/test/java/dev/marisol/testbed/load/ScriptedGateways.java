@@ -1,5 +1,6 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.services.protocol.StatusMessage;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
@@ -36,7 +37,7 @@ final class ScriptedGateways {
 
   private Caller createCaller(EventLoop loop, int gateway) {
     return (message, context, timeoutNanos, handler) -> {
-      if (message instanceof RiderRequest request) {
+      if (message instanceof StatusMessage.Ping) { loop.schedule(LATENCY_NANOS, () -> handler.onReply(message)); } else if (message instanceof RiderRequest request) {
         Call call = new Call(loop.nanoTime(), gateway, request, context.isRetry());
         calls.add(call);
         maxOpenCount = Math.max(maxOpenCount, ++openCount);

@@ -1,0 +1,34 @@
+package dev.marisol.services.call;
+
+import dev.marisol.controls.retry.RetryBudget;
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.protocol.Refusal;
+
+/**
+ * Pays from {@code budget} for a store query that an upstream layer's retry or hedge causes, and
+ * withholds it if there is no credit.
+ */
+record RetryChargeFilter(RetryBudget budget, EventLoop loop) implements CallFilter {
+  @Override
+  public void filterCall(Call call, ReplyHandler handler, Destination next) {
+    if (!call.context().isRetry()) {
+      next.sendCall(call, handler);
+    } else if (budget.tryAcquireRetry()) {
+      next.sendCall(
+          call,
+          new ForwardingHandler(handler) {
+            @Override
+            public void onReply(Message reply) {
+              if (reply == Refusal.NOT_FORWARDED) {
+                budget.refundRetries(1);
+              }
+              super.onReply(reply);
+            }
+          });
+    } else {
+      loop.execute(() -> handler.onReply(Refusal.NOT_FORWARDED));
+    }
+  }
+}
