@@ -121,48 +121,64 @@ class LoadGeneratorTest {
   }
 
   @ParameterizedTest
-@CsvSource({"NOT_FORWARDED, false", "UNAVAILABLE, true", "OUTCOME_UNKNOWN, true"})
-void failsOverFromRefusingGatewayAndEjectsIt(Refusal refusal, boolean marked) throws IOException {
-  Fixture fixture = createWarmFixture();
-  fixture.gateways.script = (call, handler) -> handler.onReply(call.gateway() == 0 ? refusal : SOLD_OUT);
+  @CsvSource({"NOT_FORWARDED, false", "UNAVAILABLE, true", "OUTCOME_UNKNOWN, true"})
+  void failsOverFromRefusingGatewayAndEjectsIt(Refusal refusal, boolean marked) throws IOException {
+    Fixture fixture = createWarmFixture();
+    fixture.gateways.script =
+        (call, handler) -> handler.onReply(call.gateway() == 0 ? refusal : SOLD_OUT);
 
-  List<List<Call>> resent = fixture.measureAttemptsByRequest().stream().filter(attempts -> attempts.size() > 1).toList();
+    List<List<Call>> resent =
+        fixture.measureAttemptsByRequest().stream()
+            .filter(attempts -> attempts.size() > 1)
+            .toList();
 
-  assertThat(fixture.generator.getCounts().lostCount()).isZero();
-  assertThat(resent).hasSizeBetween(5, 20).allMatch(attempts -> attempts.size() == 2 && attempts.get(1).retry() == marked);
-}
+    assertThat(fixture.generator.getCounts().lostCount()).isZero();
+    assertThat(resent)
+        .hasSizeBetween(5, 20)
+        .allMatch(attempts -> attempts.size() == 2 && attempts.get(1).retry() == marked);
+  }
 
-@Test void hedgesRequestsThatAGatewayHolds() throws IOException {
-  Fixture fixture = createWarmFixture();
-  fixture.gateways.script = (call, handler) -> {
-    if (call.gateway() == 0) { fixture.world.getLoop().schedule(SECOND, () -> handler.onFailure(CallFailure.TIMEOUT)); } else { handler.onReply(SOLD_OUT); }
-  };
+  @Test
+  void hedgesRequestsThatAGatewayHolds() throws IOException {
+    Fixture fixture = createWarmFixture();
+    fixture.gateways.script =
+        (call, handler) -> {
+          if (call.gateway() == 0) {
+            fixture.world.getLoop().schedule(SECOND, () -> handler.onFailure(CallFailure.TIMEOUT));
+          } else {
+            handler.onReply(SOLD_OUT);
+          }
+        };
 
-  LoadCounts counts = fixture.measureOneSecond();
+    LoadCounts counts = fixture.measureOneSecond();
 
-  assertThat(counts.answeredCount()).isEqualTo(counts.requestCount());
-}
+    assertThat(counts.answeredCount()).isEqualTo(counts.requestCount());
+  }
 
-@Test void defersResendsUntilAnOutageOfAllGatewaysHasEnded() throws IOException {
-  Fixture fixture = createWarmFixture();
-  long outageEndNanos = fixture.world.nanoTime() + 400 * MILLISECOND;
-  fixture.gateways.script = (call, handler) -> handler.onReply(call.timeNanos() < outageEndNanos ? Refusal.NOT_FORWARDED : SOLD_OUT);
+  @Test
+  void defersResendsUntilAnOutageOfAllGatewaysHasEnded() throws IOException {
+    Fixture fixture = createWarmFixture();
+    long outageEndNanos = fixture.world.nanoTime() + 400 * MILLISECOND;
+    fixture.gateways.script =
+        (call, handler) ->
+            handler.onReply(call.timeNanos() < outageEndNanos ? Refusal.NOT_FORWARDED : SOLD_OUT);
 
-  LoadCounts counts = fixture.measureOneSecond();
+    LoadCounts counts = fixture.measureOneSecond();
 
-  assertThat(counts.answeredCount()).isEqualTo(counts.requestCount());
-}
+    assertThat(counts.answeredCount()).isEqualTo(counts.requestCount());
+  }
 
-/** Returns a fixture whose riders have earned retry credit. */
-private static Fixture createWarmFixture() throws IOException {
-  Fixture fixture = new Fixture(BOOKINGS, "on");
-  fixture.gateways.script = replyWith(SOLD_OUT);
-  fixture.runStep(onFinished -> fixture.generator.warmUp(1, 2 * SECOND, onFinished));
-  fixture.gateways.calls.clear();
-  return fixture;
-}
+  /** Returns a fixture whose riders have earned retry credit. */
+  private static Fixture createWarmFixture() throws IOException {
+    Fixture fixture = new Fixture(BOOKINGS, "on");
+    fixture.gateways.script = replyWith(SOLD_OUT);
+    fixture.runStep(onFinished -> fixture.generator.warmUp(1, 2 * SECOND, onFinished));
+    fixture.gateways.calls.clear();
+    return fixture;
+  }
 
-@Test void conflictIsAnAnswer() throws IOException {
+  @Test
+  void conflictIsAnAnswer() throws IOException {
     Fixture fixture = new Fixture(BOOKINGS, "off");
     fixture.gateways.script = replyWith(SOLD_OUT);
     long requestCount = fixture.measureOneSecond().requestCount();
