@@ -20,6 +20,7 @@
     <module>controls-servlet</module>
     <module>controls-grpc</module>
     <module>controls-micrometer</module>
+    <module>controls-spring-boot</module>
     <module>controls-caffeine</module>
     <module>runtime</module>
     <module>services</module>
@@ -27,7 +28,8 @@
     <module>node</module>
     <module>checker</module>
     <module>testbed</module>
-    <module>examples/jetty-postgres</module>
+    <module>benchmarks</module>
+    <module>examples/seat-service</module>
     <module>examples/snippets</module>
   </modules>
 
@@ -35,6 +37,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <grpc.version>1.85.1</grpc.version>
+    <spring-boot.version>4.2.0</spring-boot.version>
   </properties>
 
   <dependencyManagement>
@@ -135,7 +138,7 @@
       <dependency>
         <groupId>io.micrometer</groupId>
         <artifactId>micrometer-core</artifactId>
-        <version>1.16.9</version>
+        <version>1.18.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -1,5 +1,6 @@
 package dev.marisol.controls.grpc;
 
+import dev.marisol.controls.Mode;
 import dev.marisol.controls.retry.RetryBudget;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,7 +20,7 @@ final class RetryReservations {
   /** Returns whether {@code call} may be retried. */
   synchronized boolean tryReserveRetry(BudgetedAttempts call) {
     holders.add(call);
-    if (budget.getCredit() < holders.size()) {
+    if (budget.getMode() == Mode.ENFORCE && budget.getCredit() < holders.size()) {
       holders.remove(call);
     }
     return holders.contains(call);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
+import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ConcurrencyLimit;
@@ -200,6 +201,16 @@ class InterceptorsTest {
     sendWithRetryPolicy(budget, "fail", 10);
 
     assertThat(budget.getCredit()).isEqualTo(10);
+  }
+
+  @Test
+  void observingBudgetLetsTheRetryPolicyRun() {
+    budget.setMode(Mode.OBSERVE_ONLY);
+
+    sendWithRetryPolicy(budget, "unavailable", 10);
+
+    assertThat(seenContexts).hasSize(40);
+    assertThat(budget.getDeniedCount()).isEqualTo(20);
   }
 
   private void sendWithRetryPolicy(RetryBudget retryBudget, String request, int callCount) {

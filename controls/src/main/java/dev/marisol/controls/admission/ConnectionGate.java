@@ -11,14 +11,14 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>A thread that already holds a connection needs no second permit. Otherwise nested transactions
  * could hold every worker while each waits for another.
  */
-public final class ConnectionGate {
+final class ConnectionGate {
   private static final Set<String> RELEASING_METHODS = Set.of("close", "abort");
 
   private final WorkerGate gate;
   private final Set<Thread> permitHolders = ConcurrentHashMap.newKeySet();
 
   /** Creates a gate for the connections of one pool. */
-  public ConnectionGate(WorkerGate gate) {
+  ConnectionGate(WorkerGate gate) {
     this.gate = gate;
   }
 
@@ -29,8 +29,7 @@ public final class ConnectionGate {
    * @throws ShedException if refused, in which case {@code opener} did not run
    * @throws SQLException if interrupted while waiting, or if {@code opener} throws it
    */
-  public Connection openConnection(WorkerGate.Call<Connection, SQLException> opener)
-      throws SQLException {
+  Connection openConnection(WorkerGate.Call<Connection, SQLException> opener) throws SQLException {
     Thread thread = Thread.currentThread();
     if (permitHolders.contains(thread)) {
       return opener.call();

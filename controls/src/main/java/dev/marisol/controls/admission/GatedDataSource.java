@@ -8,9 +8,8 @@ import java.util.logging.Logger;
 import javax.sql.DataSource;
 
 /**
- * A connection pool behind a {@link ConnectionGate}. Requests that need no connection are not
- * delayed by those that do. {@code getConnection} throws {@link ShedException} if refused.
- * Thread-safe.
+ * A connection pool behind a {@link WorkerGate}. Requests that need no connection are not delayed
+ * by those that do. {@code getConnection} throws {@link ShedException} if refused. Thread-safe.
  */
 public final class GatedDataSource implements DataSource {
   private final DataSource pool;

@@ -9,23 +9,38 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
-  <artifactId>marisol-example-jetty-postgres</artifactId>
-  <description>A Jetty and PostgreSQL service that collapses without the controls.</description>
+  <artifactId>marisol-example-seat-service</artifactId>
+  <description>A Spring Boot service on Redis and PostgreSQL that collapses without the controls.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.marisol</groupId>
-      <artifactId>marisol-controls-servlet</artifactId>
+      <artifactId>marisol-controls-spring-boot</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.eclipse.jetty.ee10</groupId>
-      <artifactId>jetty-ee10-servlet</artifactId>
+      <groupId>dev.marisol</groupId>
+      <artifactId>marisol-controls-caffeine</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.zaxxer</groupId>
-      <artifactId>HikariCP</artifactId>
-      <version>7.0.2</version>
+      <groupId>org.springframework.boot</groupId>
+      <artifactId>spring-boot-starter-web</artifactId>
+      <version>${spring-boot.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.springframework.boot</groupId>
+      <artifactId>spring-boot-starter-jdbc</artifactId>
+      <version>${spring-boot.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.lettuce</groupId>
+      <artifactId>lettuce-core</artifactId>
+      <version>7.9.0.RELEASE</version>
+    </dependency>
+    <dependency>
+      <groupId>com.netflix.concurrency-limits</groupId>
+      <artifactId>concurrency-limits-core</artifactId>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>
@@ -33,10 +48,11 @@
       <version>42.7.15</version>
       <scope>runtime</scope>
     </dependency>
+    <!-- Spring reads these annotations at run time. -->
     <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-      <scope>runtime</scope>
+      <groupId>org.jspecify</groupId>
+      <artifactId>jspecify</artifactId>
+      <version>1.0.0</version>
     </dependency>
   </dependencies>
 

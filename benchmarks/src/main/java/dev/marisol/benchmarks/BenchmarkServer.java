@@ -1,0 +1,110 @@
+package dev.marisol.benchmarks;
+
+import com.netflix.concurrency.limits.Limiter;
+import com.netflix.concurrency.limits.limit.Gradient2Limit;
+import com.netflix.concurrency.limits.limit.VegasLimit;
+import com.netflix.concurrency.limits.limiter.SimpleLimiter;
+import jakarta.servlet.Filter;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.springframework.beans.factory.annotation.Value;
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
+import org.springframework.context.annotation.Bean;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RequestParam;
+import org.springframework.web.bind.annotation.RestController;
+
+/** One {@link ServiceType} on Spring Boot and Tomcat. */
+@EnableAutoConfiguration
+@RestController
+public final class BenchmarkServer {
+  private final ServiceType service;
+  private final long iterationCount;
+  private final Semaphore connections;
+  private final AtomicInteger inFlightCount = new AtomicInteger();
+
+  BenchmarkServer(
+      @Value("${service}") ServiceType service, @Value("${iterations}") long iterationCount) {
+    this.service = service;
+    this.iterationCount = iterationCount;
+    this.connections = new Semaphore(service.workerCount, /* fair= */ true);
+  }
+
+  /** Prints the port, and serves until standard input closes. */
+  public static void main(String[] args) throws IOException {
+    var application = SpringApplication.run(BenchmarkServer.class, args);
+    System.out.println(application.getEnvironment().getProperty("local.server.port"));
+    System.in.readAllBytes();
+    System.exit(0);
+  }
+
+  @Bean
+  @ConditionalOnProperty("netflix")
+  static Filter netflixFilter(@Value("${netflix}") LimiterType type) {
+    Limiter<String> limiter =
+        SimpleLimiter.newBuilder()
+            .limit(
+                type == LimiterType.VEGAS ? VegasLimit.newDefault() : Gradient2Limit.newDefault())
+            .build();
+    return (request, response, chain) -> {
+      Optional<Limiter.Listener> listener = limiter.acquire("");
+      if (listener.isEmpty()) {
+        ((HttpServletResponse) response).setStatus(429);
+        return;
+      }
+      try {
+        chain.doFilter(request, response);
+      } finally {
+        listener.get().onSuccess();
+      }
+    };
+  }
+
+  /** Returns {@code id}, for the client to check. */
+  @GetMapping("/work")
+  String handleRequest(@RequestParam("id") long id, @RequestParam("trigger") boolean isTrigger) {
+    switch (service) {
+      case POOL -> holdConnection(25);
+      case CPU, VIRTUAL_THREADS -> Computation.runIterations(iterationCount);
+      case RETROGRADE -> {
+        sleepMillis(9.6 * (1 + Math.pow(inFlightCount.incrementAndGet() / 8.0, 3) / 2));
+        inFlightCount.decrementAndGet();
+      }
+      case MIXED -> holdConnection(2);
+      case HEAVY_TAILED ->
+          holdConnection(
+              25 * Math.exp(1.5 * new SplittableRandom(id).nextGaussian() - 1.5 * 1.5 / 2));
+      case LATENCY_SHIFT -> sleepMillis(isTrigger ? 100 : 20);
+    }
+    return Long.toString(id);
+  }
+
+  @GetMapping("/slow")
+  String handleSlowRequest(@RequestParam("id") long id) {
+    holdConnection(200);
+    return Long.toString(id);
+  }
+
+  private void holdConnection(double millis) {
+    connections.acquireUninterruptibly();
+    sleepMillis(millis);
+    connections.release();
+  }
+
+  private static void sleepMillis(double millis) {
+    sleepUntil(System.nanoTime() + (long) (millis * 1e6));
+  }
+
+  static void sleepUntil(long endNanos) {
+    while (System.nanoTime() - endNanos < 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+    }
+  }
+}

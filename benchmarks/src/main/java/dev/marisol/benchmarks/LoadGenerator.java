@@ -1,0 +1,64 @@
+package dev.marisol.benchmarks;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends Poisson arrivals, without retries or a deadline header. A request is answered if the right
+ * body arrives within 1 s of the time at which it was due.
+ */
+final class LoadGenerator {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  RunCounts runLoad(ServiceType service, int port, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RunCounts counts = new RunCounts();
+    List<CompletableFuture<Void>> requests = new ArrayList<>();
+    long startNanos = System.nanoTime();
+    for (double seconds = 0;
+        seconds < Phase.TOTAL_SECONDS;
+        seconds += random.nextExponential() / Phase.computeRate(service, seconds)) {
+      String id = Long.toString(random.nextLong());
+      String path = service == ServiceType.MIXED && random.nextInt(10) == 0 ? "/slow" : "/work";
+      URI uri =
+          URI.create(
+              "http://127.0.0.1:"
+                  + port
+                  + path
+                  + "?id="
+                  + id
+                  + "&trigger="
+                  + Phase.TRIGGER.containsTime(seconds));
+      int second = (int) seconds;
+      long dueNanos = startNanos + (long) (seconds * 1e9);
+      BenchmarkServer.sleepUntil(dueNanos);
+      requests.add(
+          sendRequest(uri, id, dueNanos)
+              .thenAccept(isAnswered -> counts.recordRequest(second, isAnswered)));
+    }
+    requests.forEach(CompletableFuture::join);
+    return counts;
+  }
+
+  private CompletableFuture<Boolean> sendRequest(URI uri, String expectedBody, long dueNanos) {
+    return client
+        .sendAsync(
+            HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(),
+            HttpResponse.BodyHandlers.ofString())
+        .handle(
+            (response, failure) ->
+                failure == null
+                    && response.body().equals(expectedBody)
+                    && System.nanoTime() - dueNanos <= TIMEOUT.toNanos());
+  }
+}

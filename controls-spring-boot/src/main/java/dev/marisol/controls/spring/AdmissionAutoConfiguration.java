@@ -1,0 +1,100 @@
+package dev.marisol.controls.spring;
+
+import dev.marisol.controls.admission.WorkerGate;
+import dev.marisol.controls.micrometer.AdmissionMetrics;
+import dev.marisol.controls.servlet.AdmissionFilter;
+import dev.marisol.controls.servlet.ShedResponder;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.ServletContext;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.annotation.Qualifier;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnNotWarDeployment;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
+import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.core.Ordered;
+import org.springframework.util.function.SingletonSupplier;
+import org.springframework.web.servlet.DispatcherServlet;
+import org.springframework.web.servlet.mvc.method.RequestMappingInfoHandlerMapping;
+
+/** Puts a Spring MVC application behind an {@link AdmissionFilter}, with a partition per route. */
+@AutoConfiguration
+@ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+@ConditionalOnClass(DispatcherServlet.class)
+@ConditionalOnProperty(prefix = AdmissionProperties.PREFIX, name = "enabled", matchIfMissing = true)
+@EnableConfigurationProperties(AdmissionProperties.class)
+public final class AdmissionAutoConfiguration {
+  private static final String GATE_BEAN = "httpWorkerGate";
+
+  /** After Spring's observation filter, so that sheds are in its metrics, and before security. */
+  private static final int FILTER_ORDER = Ordered.HIGHEST_PRECEDENCE + 10;
+
+  @Bean(GATE_BEAN)
+  @ConditionalOnMissingBean(name = GATE_BEAN)
+  WorkerGate httpWorkerGate(AdmissionProperties properties) {
+    return properties.createGate(properties.limit().createLimit());
+  }
+
+  @Bean
+  @ConditionalOnMissingBean
+  ShedResponder shedResponder() {
+    return ShedResponder.DEFAULT;
+  }
+
+  @Bean
+  FilterRegistrationBean<AdmissionFilter> admissionFilterRegistration(
+      @Qualifier(GATE_BEAN) WorkerGate gate,
+      AdmissionProperties properties,
+      ShedResponder responder,
+      ObjectProvider<RequestMappingInfoHandlerMapping> mappings) {
+    // Filters are created before the controllers are mapped.
+    SingletonSupplier<RouteTable<String>> partitions =
+        SingletonSupplier.of(() -> RouteTable.createPartitions(mappings.stream()));
+    AdmissionFilter filter =
+        new AdmissionFilter(
+                gate,
+                properties.createHeaders(),
+                RouteTable.createPriorities(properties)::findValue)
+            .withPartitioner(request -> partitions.obtain().findValue(request))
+            .withShedResponder(responder);
+    FilterRegistrationBean<AdmissionFilter> registration = new FilterRegistrationBean<>(filter);
+    registration.setOrder(FILTER_ORDER);
+    registration.setDispatcherTypes(DispatcherType.REQUEST, DispatcherType.ASYNC);
+    return registration;
+  }
+
+  @Bean
+  ShedExceptionResolver shedExceptionResolver(ShedResponder responder) {
+    return new ShedExceptionResolver(responder);
+  }
+
+  @Bean
+  AdmissionMetrics httpAdmissionMetrics(@Qualifier(GATE_BEAN) WorkerGate gate) {
+    return new AdmissionMetrics("http", gate);
+  }
+
+  @Bean
+  @ConditionalOnProperty(
+      prefix = AdmissionProperties.PREFIX,
+      name = "gate-data-sources",
+      havingValue = "true")
+  static DataSourceGates dataSourceGates(ObjectProvider<AdmissionProperties> properties) {
+    return new DataSourceGates(properties);
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(name = "org.apache.catalina.startup.Tomcat")
+  @ConditionalOnNotWarDeployment
+  static class TomcatConfiguration {
+    @Bean
+    TomcatQueueTimer tomcatQueueTimer(ServletContext servletContext) {
+      return new TomcatQueueTimer(servletContext);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.marisol.controls.spring;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ConcurrencyLimit;
+import dev.marisol.controls.admission.GatedDataSource;
+import dev.marisol.controls.admission.WorkerGate;
+import dev.marisol.controls.micrometer.AdmissionMetrics;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.sql.DataSource;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+
+/**
+ * Gives each {@link DataSource} bean a gate. Threads without a request context, such as migrations
+ * and scheduled jobs, bypass it. The bean keeps its class unless that is final.
+ */
+final class DataSourceGates implements BeanPostProcessor, MeterBinder {
+  private final ObjectProvider<AdmissionProperties> properties;
+  private final List<AdmissionMetrics> metrics = new CopyOnWriteArrayList<>();
+
+  DataSourceGates(ObjectProvider<AdmissionProperties> properties) {
+    this.properties = properties;
+  }
+
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String beanName) {
+    if (!(bean instanceof DataSource pool)) {
+      return bean;
+    }
+    WorkerGate gate = properties.getObject().createGate(ConcurrencyLimit.ADAPTIVE);
+    metrics.add(new AdmissionMetrics(beanName, gate));
+    DataSource gated = new GatedDataSource(pool, gate);
+    MethodInterceptor interceptor =
+        call ->
+            call.getMethod().getName().equals("getConnection")
+                    && !RequestContext.getCurrent().equals(RequestContext.DEFAULT)
+                ? AopUtils.invokeJoinpointUsingReflection(
+                    gated,
+                    DataSource.class.getMethod(
+                        "getConnection", call.getMethod().getParameterTypes()),
+                    call.getArguments())
+                : call.proceed();
+    ProxyFactory factory = new ProxyFactory(pool);
+    factory.setProxyTargetClass(!Modifier.isFinal(pool.getClass().getModifiers()));
+    factory.addAdvice(interceptor);
+    return factory.getProxy();
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    metrics.forEach(binder -> binder.bindTo(registry));
+  }
+}

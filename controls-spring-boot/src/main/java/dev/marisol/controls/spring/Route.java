@@ -1,0 +1,50 @@
+package dev.marisol.controls.spring;
+
+import jakarta.servlet.http.HttpServletRequest;
+import org.jspecify.annotations.Nullable;
+import org.springframework.http.server.PathContainer;
+import org.springframework.web.bind.annotation.RequestMethod;
+import org.springframework.web.util.ServletRequestPathUtils;
+import org.springframework.web.util.pattern.PathPattern;
+import org.springframework.web.util.pattern.PathPatternParser;
+
+/** A path pattern and an HTTP method, or null for any method. */
+record Route(@Nullable RequestMethod method, PathPattern pattern) {
+  /** Parses {@code text}, an element of the property {@code key}. */
+  static Route parseRoute(String key, String text) {
+    String[] words = text.strip().split("\\s+", 2);
+    RequestMethod method = words.length == 2 ? RequestMethod.resolve(words[0]) : null;
+    String path = words[words.length - 1];
+    String message =
+        AdmissionProperties.PREFIX
+            + "."
+            + key
+            + " must hold routes such as 'POST /orders/**' or '/fares', got '"
+            + text
+            + "'";
+    if (!path.startsWith("/") || (words.length == 2 && method == null)) {
+      throw new IllegalArgumentException(message);
+    }
+    try {
+      return new Route(method, PathPatternParser.defaultInstance.parse(path));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(message, e);
+    }
+  }
+
+  /** Returns the path that handler mappings match, and leaves the request's attributes as found. */
+  static PathContainer parsePath(HttpServletRequest request) {
+    Object previous = request.getAttribute(ServletRequestPathUtils.PATH_ATTRIBUTE);
+    PathContainer path = ServletRequestPathUtils.parseAndCache(request).pathWithinApplication();
+    request.setAttribute(ServletRequestPathUtils.PATH_ATTRIBUTE, previous);
+    return path;
+  }
+
+  boolean matchesRequest(String requestMethod, PathContainer path) {
+    return (method == null || method.name().equals(requestMethod)) && pattern.matches(path);
+  }
+
+  String getName() {
+    return (method == null ? "" : method + " ") + pattern.getPatternString();
+  }
+}

@@ -1,0 +1,39 @@
+package dev.marisol.controls.spring;
+
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.servlet.ShedResponder;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import org.springframework.core.Ordered;
+import org.springframework.web.servlet.HandlerExceptionResolver;
+import org.springframework.web.servlet.ModelAndView;
+
+/** Answers a handler's {@link ShedException} before a catch-all handler can turn it into a 500. */
+record ShedExceptionResolver(ShedResponder responder) implements HandlerExceptionResolver, Ordered {
+  @Override
+  public @Nullable ModelAndView resolveException(
+      HttpServletRequest request,
+      HttpServletResponse response,
+      @Nullable Object handler,
+      Exception failure) {
+    ShedReason reason = ShedException.findReason(failure);
+    if (reason == null || response.isCommitted()) {
+      return null;
+    }
+    try {
+      responder.sendResponse(request, response, reason);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new ModelAndView();
+  }
+
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
+  }
+}

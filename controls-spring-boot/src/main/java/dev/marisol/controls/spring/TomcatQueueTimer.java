@@ -1,0 +1,97 @@
+package dev.marisol.controls.spring;
+
+import dev.marisol.controls.admission.ServerQueueTimer;
+import jakarta.servlet.ServletContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import org.apache.catalina.Container;
+import org.apache.catalina.Globals;
+import org.apache.catalina.WebResourceRoot;
+import org.apache.catalina.connector.Connector;
+import org.apache.coyote.ProtocolHandler;
+import org.apache.tomcat.util.threads.ResizableExecutor;
+import org.apache.tomcat.util.threads.ThreadPoolExecutor;
+import org.springframework.beans.factory.DisposableBean;
+import org.springframework.context.SmartLifecycle;
+
+/**
+ * Wraps the executors of the embedded Tomcat in a {@link ServerQueueTimer}, once the connectors
+ * have started and created them. Tomcat does not shut down a pool that was wrapped, so this does.
+ */
+final class TomcatQueueTimer implements SmartLifecycle, DisposableBean {
+  private final ServletContext servletContext;
+  private final List<ExecutorService> wrappedPools = new ArrayList<>();
+  private boolean isInstalled;
+
+  TomcatQueueTimer(ServletContext servletContext) {
+    this.servletContext = servletContext;
+  }
+
+  /** Runs in the last phase, after that of the web server. */
+  @Override
+  public void start() {
+    isInstalled = true;
+    if (servletContext.getAttribute(Globals.RESOURCES_ATTR) instanceof WebResourceRoot root) {
+      for (Connector connector : Container.getService(root.getContext()).findConnectors()) {
+        ProtocolHandler handler = connector.getProtocolHandler();
+        handler.setExecutor(wrapExecutor(handler.getExecutor()));
+      }
+    }
+  }
+
+  @Override
+  public void stop() {}
+
+  @Override
+  public boolean isRunning() {
+    return isInstalled;
+  }
+
+  @Override
+  public void destroy() {
+    wrappedPools.forEach(ExecutorService::shutdownNow);
+  }
+
+  private Executor wrapExecutor(Executor executor) {
+    if (executor instanceof ThreadPoolExecutor pool) {
+      wrappedPools.add(pool);
+      return new TimedPool(pool);
+    }
+    return ServerQueueTimer.wrapExecutor(executor);
+  }
+
+  /** Tomcat reads its thread metrics through this interface. */
+  private record TimedPool(ThreadPoolExecutor pool) implements ResizableExecutor {
+    @Override
+    public void execute(Runnable task) {
+      pool.execute(ServerQueueTimer.wrapTask(task));
+    }
+
+    @Override
+    public int getPoolSize() {
+      return pool.getPoolSize();
+    }
+
+    @Override
+    public int getMaxThreads() {
+      return pool.getMaximumPoolSize();
+    }
+
+    @Override
+    public int getActiveCount() {
+      return pool.getActiveCount();
+    }
+
+    @Override
+    public boolean resizePool(int corePoolSize, int maximumPoolSize) {
+      return false;
+    }
+
+    @Override
+    public boolean resizeQueue(int capacity) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.marisol.controls.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.WorkerGate;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.http.ResponseEntity;
+import org.springframework.web.bind.annotation.ExceptionHandler;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RestController;
+
+@Timeout(120)
+class StarterTest {
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private ConfigurableApplicationContext application;
+
+  /** Has no admission code. */
+  @EnableAutoConfiguration
+  @RestController
+  static class Application {
+    final CountDownLatch uploadEnd = new CountDownLatch(1);
+    private final HikariDataSource pool;
+
+    Application(HikariDataSource pool) {
+      this.pool = pool;
+    }
+
+    @GetMapping("/priority/*")
+    int getPriority() {
+      return RequestContext.getCurrent().priority().level();
+    }
+
+    @GetMapping("/elapsed")
+    long getElapsedNanos() {
+      return RequestContext.getCurrent().deadline().getElapsedNanos();
+    }
+
+    @GetMapping("/upload/{id}")
+    void receiveUpload() throws InterruptedException {
+      uploadEnd.await();
+    }
+
+    @GetMapping("/query/{isLate}")
+    boolean runQuery(@PathVariable("isLate") boolean isLate) throws Exception {
+      waitUntil(() -> !isLate || RequestContext.getCurrent().deadline().isExpired());
+      try (Connection outer = pool.getConnection();
+          Connection nested = pool.getConnection()) {
+        return outer.isValid(1) && nested.isValid(1);
+      }
+    }
+
+    @ExceptionHandler
+    ResponseEntity<String> handleFailure(Exception failure) {
+      return ResponseEntity.internalServerError().body(failure.toString());
+    }
+  }
+
+  @AfterEach
+  void stopApplication() {
+    if (application != null) {
+      application.close();
+    }
+  }
+
+  @Test
+  void defaultsGiveDeadlinesPartitionsAndMetrics() throws Exception {
+    WorkerGate gate = startApplication();
+    List<CompletableFuture<HttpResponse<String>>> uploads =
+        Stream.iterate(0, id -> id + 1)
+            .limit(21)
+            .map(id -> sendRequest("/upload/" + id, 100_000))
+            .toList();
+    waitUntil(() -> gate.getWaitingCount() == 1 && gate.getRunningCount() == 20);
+
+    assertThat(sendRequest("/priority/a", 100_000).get().statusCode()).isEqualTo(200);
+    assertThat(sendRequest("/priority/a", 0).get().statusCode()).isEqualTo(429);
+    assertThat(sendRequest("/actuator/health", 0).get().statusCode()).isEqualTo(200);
+    assertThat(readMeter("limit", "http")).isEqualTo(20);
+    application.getBean(Application.class).uploadEnd.countDown();
+    assertThat(uploads).allMatch(upload -> upload.join().statusCode() == 200);
+  }
+
+  @Test
+  void propertiesSetPrioritiesAndObserveOnlyMode() throws Exception {
+    WorkerGate gate =
+        startApplication(
+            "marisol.admission.mode=observe-only",
+            "marisol.admission.critical=GET /priority/order,POST /priority/*",
+            "marisol.admission.background=/priority/report");
+
+    assertThat(sendRequest("/priority/order", 0).get().body()).isEqualTo("254");
+    assertThat(sendRequest("/priority/report", 0).get().body()).isEqualTo("0");
+    assertThat(sendRequest("/priority/fare", 0).get().body())
+        .isEqualTo(Integer.toString(Priority.NORMAL.level()));
+    assertThat(gate.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(3);
+  }
+
+  @Test
+  void dataSourceGateAdmitsOncePerThreadAndItsShedIsNotAServerError() throws Exception {
+    startApplication("marisol.admission.gate-data-sources=true");
+
+    assertThat(sendRequest("/query/false", 100_000).get().body()).isEqualTo("true");
+    assertThat(sendRequest("/query/true", 500).get().statusCode()).isEqualTo(429);
+    assertThat(readMeter("admitted", "dataSource")).isEqualTo(1);
+    assertThat(readMeter("running", "dataSource")).isZero();
+  }
+
+  @Test
+  void waitForAServerThreadCountsAgainstTheDeadline() throws Exception {
+    WorkerGate gate =
+        startApplication("server.tomcat.threads.max=1", "server.tomcat.threads.min-spare=1");
+    var upload = sendRequest("/upload/1", 100_000);
+    waitUntil(() -> gate.getRunningCount() == 1);
+
+    var queued = sendRequest("/elapsed", 100_000);
+    Thread.sleep(1500);
+    application.getBean(Application.class).uploadEnd.countDown();
+
+    assertThat(upload.get().statusCode()).isEqualTo(200);
+    assertThat(Duration.ofNanos(Long.parseLong(queued.get().body())))
+        .isGreaterThan(Duration.ofMillis(500));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "critical=orders,marisol.admission.critical must hold routes",
+    "critcal=/orders,marisol.admission.critcal",
+    "limit.max=0,max 0"
+  })
+  void invalidPropertyFailsTheStart(String property, String expectedMessage) {
+    assertThatThrownBy(() -> startApplication("marisol.admission." + property))
+        .hasStackTraceContaining(expectedMessage);
+  }
+
+  private WorkerGate startApplication(String... properties) {
+    application =
+        new SpringApplicationBuilder(Application.class)
+            .properties(
+                "server.address=127.0.0.1",
+                "server.port=0",
+                "server.shutdown=immediate",
+                "spring.main.banner-mode=off",
+                "logging.level.root=off")
+            .properties(properties)
+            .run();
+    return application.getBean(WorkerGate.class);
+  }
+
+  private double readMeter(String meterName, String gateName) {
+    return application
+        .getBean(MeterRegistry.class)
+        .get("marisol.admission." + meterName)
+        .tag("name", gateName)
+        .meter()
+        .measure()
+        .iterator()
+        .next()
+        .getValue();
+  }
+
+  private CompletableFuture<HttpResponse<String>> sendRequest(String path, int timeoutMillis) {
+    URI uri =
+        URI.create(
+            "http://127.0.0.1:"
+                + application.getEnvironment().getProperty("local.server.port")
+                + path);
+    return client.sendAsync(
+        HttpRequest.newBuilder(uri)
+            .header("Request-Timeout-Ms", Integer.toString(timeoutMillis))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(1);
+    }
+  }
+}

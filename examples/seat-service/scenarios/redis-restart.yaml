@@ -1,0 +1,17 @@
+name: redis-restart
+description: Redis is down for 5 s and returns empty.
+duration: 50s
+service:
+  url: http://127.0.0.1:8080
+  warm_up: 15s
+  keys: {count: 1400, skew: 0.9}
+  requests:
+    - {name: availability, path: "/trains/{key}", share: 0.9}
+    - {name: booking, method: PUT, path: "/bookings/{id}?train={key}", share: 0.1, critical: true}
+workload: {rate: 1500}
+faults:
+  - at: 10s
+    type: command
+    start: [sh, -c, 'redis-cli -p "$REDIS_PORT" shutdown nosave']
+    stop: [sh, -c, 'redis-server "$REDIS_CONFIG"']
+    duration: 5s

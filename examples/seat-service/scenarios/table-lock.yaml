@@ -1,0 +1,16 @@
+name: table-lock
+description: Every query waits 5 s for a table lock.
+duration: 50s
+service:
+  url: http://127.0.0.1:8080
+  warm_up: 15s
+  keys: {count: 1400, skew: 0.9}
+  requests:
+    - {name: availability, path: "/trains/{key}", share: 0.9}
+    - {name: booking, method: PUT, path: "/bookings/{id}?train={key}", share: 0.1, critical: true}
+workload: {rate: 1500}
+faults:
+  - at: 10s
+    type: command
+    start: [psql, -qX, -c, "BEGIN; LOCK TABLE trains; SELECT pg_sleep(5); COMMIT"]
+    duration: 5s
