@@ -101,7 +101,7 @@ class AdmissionFilterTest {
   void shedsWithAReasonButServesHealthChecks() throws Exception {
     gate.acquire(RequestContext.DEFAULT);
 
-    HttpResponse<String> shed = sendRequest("/ok", "Request-Timeout-Ms", "20").get();
+    HttpResponse<String> shed = sendRequest("/ok", "Request-Timeout-Ms", "0").get();
 
     assertThat(shed.statusCode()).isEqualTo(429);
     assertThat(shed.headers().firstValue("Retry-After")).hasValue("1");

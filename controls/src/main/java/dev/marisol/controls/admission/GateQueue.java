@@ -44,7 +44,7 @@ final class GateQueue {
         new PartitionTable(bounds, () -> new AdmissionController(delayLimit, scheduler));
     this.estimator = new LimitEstimator(bounds);
     this.sampler = new ThroughputSampler(estimator, partitions);
-    this.serverQueue = new ServerQueueMonitor(delayLimit, scheduler.nanoTime());
+    this.serverQueue = new ServerQueueMonitor(delayLimit);
     this.callbacks = new CallbackRunner(scheduler);
   }
 
@@ -53,6 +53,7 @@ final class GateQueue {
     long nowNanos = scheduler.nanoTime();
     RequestContext context = request.context();
     Partition partition = partitions.getPartition(request.partition());
+    partition.setPriority(context.priority());
     if (!serverQueue.tryAdmit(request, nowNanos)) {
       return refuseRequest(partition, ShedReason.QUEUE_DELAY);
     }

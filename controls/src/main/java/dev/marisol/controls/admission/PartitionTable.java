@@ -11,12 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a gate's workers between its partitions, max-min fairly: a free worker goes to the waiting
- * partition that holds the fewest. Not thread-safe.
+ * partition that holds the fewest for its weight. Not thread-safe.
  *
  * <p>That alone would make a fast route wait for a slow one's completion. So under an adaptive
- * limit a partition below its equal share starts at once if others hold more than theirs, up to
- * twice the limit in all. A fixed limit is never exceeded; instead no partition may take its last
- * tenth.
+ * limit a partition below its share starts at once if others hold more than theirs, up to twice the
+ * limit in all. A fixed limit is never exceeded; instead no partition may take its last tenth.
  */
 final class PartitionTable {
   /** Further names share the default partition. */
@@ -86,12 +85,14 @@ final class PartitionTable {
     if (workerCount < limit) {
       return true;
     }
-    int activeCount = activePartitions.size() + (partition.isIdle() ? 1 : 0);
-    int equalShare = (limit - 1) / activeCount + 1;
-    return partition.workerCount < equalShare
+    long totalWeight =
+        activePartitions.stream().mapToLong(other -> other.weight).sum()
+            + (partition.isIdle() ? partition.weight : 0);
+    return partition.workerCount < partition.computeShare(limit, totalWeight)
         && workerCount < Math.min(2L * limit, bounds.max())
         && activePartitions.stream()
-                .mapToInt(other -> Math.min(other.workerCount, equalShare))
+                .mapToLong(
+                    other -> Math.min(other.workerCount, other.computeShare(limit, totalWeight)))
                 .sum()
             < limit;
   }
@@ -127,8 +128,9 @@ final class PartitionTable {
   }
 
   private static boolean isServedBefore(Partition partition, Partition other) {
-    return partition.workerCount != other.workerCount
-        ? partition.workerCount < other.workerCount
+    long excess = partition.workerCount * other.weight - other.workerCount * partition.weight;
+    return excess != 0
+        ? excess < 0
         : partition.getOldestWaiter().arrivalNanos - other.getOldestWaiter().arrivalNanos < 0;
   }
 

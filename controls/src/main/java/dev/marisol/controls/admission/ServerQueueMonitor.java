@@ -14,26 +14,33 @@ final class ServerQueueMonitor {
   private static final long EMPTY_QUEUE_NANOS = 5_000_000;
 
   private static final long MAX_BURST_NANOS = 1_000_000_000;
-  private static final double BURST_FACTOR = 4;
 
   private final QueueDelayLimit limit;
-  private long lastEmptyNanos;
+  private boolean isQueueEmpty = true;
+  private long burstStartNanos;
 
-  ServerQueueMonitor(QueueDelayLimit limit, long nowNanos) {
+  ServerQueueMonitor(QueueDelayLimit limit) {
     this.limit = limit;
-    this.lastEmptyNanos = nowNanos;
   }
 
   /** Records the delay of {@code request}, and returns whether it is within the limit. */
   boolean tryAdmit(AdmissionRequest request, long nowNanos) {
     if (request.serverQueueNanos() <= EMPTY_QUEUE_NANOS) {
-      lastEmptyNanos = nowNanos;
+      isQueueEmpty = true;
       return true;
     }
-    Deadline deadlineOnArrival =
-        Deadline.of(() -> 0, 0, request.context().deadline().getTimeoutNanos());
-    double limitNanos = limit.getLimitNanos(request.context().priority(), deadlineOnArrival, 0);
-    boolean isBurst = nowNanos - lastEmptyNanos < MAX_BURST_NANOS;
-    return (double) request.serverQueueNanos() <= limitNanos * (isBurst ? BURST_FACTOR : 1);
+    if (isQueueEmpty) {
+      isQueueEmpty = false;
+      burstStartNanos = nowNanos;
+    }
+    long statedNanos = request.context().deadline().getTimeoutNanos();
+    long timeoutNanos =
+        statedNanos == Deadline.NEVER ? limit.defaultTimeout().toNanos() : statedNanos;
+    if (nowNanos - burstStartNanos < MAX_BURST_NANOS) {
+      return request.serverQueueNanos() <= timeoutNanos / 2;
+    }
+    Deadline deadlineOnArrival = Deadline.of(() -> 0, 0, timeoutNanos);
+    return (double) request.serverQueueNanos()
+        <= limit.getLimitNanos(request.context().priority(), deadlineOnArrival, 0);
   }
 }

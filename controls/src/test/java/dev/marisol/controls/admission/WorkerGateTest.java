@@ -187,6 +187,28 @@ class WorkerGateTest {
   }
 
   @Test
+  void criticalRouteGetsMostWorkersInAnOverload() {
+    WorkerGate shared =
+        WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(10)).scheduler(clock).build();
+    AdmissionRequest booking =
+        new AdmissionRequest(DEFAULT.withPriority(Priority.CRITICAL), "booking", 0);
+    AdmissionRequest read = new AdmissionRequest(DEFAULT, "read", 0);
+    List<CompletableFuture<Permit>> bookings = new ArrayList<>();
+    // Bookings need 75% of the capacity, and reads 225%.
+    for (int index = 0; index < 4000; index++) {
+      CompletableFuture<Permit> decision = shared.acquireAsync(index % 4 == 0 ? booking : read);
+      var unused = decision.thenAccept(permit -> clock.schedule(30_000_000, permit::close));
+      if (index % 4 == 0) {
+        bookings.add(decision);
+      }
+      clock.advance(Duration.ofMillis(1));
+    }
+    clock.advance(Duration.ofSeconds(10));
+
+    assertThat(bookings).allMatch(decision -> decision.join().isGranted());
+  }
+
+  @Test
   void requestInsideAnInnerGateLendsItsOuterWorker() throws Exception {
     WorkerGate outer =
         WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
