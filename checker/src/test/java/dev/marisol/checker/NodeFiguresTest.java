@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.history.Outcome;
+import dev.marisol.checker.result.Explanation;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
+import dev.marisol.checker.result.OverloadCause;
 import dev.marisol.checker.result.RunResult;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -76,6 +79,26 @@ class NodeFiguresTest extends RunTest {
     assertThat(result.periods().preTrigger().get(Figure.CPU_US_PER_REQUEST))
         .isCloseTo(40, within(1e-6));
     assertThat(result.chain().residentDriftMibPerMinute()).isCloseTo(120, within(1e-6));
+  }
+
+  @Test
+  void explainsSaturatedGatewayByItsReconnections() {
+    run.readOutcomes = time -> time < 12_000 ? Outcome.AVAILABILITY : Outcome.TIMED_OUT;
+    addSamples(
+        0,
+        List.of("REQUESTS", "SERVED", "BUSY_NANOS", "CONNECTIONS_ACCEPTED"),
+        second -> {
+          long collapsedSeconds = Math.max(0, second - 12);
+          return new long[] {
+            200 * second,
+            200 * second,
+            (second + collapsedSeconds) * SECOND / 2,
+            200 * collapsedSeconds
+          };
+        });
+    Explanation explanation = run.checkRun().explanation();
+    assertThat(explanation.overload().causes()).containsExactly(OverloadCause.RECONNECTIONS);
+    assertThat(explanation.formatLines()).contains("12.0 s: gateway-0 saturated first.");
   }
 
   private void addSamples(int node, List<String> metricNames, LongFunction<long[]> valuesBySecond) {

@@ -93,13 +93,18 @@ record Demand(
             / (growth * tierRateBefore);
     double healthyRate = node.getRate(SampledMetric.REQUESTS, last) / arrivalFactor;
 
+    double connectionRate =
+        Math.max(
+            0,
+            node.getRate(SampledMetric.CONNECTIONS_ACCEPTED, last)
+                - growth * node.getRate(SampledMetric.CONNECTIONS_ACCEPTED, before));
     return new Demand(
-        node.getCapacity(last),
+        node.getCapacity(last) + connectionRate / node.getUtilization(last),
         healthyRate,
         healthyRate,
         healthyRate,
         Math.max(resendFactor, arrivalFactor),
-        0);
+        connectionRate);
   }
 
   double getTotalRate() {

@@ -17,6 +17,7 @@ public enum SampledMetric {
   RIDER_FAILURE_NANOS(true),
 
   RETRIES(true),
+  CONNECTIONS_ACCEPTED(true),
   READ_HITS(true),
   READ_MISSES(true),
   FILLS_PACED(true),

@@ -22,6 +22,7 @@ public final class HttpServer {
   private final HttpHandler handler;
   private final long requestTimeoutNanos;
   private final ConnectionTable connections;
+  private long acceptedCount;
 
   /** Creates a server whose responses are subject to the delay of {@code faults}. */
   public HttpServer(NettyEventLoop loop, NetworkFaults faults, HttpHandler handler) {
@@ -52,7 +53,13 @@ public final class HttpServer {
         .thenApply(InetSocketAddress.class::cast);
   }
 
+  /** Returns how many connections the server has accepted. */
+  public long getAcceptedCount() {
+    return acceptedCount;
+  }
+
   private void buildPipeline(Channel channel) {
+    acceptedCount++;
     WriteBatcher batcher = WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES);
     var connection = new ServerConnection(loop, channel, batcher, connections);
     if (!connections.tryAdd(connection)) {

@@ -3,7 +3,7 @@ package dev.marisol.node.http;
 import static dev.marisol.services.protocol.BookingResult.withoutBooking;
 
 import dev.marisol.runtime.Message;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.Refusal;
 import java.util.List;
 
@@ -23,14 +23,14 @@ record ReplyProblem(Message reply, Response response) {
               Refusal.OUTCOME_UNKNOWN,
               Problem.OUTCOME_UNKNOWN,
               "the booking may have been saved; repeat the same request"),
-          create(withoutBooking(Outcome.SEAT_TAKEN), Problem.SEAT_TAKEN, "the seat is sold"),
-          create(withoutBooking(Outcome.SOLD_OUT), Problem.SOLD_OUT, "every seat is sold"),
+          create(withoutBooking(Status.SEAT_TAKEN), Problem.SEAT_TAKEN, "the seat is sold"),
+          create(withoutBooking(Status.SOLD_OUT), Problem.SOLD_OUT, "every seat is sold"),
           create(
-              withoutBooking(Outcome.BOOKING_ID_REUSED),
+              withoutBooking(Status.BOOKING_ID_REUSED),
               Problem.BOOKING_ID_REUSED,
               "booking_id belongs to a request with another body"),
           create(
-              withoutBooking(Outcome.NOT_FOUND),
+              withoutBooking(Status.NOT_FOUND),
               Problem.BOOKING_NOT_FOUND,
               "no booking has this booking_id"));
 

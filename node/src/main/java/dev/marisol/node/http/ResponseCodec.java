@@ -10,7 +10,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -52,9 +52,9 @@ final class ResponseCodec {
           JsonObject.write(
               json -> json.writeNumberField("advertised_capacity", capacity.requestsPerSecond())));
     } else if (reply instanceof BookingResult result) {
-      return result.outcome() == Outcome.CREATED || result.outcome() == Outcome.EXISTING
+      return result.status() == Status.CREATED || result.status() == Status.EXISTING
           ? encodeBooking((RiderRequest) request, result)
-          : encodeProblem(BookingResult.withoutBooking(result.outcome()));
+          : encodeProblem(BookingResult.withoutBooking(result.status()));
     }
     return encodeProblem(reply);
   }
@@ -69,8 +69,8 @@ final class ResponseCodec {
     } else if (request instanceof Ping) {
       return request;
     } else if (request instanceof RiderRequest booking) {
-      Outcome outcome = created ? Outcome.CREATED : Outcome.EXISTING;
-      return decodeBooking(booking, outcome, JsonObject.parse(body, BOOKING_MEMBERS));
+      Status bookingStatus = created ? Status.CREATED : Status.EXISTING;
+      return decodeBooking(booking, bookingStatus, JsonObject.parse(body, BOOKING_MEMBERS));
     }
     return new Capacity(
         JsonObject.parse(body, CAPACITY_MEMBERS).getLong("advertised_capacity", 0, Long.MAX_VALUE));
@@ -122,10 +122,10 @@ final class ResponseCodec {
               json.writeNumberField("seat", result.seat());
               json.writeNumberField("rider", result.rider());
             });
-    return Response.createJson(result.outcome() == Outcome.CREATED ? CREATED : OK, body);
+    return Response.createJson(result.status() == Status.CREATED ? CREATED : OK, body);
   }
 
-  private BookingResult decodeBooking(RiderRequest request, Outcome outcome, JsonObject json)
+  private BookingResult decodeBooking(RiderRequest request, Status bookingStatus, JsonObject json)
       throws ProblemException {
     checkKey(json, request);
     String bookingId = json.getString("booking_id");
@@ -133,7 +133,7 @@ final class ResponseCodec {
       throw createMalformed("booking_id must be " + getBookingId(request) + ", got " + bookingId);
     }
     return new BookingResult(
-        outcome,
+        bookingStatus,
         (int) json.getLong("seat", 0, inventory.seats() - 1),
         json.getLong("rider", 0, Long.MAX_VALUE));
   }

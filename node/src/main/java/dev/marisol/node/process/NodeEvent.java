@@ -17,7 +17,7 @@ public sealed interface NodeEvent {
    * @param nanoTime {@link System#nanoTime} when the values were read
    * @param values in the order of {@link Metric#values()}
    */
-  record Sample(long nanoTime, List<Long> values) implements NodeEvent {
+  record MetricsRead(long nanoTime, List<Long> values) implements NodeEvent {
     @SuppressWarnings("EnumOrdinal") // Both ends of the pipe run the same build.
     public long getValue(Metric metric) {
       return values.get(metric.ordinal());

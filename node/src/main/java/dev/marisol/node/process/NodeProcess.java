@@ -15,6 +15,7 @@ import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.tier.Metric;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
@@ -120,9 +121,10 @@ final class NodeProcess implements NodeCommand.Handler {
         .join();
     runtime.waitUntilListening();
     if (tier == Tier.GATEWAY) {
-      new HttpServer(loop, runtime.getFaults(), riderApi)
-          .listen(new InetSocketAddress(launch.bindHost(), address.tierPort()))
-          .join();
+      HttpServer server = new HttpServer(loop, runtime.getFaults(), riderApi);
+      loop.runAndWait(
+          () -> node.getMetrics().bind(Metric.CONNECTIONS_ACCEPTED, server::getAcceptedCount));
+      server.listen(new InetSocketAddress(launch.bindHost(), address.tierPort())).join();
     }
   }
 
@@ -131,8 +133,8 @@ final class NodeProcess implements NodeCommand.Handler {
     loop.schedule(tier == Tier.STORE ? STORE_SAMPLE_NANOS : SAMPLE_NANOS, this::publishSamples);
   }
 
-  private NodeEvent.Sample takeSample() {
-    return new NodeEvent.Sample(
+  private NodeEvent.MetricsRead takeSample() {
+    return new NodeEvent.MetricsRead(
         loop.nanoTime(), Arrays.stream(node.getMetrics().takeSnapshot()).boxed().toList());
   }
 
@@ -146,7 +148,7 @@ final class NodeProcess implements NodeCommand.Handler {
     } else if (!request.isRead()) {
       responder.accept(Problem.rejectMethod("GET, HEAD"));
     } else {
-      NodeEvent.Sample sample = loop.callAndWait(this::takeSample);
+      NodeEvent.MetricsRead sample = loop.callAndWait(this::takeSample);
       responder.accept(PrometheusFormat.createResponse(topology, launch.nodeIndex(), sample));
     }
   }

@@ -26,7 +26,7 @@ final class PrometheusFormat {
 
   private PrometheusFormat() {}
 
-  static Response createResponse(Topology topology, int nodeIndex, NodeEvent.Sample sample) {
+  static Response createResponse(Topology topology, int nodeIndex, NodeEvent.MetricsRead sample) {
     Labels labels =
         Labels.of(
             "node", topology.getNodeName(nodeIndex), "tier", topology.getTier(nodeIndex).getName());

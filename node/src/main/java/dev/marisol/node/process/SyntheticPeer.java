@@ -60,7 +60,7 @@ final class SyntheticPeer implements RequestHandler {
     } else if (request instanceof Get || request instanceof ReadAvailability) {
       responder.reply(isRareCase ? Refusal.SHED : new Availability(sold, 0, 0));
     } else if (request instanceof BookSeat booking) {
-      responder.reply(new BookingResult(BookingResult.Outcome.CREATED, 0, booking.rider()));
+      responder.reply(new BookingResult(BookingResult.Status.CREATED, 0, booking.rider()));
     } else if (request instanceof PollChanges) {
       responder.reply(new Changes(0, List.of()));
     } else if (request instanceof ReadLeader) {

@@ -76,7 +76,7 @@ class RiderApiTest {
             "250",
             "Retry-Attempt",
             "2");
-    var call = gateway.answerCall(new BookingResult(BookingResult.Outcome.CREATED, 7, 42));
+    var call = gateway.answerCall(new BookingResult(BookingResult.Status.CREATED, 7, 42));
     assertThat(call.request())
         .isEqualTo(new BookSeat(INVENTORY.getKey(17, 3), "a-B_1", 42, BookSeat.ANY_SEAT));
     assertThat(call.context().isRetry()).isTrue();

@@ -14,7 +14,7 @@ import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -54,15 +54,15 @@ class RiderHttpClientTest implements ReplyHandler {
         arguments(READ, Refusal.NOT_FORWARDED),
         arguments(BOOKING, Refusal.UNAVAILABLE),
         arguments(BOOKING, Refusal.OUTCOME_UNKNOWN),
-        arguments(BOOKING, new BookingResult(Outcome.CREATED, 3, 42)),
-        arguments(BOOKING, new BookingResult(Outcome.EXISTING, 3, 42)),
-        arguments(BOOKING, BookingResult.withoutBooking(Outcome.SEAT_TAKEN)),
-        arguments(BOOKING, BookingResult.withoutBooking(Outcome.BOOKING_ID_REUSED)),
+        arguments(BOOKING, new BookingResult(Status.CREATED, 3, 42)),
+        arguments(BOOKING, new BookingResult(Status.EXISTING, 3, 42)),
+        arguments(BOOKING, BookingResult.withoutBooking(Status.SEAT_TAKEN)),
+        arguments(BOOKING, BookingResult.withoutBooking(Status.BOOKING_ID_REUSED)),
         arguments(
             new BookSeat(7, "id", 42, BookSeat.ANY_SEAT),
-            BookingResult.withoutBooking(Outcome.SOLD_OUT)),
-        arguments(new ReadBooking(7, "id"), new BookingResult(Outcome.EXISTING, 3, 42)),
-        arguments(new ReadBooking(7, "id"), BookingResult.withoutBooking(Outcome.NOT_FOUND)),
+            BookingResult.withoutBooking(Status.SOLD_OUT)),
+        arguments(new ReadBooking(7, "id"), new BookingResult(Status.EXISTING, 3, 42)),
+        arguments(new ReadBooking(7, "id"), BookingResult.withoutBooking(Status.NOT_FOUND)),
         arguments(new ReadCapacity(), new Capacity(61_000)));
   }
 

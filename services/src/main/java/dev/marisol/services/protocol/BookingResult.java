@@ -5,9 +5,9 @@ import dev.marisol.runtime.Message;
 /**
  * A definite result. {@code seat} and {@code rider} apply to {@code CREATED} and {@code EXISTING}.
  */
-public record BookingResult(Outcome outcome, int seat, long rider) implements Message {
+public record BookingResult(Status status, int seat, long rider) implements Message {
   /** HTTP 201, 200, 409, 409, 422 and 404, in this order. */
-  public enum Outcome {
+  public enum Status {
     CREATED,
     EXISTING,
     SEAT_TAKEN,
@@ -16,7 +16,7 @@ public record BookingResult(Outcome outcome, int seat, long rider) implements Me
     NOT_FOUND
   }
 
-  public static BookingResult withoutBooking(Outcome outcome) {
-    return new BookingResult(outcome, -1, -1);
+  public static BookingResult withoutBooking(Status status) {
+    return new BookingResult(status, -1, -1);
   }
 }

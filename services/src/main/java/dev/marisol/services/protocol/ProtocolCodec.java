@@ -35,7 +35,7 @@ import java.util.function.Function;
 public final class ProtocolCodec implements MessageCodec {
   private static final Refusal[] REFUSALS = Refusal.values();
   private static final MeasureReplica[] MEASUREMENTS = MeasureReplica.values();
-  private static final BookingResult.Outcome[] OUTCOMES = BookingResult.Outcome.values();
+  private static final BookingResult.Status[] BOOKING_STATUSES = BookingResult.Status.values();
 
   private record Format<T extends Message>(
       Class<T> type, BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {
@@ -93,10 +93,12 @@ public final class ProtocolCodec implements MessageCodec {
         BookingResult.class,
         (message, output) ->
             output
-                .writeByte(Arrays.binarySearch(OUTCOMES, message.outcome()))
+                .writeByte(Arrays.binarySearch(BOOKING_STATUSES, message.status()))
                 .writeInt(message.seat())
                 .writeLong(message.rider()),
-        input -> new BookingResult(OUTCOMES[input.readByte()], input.readInt(), input.readLong())),
+        input ->
+            new BookingResult(
+                BOOKING_STATUSES[input.readByte()], input.readInt(), input.readLong())),
     new Format<>(
         ReadBooking.class,
         (message, output) -> writeId(message.bookingId(), output.writeInt(message.key())),

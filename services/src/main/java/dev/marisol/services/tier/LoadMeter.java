@@ -11,11 +11,11 @@ public final class LoadMeter {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(250);
   private static final int WINDOW_SAMPLE_COUNT = 6;
 
-  private record Sample(long timeNanos, long requestCount, long servedCount, long busyNanos) {}
+  private record Totals(long timeNanos, long requestCount, long servedCount, long busyNanos) {}
 
   private final EventLoop loop;
   private final Metrics metrics;
-  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private final ArrayDeque<Totals> samples = new ArrayDeque<>();
   private double arrivalRate;
   private double capacity;
 
@@ -34,14 +34,14 @@ public final class LoadMeter {
   }
 
   private void takeSample() {
-    Sample newest =
-        new Sample(
+    Totals newest =
+        new Totals(
             loop.nanoTime(),
             metrics.getValue(Metric.REQUESTS),
             metrics.getValue(Metric.SERVED),
             metrics.getValue(Metric.BUSY_NANOS));
     if (!samples.isEmpty()) {
-      Sample oldest = samples.size() < WINDOW_SAMPLE_COUNT ? samples.element() : samples.remove();
+      Totals oldest = samples.size() < WINDOW_SAMPLE_COUNT ? samples.element() : samples.remove();
       arrivalRate =
           1e9
               * (newest.requestCount() - oldest.requestCount())

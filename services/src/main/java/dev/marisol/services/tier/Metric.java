@@ -26,6 +26,7 @@ public enum Metric {
   FAILOVERS(Kind.COUNTER, "Times that a node was found silent or disconnected."),
   EJECTIONS(Kind.COUNTER, "Times that a node was avoided for doing far worse than its siblings."),
 
+  CONNECTIONS_ACCEPTED(Kind.COUNTER, "Rider connections that a gateway accepted."),
   READ_HITS(Kind.COUNTER, "Reads that a booking node answered from a cache."),
   READ_MISSES(Kind.COUNTER, "Reads for which a booking node needed the store."),
   READS_COALESCED(Kind.COUNTER, "Reads that shared another read's lookup."),

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 class RetryingCallerTest {
   private static final Message BOOKING = new BookSeat(0, "a", 1, 2);
-  private static final Message CREATED = new BookingResult(BookingResult.Outcome.CREATED, 2, 1);
+  private static final Message CREATED = new BookingResult(BookingResult.Status.CREATED, 2, 1);
 
   private final ManualLoop loop = new ManualLoop();
   private final ArrayDeque<ReplyHandler> attempts = new ArrayDeque<>();

@@ -47,7 +47,7 @@ class ProtocolCodecTest {
           new Fill(3, TOKEN, SOLD, 4, 5),
           Refusal.OUTCOME_UNKNOWN,
           new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT),
-          new BookingResult(BookingResult.Outcome.EXISTING, 6, 7),
+          new BookingResult(BookingResult.Status.EXISTING, 6, 7),
           new ReadBooking(5, "b_2"),
           new PollChanges(6),
           new Changes(7, List.of(new Sale(8, 9))),

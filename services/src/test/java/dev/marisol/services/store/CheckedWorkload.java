@@ -7,7 +7,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -76,7 +76,7 @@ final class CheckedWorkload {
     for (int index = 0; index < requests.size(); index++) {
       BookSeat request = requests.get(index);
       BookingResult result = (BookingResult) replies.get(index);
-      if (result.outcome() == Outcome.EXISTING) {
+      if (result.status() == Status.EXISTING) {
         requireCondition(possiblySaved.contains(request), "refused, but saved", request);
         requireCondition(!rejected.contains(request), "rejected, but saved", request);
         requireCondition(
@@ -135,7 +135,7 @@ final class CheckedWorkload {
         outcome -> {
           if (outcome instanceof BookingResult result) {
             requireCondition(
-                !wasAcknowledged || result.outcome() == Outcome.EXISTING, "lost", request);
+                !wasAcknowledged || result.status() == Status.EXISTING, "lost", request);
             recordResult(request, result, sentNanos);
           } else if (outcome == Refusal.OUTCOME_UNKNOWN
               || outcome == CallFailure.TIMEOUT
@@ -146,7 +146,7 @@ final class CheckedWorkload {
   }
 
   private void recordResult(BookSeat request, BookingResult result, long sentNanos) {
-    if (result.outcome() == Outcome.SEAT_TAKEN) {
+    if (result.status() == Status.SEAT_TAKEN) {
       rejected.add(request);
       return;
     }
@@ -156,7 +156,7 @@ final class CheckedWorkload {
     possiblySaved.add(request);
     knownSold[request.key()] = knownSold[request.key()].withSold(result.seat());
     knownVersion = Math.max(knownVersion, acknowledgedSeats.size());
-    if (result.outcome() == Outcome.CREATED) {
+    if (result.status() == Status.CREATED) {
       lastCreationSentNanos = Math.max(lastCreationSentNanos, sentNanos);
     }
   }

@@ -15,7 +15,7 @@ import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
@@ -279,7 +279,7 @@ final class SimulatedShard {
             .toList();
     assertThat(callAll(leader, requests))
         .allMatch(
-            reply -> reply instanceof BookingResult result && result.outcome() == Outcome.CREATED);
+            reply -> reply instanceof BookingResult result && result.status() == Status.CREATED);
   }
 
   /** Returns the request of {@code rider}. Consecutive riders fill one key after another. */

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
@@ -278,7 +278,7 @@ class StoreRecoveryTest {
     assertThat(shard.callAll(shard.waitForLeader(), reads))
         .isEqualTo(
             IntStream.range(0, BOOKING_COUNT)
-                .mapToObj(rider -> new BookingResult(Outcome.EXISTING, rider, rider))
+                .mapToObj(rider -> new BookingResult(Status.EXISTING, rider, rider))
                 .toList());
   }
 }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -36,9 +36,9 @@ class StoreServiceTest {
   @Test
   void answersEveryKindOfRequest() {
     assertThat(shard.call(leader, new BookSeat(4, "a", 42, 9)))
-        .isEqualTo(new BookingResult(Outcome.CREATED, 9, 42));
+        .isEqualTo(new BookingResult(Status.CREATED, 9, 42));
     assertThat(shard.call(leader, new ReadBooking(4, "a")))
-        .isEqualTo(new BookingResult(Outcome.EXISTING, 9, 42));
+        .isEqualTo(new BookingResult(Status.EXISTING, 9, 42));
     assertThat(shard.call(leader, new ReadAvailability(4)))
         .isEqualTo(new Availability(SeatMap.createEmpty(600).withSold(9), 0, 1));
     assertThat(shard.call(leader, new PollChanges(0)))
@@ -144,10 +144,9 @@ class StoreServiceTest {
     shard.call(leader, request);
     shard.getNode(leader).kill();
     int successor = shard.waitForLeader();
-    assertThat(shard.call(successor, request))
-        .isEqualTo(new BookingResult(Outcome.EXISTING, 9, 42));
+    assertThat(shard.call(successor, request)).isEqualTo(new BookingResult(Status.EXISTING, 9, 42));
     assertThat(shard.call(successor, new BookSeat(0, "a", 42, 10)))
-        .isEqualTo(BookingResult.withoutBooking(Outcome.BOOKING_ID_REUSED));
+        .isEqualTo(BookingResult.withoutBooking(Status.BOOKING_ID_REUSED));
   }
 
   @Test
@@ -162,7 +161,7 @@ class StoreServiceTest {
     shard.runForMillis(5000);
     shard.isolate(leader);
     assertThat(shard.call(shard.findLeader(), new BookSeat(0, "new", 1, 9)))
-        .isEqualTo(new BookingResult(Outcome.CREATED, 9, 1));
+        .isEqualTo(new BookingResult(Status.CREATED, 9, 1));
 
     shard.world.getLoop().schedule(MILLISECONDS.toNanos(1), shard.getNode(leader)::resume);
     List<Message> requests =

@@ -193,7 +193,7 @@ public final class ProcessCluster implements ClusterControl {
   }
 
   private void handleEvent(int node, ChildProcess process, NodeEvent event) {
-    if (event instanceof NodeEvent.Sample sample) {
+    if (event instanceof NodeEvent.MetricsRead sample) {
       long[] values = sample.values().stream().mapToLong(Long::longValue).toArray();
       group
           .getRecorder()

@@ -97,7 +97,7 @@ final class ReadBackPhase {
       if (!(reply instanceof BookingResult result)) {
         return false;
       }
-      switch (result.outcome()) {
+      switch (result.status()) {
         case EXISTING ->
             history.writeReadBack(new ReadBack(requestId, result.seat(), result.rider()));
         case NOT_FOUND -> history.writeReadBack(ReadBack.createAbsent(requestId));

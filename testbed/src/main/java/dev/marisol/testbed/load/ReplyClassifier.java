@@ -58,7 +58,7 @@ record ReplyClassifier(int seatCount, long maxStalenessNanos) {
   }
 
   private Outcome classifyBooking(Arrival arrival, BookingResult result) {
-    return switch (result.outcome()) {
+    return switch (result.status()) {
       case CREATED, EXISTING ->
           result.rider() == arrival.rider() && result.seat() >= 0 && result.seat() < seatCount
               ? Outcome.BOOKED

@@ -156,9 +156,10 @@ public record SweepPlan(
         .withValue("workload.rate_csv.file", "null", ORIGIN)
         .withValue(RATE_FACTOR_KEY, "1", ORIGIN)
         .withValue("workload.rate_profile", profile, ORIGIN)
+        .withValue("trigger.at", Durations.format(scenario.getTriggerStart()), ORIGIN)
         .withValue(
-            "recovery_window",
-            Durations.format(scenario.recoveryWindow().plus(COLLAPSE_HOLD_TIME)),
+            "trigger.duration",
+            Durations.format(reductionTime.minus(scenario.getTriggerStart())),
             ORIGIN);
   }
 

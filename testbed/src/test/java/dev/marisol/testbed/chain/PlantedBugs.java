@@ -9,7 +9,7 @@ import dev.marisol.runtime.Storage;
 import dev.marisol.runtime.Transport;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.Refusal;
@@ -39,8 +39,8 @@ final class PlantedBugs {
         node,
         (request, reply) ->
             request instanceof BookSeat booking
-                    && reply.equals(BookingResult.withoutBooking(Outcome.SEAT_TAKEN))
-                ? new BookingResult(Outcome.CREATED, booking.seat(), booking.rider())
+                    && reply.equals(BookingResult.withoutBooking(Status.SEAT_TAKEN))
+                ? new BookingResult(Status.CREATED, booking.seat(), booking.rider())
                 : reply);
   }
 
@@ -49,7 +49,7 @@ final class PlantedBugs {
         node,
         (request, caller, server) -> {
           if (request instanceof BookSeat booking && booking.seat() % 10 == 9) {
-            caller.accept(BookingResult.withoutBooking(Outcome.SEAT_TAKEN));
+            caller.accept(BookingResult.withoutBooking(Status.SEAT_TAKEN));
           } else {
             server.call(request, caller);
           }

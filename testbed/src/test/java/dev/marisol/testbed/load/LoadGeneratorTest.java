@@ -37,7 +37,7 @@ class LoadGeneratorTest {
   private static final String BOOKINGS = "workload: {rate: 1000, booking_share: 1}";
   private static final String READS = "workload: {rate: 1000, booking_share: 0}";
   private static final BookingResult SOLD_OUT =
-      BookingResult.withoutBooking(BookingResult.Outcome.SOLD_OUT);
+      BookingResult.withoutBooking(BookingResult.Status.SOLD_OUT);
 
   /** A generator in a world of its own, in front of scripted gateways. */
   private static final class Fixture {
@@ -255,7 +255,7 @@ class LoadGeneratorTest {
             handler.onReply(new Availability(SeatMap.createEmpty(600), 0, 0));
           } else {
             resolved.add(call.request());
-            handler.onReply(BookingResult.withoutBooking(BookingResult.Outcome.NOT_FOUND));
+            handler.onReply(BookingResult.withoutBooking(BookingResult.Status.NOT_FOUND));
           }
         };
     fixture.runStep(fixture.generator::readBack);

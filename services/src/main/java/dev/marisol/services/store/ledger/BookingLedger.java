@@ -2,7 +2,7 @@ package dev.marisol.services.store.ledger;
 
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StoreMessage.Changes;
@@ -62,21 +62,21 @@ public final class BookingLedger {
     SavedBooking existing = findBooking(request.key(), request.bookingId());
     if (existing != null) {
       return existing.request().equals(request)
-          ? existing.toResult(Outcome.EXISTING)
-          : BookingResult.withoutBooking(Outcome.BOOKING_ID_REUSED);
+          ? existing.toResult(Status.EXISTING)
+          : BookingResult.withoutBooking(Status.BOOKING_ID_REUSED);
     }
     int seat = request.seat();
     if (seat == BookSeat.ANY_SEAT) {
       seat = BitSet.valueOf(sold.getBytes()).nextClearBit(0);
       if (seat == seatCount) {
-        return BookingResult.withoutBooking(Outcome.SOLD_OUT);
+        return BookingResult.withoutBooking(Status.SOLD_OUT);
       }
     } else if (sold.isSold(seat)) {
-      return BookingResult.withoutBooking(Outcome.SEAT_TAKEN);
+      return BookingResult.withoutBooking(Status.SEAT_TAKEN);
     }
     SavedBooking booking = new SavedBooking(logIndex, seat, request);
     appendBooking(booking);
-    return booking.toResult(Outcome.CREATED);
+    return booking.toResult(Status.CREATED);
   }
 
   /**
@@ -109,8 +109,8 @@ public final class BookingLedger {
   public synchronized BookingResult readBooking(int key, String bookingId) {
     SavedBooking booking = findBooking(key, bookingId);
     return booking == null
-        ? BookingResult.withoutBooking(Outcome.NOT_FOUND)
-        : booking.toResult(Outcome.EXISTING);
+        ? BookingResult.withoutBooking(Status.NOT_FOUND)
+        : booking.toResult(Status.EXISTING);
   }
 
   /** Returns the sales after {@code version}, as {@link Changes} defines them. */

@@ -1,7 +1,7 @@
 package dev.marisol.services.store.ledger;
 
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 
 /**
@@ -10,7 +10,7 @@ import dev.marisol.services.protocol.RiderRequest.BookSeat;
  * @param logIndex the Raft index of {@code request}
  */
 public record SavedBooking(long logIndex, int seat, BookSeat request) {
-  BookingResult toResult(Outcome outcome) {
-    return new BookingResult(outcome, seat, request.rider());
+  BookingResult toResult(Status status) {
+    return new BookingResult(status, seat, request.rider());
   }
 }

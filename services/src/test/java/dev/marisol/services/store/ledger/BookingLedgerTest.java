@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
@@ -42,15 +42,15 @@ class BookingLedgerTest {
       BookingResult expected;
       if (request.equals(existing)) {
         expected =
-            new BookingResult(Outcome.EXISTING, requestsBySeat.indexOf(request), request.rider());
+            new BookingResult(Status.EXISTING, requestsBySeat.indexOf(request), request.rider());
       } else if (existing != null) {
-        expected = BookingResult.withoutBooking(Outcome.BOOKING_ID_REUSED);
+        expected = BookingResult.withoutBooking(Status.BOOKING_ID_REUSED);
       } else if (seat < 0) {
-        expected = BookingResult.withoutBooking(Outcome.SOLD_OUT);
+        expected = BookingResult.withoutBooking(Status.SOLD_OUT);
       } else if (requestsBySeat.get(seat) != null) {
-        expected = BookingResult.withoutBooking(Outcome.SEAT_TAKEN);
+        expected = BookingResult.withoutBooking(Status.SEAT_TAKEN);
       } else {
-        expected = new BookingResult(Outcome.CREATED, seat, request.rider());
+        expected = new BookingResult(Status.CREATED, seat, request.rider());
         requestsById.put(request.bookingId(), request);
         requestsBySeat.set(seat, request);
       }
@@ -63,8 +63,8 @@ class BookingLedgerTest {
   void distinguishesIdsWithEqualHashesAndEqualIdsOfOtherKeys() {
     ledger.bookSeat(1, new BookSeat(0, "Aa", 1, 0));
     assertThat("BB").hasSameHashCodeAs("Aa");
-    assertThat(ledger.readBooking(0, "BB").outcome()).isEqualTo(Outcome.NOT_FOUND);
-    assertThat(ledger.readBooking(1, "Aa").outcome()).isEqualTo(Outcome.NOT_FOUND);
+    assertThat(ledger.readBooking(0, "BB").status()).isEqualTo(Status.NOT_FOUND);
+    assertThat(ledger.readBooking(1, "Aa").status()).isEqualTo(Status.NOT_FOUND);
   }
 
   @Test
