@@ -1,5 +1,6 @@
 package dev.marisol.node.assembly;
 
+import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
@@ -49,7 +50,9 @@ public final class RunningNode implements RequestHandler {
     }
   }
 
-  public Metrics getMetrics() {
+  public void setControls(ChainSettings newSettings) { throw new UnsupportedOperationException("a running node cannot switch its controls"); }
+
+public Metrics getMetrics() {
     return metrics;
   }
 

@@ -1,5 +1,6 @@
 package dev.marisol.node.process;
 
+import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.node.assembly.NodeConditions;
 import java.util.List;
 
@@ -15,7 +16,9 @@ public sealed interface NodeCommand {
   interface Handler {
     void setConditions(SetConditions command);
 
-    void setWarmUp(SetWarmUp command);
+    void setControls(SetControls command);
+
+void setWarmUp(SetWarmUp command);
 
     void flushCache();
 
@@ -30,7 +33,10 @@ public sealed interface NodeCommand {
     }
   }
 
-  /** Makes a gateway accept or refuse shadow trains. Other tiers only confirm it. */
+  /** Switches the node to the controls, timeouts, retries and TTL of {@code settings}. */
+record SetControls(ChainSettings settings) implements NodeCommand { @Override public void applyTo(Handler handler) { handler.setControls(this); } }
+
+/** Makes a gateway accept or refuse shadow trains. Other tiers only confirm it. */
   record SetWarmUp(boolean enabled) implements NodeCommand {
     @Override
     public void applyTo(Handler handler) {

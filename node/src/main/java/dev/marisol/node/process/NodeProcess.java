@@ -99,7 +99,9 @@ final class NodeProcess implements NodeCommand.Handler {
     loop.runAndWait(() -> riderApi.setShadowTrainsEnabled(command.enabled()));
   }
 
-  @Override
+  @Override public void setControls(NodeCommand.SetControls command) { loop.runAndWait(() -> node.setControls(command.settings())); }
+
+@Override
   public void flushCache() {
     loop.runAndWait(node::flushCache);
   }

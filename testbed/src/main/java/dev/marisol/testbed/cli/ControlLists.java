@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import java.util.stream.Stream;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
@@ -11,7 +12,7 @@ import picocli.CommandLine.ParameterException;
 final class ControlLists {
   static final String SYNTAX =
       "Comma-separated: off, on, industry or a peer (netflix, resilience4j, sentinel), each"
-          + " optionally followed by -with-A+B or -without-A+B.";
+          + " optionally followed by -with-A+B or -without-A+B; or rescue, which switches from off to on 20 s after the trigger.";
 
   private ControlLists() {}
 
@@ -29,8 +30,7 @@ final class ControlLists {
       throw new ParameterException(
           command, "--controls must list one or more distinct entries, got " + sets);
     }
-    try {
-      for (ControlSet set : sets) {
+    try { for (ControlSet set : Stream.concat(sets.stream(), scenario.streamSwitchedControls()).toList()) {
 
         if (simulated) {
           PeerPresets.validateSimulation(set, scenario.controlParameters());

@@ -56,7 +56,7 @@ final class SearchCommand implements Callable<Integer> {
       split = ",",
       hideParamSyntax = true,
       description =
-          "Also draws these for each incident: rate, topology, timeouts, service-times, skews, capacities, or all.")
+          "Also draws these for each incident: rate, topology, timeouts, service-times, skews, store-costs, capacities, or all.")
   private List<String> variationNames = List.of();
 
   @Option(
@@ -122,7 +122,7 @@ final class SearchCommand implements Callable<Integer> {
         incidentCount, scenario.seed(), options.jobCount(), directory);
     IncidentRunner runner =
         new IncidentRunner(generator, new SimulatedRunner(), controls, baseline, directory);
-    Severity worst = new Search(runner, options, out).run(directory).get(0).severity();
+    Severity worst = new Search(runner, options, out).run(directory, scenarioOptions.listInputFiles()).get(0).severity();
     if (worst.isViolation()) {
       return ExitStatus.VIOLATED;
     }

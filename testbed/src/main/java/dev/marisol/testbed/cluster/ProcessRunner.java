@@ -99,7 +99,7 @@ public final class ProcessRunner implements ChainRunner {
                   .waitForHosts("started")
                   .thenCompose(
                       started ->
-                          new RunSequence(scenario, context, listener)
+                          new RunSequence(scenario, controls, context, listener)
                               .run(new WarmUpPlan(group::sumCpuNanos).listSteps())));
       JsonFiles.replaceFile(
           directory.resolve("footprint-" + layout.hostIndex() + ".json"),

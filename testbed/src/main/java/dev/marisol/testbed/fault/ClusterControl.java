@@ -1,5 +1,6 @@
 package dev.marisol.testbed.fault;
 
+import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.node.assembly.NodeConditions;
 
 /**
@@ -30,7 +31,13 @@ public interface ClusterControl {
   /** Replaces the conditions of {@code node}. A paused node confirms after it is resumed. */
   void setConditions(int node, NodeConditions conditions, Runnable onApplied);
 
-  /** Makes a gateway accept or refuse shadow trains. */
+  /** Sets the settings of the nodes that start from now on. */
+void setLaunchSettings(ChainSettings newSettings);
+
+/** Switches a running node to the controls, timeouts, retries and TTL of {@code newSettings}. */
+void setControls(int node, ChainSettings newSettings, Runnable onApplied);
+
+/** Makes a gateway accept or refuse shadow trains. */
   void setWarmUp(int node, boolean enabled, Runnable onApplied);
 
   /** Empties a cache node. */

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.fault;
 
+import dev.marisol.services.settings.ChainSettings;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
@@ -96,7 +97,26 @@ public final class FaultInjector {
             .toList());
   }
 
-  /** Returns the labels of the faults that have started and are not confirmed removed. */
+  CompletableFuture<? extends Set<Integer>> resolveTargets(String key, List<Target> targets) { return resolver.resolveTargets(key, targets); }
+
+/** Gives {@code settings} to every running node, and to every node that starts later. */
+CompletableFuture<Void> reconfigureNodes(ChainSettings settings) {
+ cluster.setLaunchSettings(settings);
+ return Futures.runAll(IntStream.range(0, nodes.size()).boxed().toList(), node -> nodes.get(node).sendCommand(done -> cluster.setControls(node, settings, done)));
+}
+
+/** Acts as a fault does, but records no event. Completes once the conditions are removed. */
+CompletableFuture<Void> imposeConditions(Set<Integer> targets, NodeConditions conditions, Duration duration) {
+ return startEffect(targets, impairNodes(targets, duration, node -> conditions), duration).removed();
+}
+
+/** Acts as a fault does, but records no event. Completes once the nodes are back. */
+CompletableFuture<Void> restartNodes(Set<Integer> targets, Duration duration) {
+ Fault restart = new Fault.Restart(Duration.ZERO, duration, List.of(), Fault.Disk.KEEP);
+ return startEffect(targets, createEffect(restart, targets, Set.of()), duration).removed();
+}
+
+/** Returns the labels of the faults that have started and are not confirmed removed. */
   public List<String> listActiveFaults() {
     return List.copyOf(activeLabelsByIndex.values());
   }
@@ -110,20 +130,14 @@ public final class FaultInjector {
       int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
     activeLabelsByIndex.put(faultIndex, fault.getLabel());
     eventSink.accept(timeNanos -> describeStart(timeNanos, faultIndex, fault, targets, fromNodes));
-    Effect effect = createEffect(fault, targets, fromNodes);
-    CompletableFuture<Void> applied = Futures.runAll(effect.nodes(), effect.apply());
-    CompletableFuture<Void> removed =
-        Futures.sleep(loop, fault.duration().toNanos())
-            .thenCompose(
-                due ->
-                    Futures.runAll(effect.nodes(), node -> effect.remove().apply(nodes.get(node))))
-            .runAfterBoth(
-                applied,
-                () -> {
-                  activeLabelsByIndex.remove(faultIndex);
-                  eventSink.accept(timeNanos -> new Event.FaultEnded(timeNanos, faultIndex));
-                });
-    return new ActiveFault(targets, applied, removed);
+    ActiveFault active = startEffect(targets, createEffect(fault, targets, fromNodes), fault.duration());
+CompletableFuture<Void> recorded = active.removed().thenRun(() -> { activeLabelsByIndex.remove(faultIndex); eventSink.accept(timeNanos -> new Event.FaultEnded(timeNanos, faultIndex)); });
+return new ActiveFault(targets, active.applied(), recorded); }
+
+private ActiveFault startEffect(Set<Integer> targets, Effect effect, Duration duration) {
+CompletableFuture<Void> applied = Futures.runAll(effect.nodes(), effect.apply());
+CompletableFuture<Void> removed = Futures.sleep(loop, duration.toNanos()).thenCompose(due -> Futures.runAll(effect.nodes(), node -> effect.remove().apply(nodes.get(node))));
+return new ActiveFault(targets, applied, CompletableFuture.allOf(applied, removed));
   }
 
   private Effect createEffect(Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {

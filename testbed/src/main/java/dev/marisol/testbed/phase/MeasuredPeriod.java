@@ -1,5 +1,10 @@
 package dev.marisol.testbed.phase;
 
+import java.util.function.BiFunction;
+import java.util.List;
+import dev.marisol.testbed.fault.ActionExecutor;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.run.ProgressListener;
@@ -9,7 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Runs the load and the fault schedule, until the recovery window after the trigger has passed. */
+/** Runs the load, the faults and the actions, until the recovery window after them has passed. */
 final class MeasuredPeriod {
   /** Time for the generators to receive the start, during which preloaded entries already age. */
   private static final long START_DELAY_NANOS = 200_000_000L;
@@ -17,17 +22,20 @@ final class MeasuredPeriod {
   /** A fault that is not confirmed removed this long after its scheduled end never will be. */
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(60);
 
-  private final Scenario scenario;
+  /** From the trigger's end to the switch of {@link ControlSet#RESCUE}. */
+private static final Duration RESCUE_DELAY = Duration.ofSeconds(20);
+
+private final Scenario scenario; private final ControlSet controls; private final ActionExecutor actions;
   private final RunContext context;
   private final FaultInjector injector;
   private final long originNanos;
-  private final ProgressReporter progress;
+  private final ProgressReporter progress; private CompletableFuture<?> lastActionStart = Futures.getCompleted();
 
   MeasuredPeriod(
-      Scenario scenario, RunContext context, FaultInjector injector, ProgressListener listener) {
+      Scenario scenario, ControlSet controls, RunContext context, FaultInjector injector, ProgressListener listener) {
     this.scenario = scenario;
     this.context = context;
-    this.injector = injector;
+    this.injector = injector; this.controls = controls; actions = new ActionExecutor(scenario, controls, injector, context.recorder()::recordEvent);
     originNanos = context.loop().nanoTime() + START_DELAY_NANOS;
     progress = new ProgressReporter(scenario, context, injector, listener);
   }
@@ -37,11 +45,9 @@ final class MeasuredPeriod {
     progress.start();
     context.recorder().startRecording(originNanos);
     context.load().startMeasuring(originNanos);
-    return runFaults()
-        .thenCompose(removed -> context.hosts().agreeOnMaximum("trigger-end", getTriggerEndNanos()))
-        .thenCompose(
-            triggerEndNanos -> {
-              Duration duration = scenario.getMeasuredDuration(Duration.ofNanos(triggerEndNanos));
+    CompletableFuture<Duration> triggerEnd = waitForEnd("trigger-end", runAll(scenario.faults(), this::runFault), scenario.getTriggerEnd());
+CompletableFuture<Void> actionsEnded = runAll(scenario.actions(), this::runAction);
+return triggerEnd.thenCompose(time -> finishActions(actionsEnded, time)).thenCompose(windowStart -> { Duration duration = scenario.getMeasuredDuration(windowStart);
               long endNanos = Math.max(originNanos + duration.toNanos(), context.loop().nanoTime());
               progress.stopAt(endNanos);
               return Futures.limitTime(
@@ -53,25 +59,45 @@ final class MeasuredPeriod {
             });
   }
 
-  /** Gives up on a removal without failing: the checker finds it missing from the event log. */
-  private CompletableFuture<?> runFaults() {
-    CompletableFuture<Void> removal =
-        Futures.runAll(
-            IntStream.range(0, scenario.faults().size()).boxed().toList(), this::runFault);
-    return CompletableFuture.anyOf(
-        removal, sleepUntil(scenario.getTriggerEnd().plus(REMOVAL_TIMEOUT)));
-  }
+  /** Completes with the end of the trigger or of the last action, whichever is later. */
+private CompletableFuture<Duration> finishActions(CompletableFuture<Void> actionsEnded, Duration triggerEnd) {
+ CompletableFuture<Void> allEnded = actionsEnded;
+ Duration scheduledEnd = triggerEnd;
+ if (controls.equals(ControlSet.RESCUE)) {
+  scheduledEnd = triggerEnd.plus(RESCUE_DELAY);
+  Action rescue = new Action.SetControls(scheduledEnd, ControlSet.ON);
+  allEnded = CompletableFuture.allOf(actionsEnded, runAction(scenario.actions().size(), rescue));
+ }
+ return waitForEnd("actions-end", allEnded, scenario.getRecoveryWindowStart(scheduledEnd));
+}
 
-  private CompletableFuture<Void> runFault(int index) {
-    Fault fault = scenario.faults().get(index);
+/**
+ * Completes with the time at which every host has seen {@code confirmation}. Gives up on it without failing: the checker finds it missing from the event log.
+ */
+private CompletableFuture<Duration> waitForEnd(String key, CompletableFuture<Void> confirmation, Duration scheduledEnd) {
+ return CompletableFuture.anyOf(confirmation, sleepUntil(scheduledEnd.plus(REMOVAL_TIMEOUT)))
+  .thenCompose(ended -> context.hosts().agreeOnMaximum(key, Math.max(scheduledEnd.toNanos(), context.recorder().getElapsedNanos())))
+  .thenApply(Duration::ofNanos);
+}
+
+private static <T> CompletableFuture<Void> runAll(List<T> entries, BiFunction<Integer, T, CompletableFuture<Void>> runner) {
+ return Futures.runAll(IntStream.range(0, entries.size()).boxed().toList(), index -> runner.apply(index, entries.get(index)));
+}
+
+/** Actions with the same start time begin in their order, since each builds on the last. */
+@SuppressWarnings("FutureReturnValueIgnored") // The inner future is the returned one.
+private CompletableFuture<Void> runAction(int index, Action action) {
+ CompletableFuture<CompletableFuture<Void>> started = sleepUntil(action.at()).thenCombine(lastActionStart, (due, previous) -> actions.executeAction(index, action));
+ lastActionStart = started;
+ return started.thenCompose(ended -> ended); }
+
+private CompletableFuture<Void> runFault(int index, Fault fault) {
     return sleepUntil(fault.at())
         .thenCompose(due -> injector.injectFault(index, fault))
         .thenCompose(FaultInjector.ActiveFault::removed);
   }
 
-  private long getTriggerEndNanos() {
-    return Math.max(scenario.getTriggerEnd().toNanos(), context.recorder().getElapsedNanos());
-  }
+  
 
   private CompletableFuture<Void> sleepUntil(Duration time) {
     return Futures.sleep(context.loop(), time.toNanos() - context.recorder().getElapsedNanos());

@@ -36,13 +36,13 @@ public final class Search {
     this.out = out;
   }
 
-  /** Returns the results, the worst first. */
-  public List<IncidentResult> run(Path outputDirectory) throws IOException, InterruptedException {
+  /** Returns the results, the worst first. Refuses to archive any of {@code inputFiles}. */
+  public List<IncidentResult> run(Path outputDirectory, List<Path> inputFiles) throws IOException, InterruptedException {
 
     SearchPrinter printer = new SearchPrinter(runner.controls(), runner.baseline(), out);
     try (LockedDirectory directory = LockedDirectory.acquire(outputDirectory);
         JobPool jobs = new JobPool(options.jobCount())) {
-      SearchFiles files = new SearchFiles(directory);
+      SearchFiles files = new SearchFiles(directory, inputFiles);
       List<Trial> trials = runIncidents(jobs);
       List<IncidentResult> results = trials.stream().map(Trial::result).toList();
       SearchSummary summary =

@@ -17,9 +17,9 @@ final class SearchFiles {
 
   private final Path directory;
 
-  SearchFiles(LockedDirectory output) throws IOException {
+  SearchFiles(LockedDirectory output, List<Path> inputFiles) throws IOException {
     directory = output.getPath();
-    output.archiveEntries(List.of(SUMMARY_FILE, INCIDENT_DIRECTORY), List.of());
+    output.archiveEntries(List.of(SUMMARY_FILE, INCIDENT_DIRECTORY), inputFiles);
     Files.createDirectory(directory.resolve(INCIDENT_DIRECTORY));
   }
 

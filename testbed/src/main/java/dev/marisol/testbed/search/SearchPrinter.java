@@ -1,5 +1,7 @@
 package dev.marisol.testbed.search;
 
+import java.util.List;
+import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Durations;
 import java.io.PrintWriter;
@@ -48,6 +50,6 @@ record SearchPrinter(ControlSet controls, ControlSet baseline, PrintWriter out) 
     }
     result.problems().forEach(problem -> out.println("   " + problem));
     result.faults().forEach(fault -> out.println("   - " + fault));
-    out.printf("   marisol run %s --simulate --controls %s,%s%n", scenarioFile, baseline, controls);
+    out.println("   " + ReplayCommands.formatCommand(scenarioFile, List.of(baseline, controls)));
   }
 }

@@ -8,7 +8,7 @@ public enum Variation {
   TOPOLOGY,
   TIMEOUTS,
   SERVICE_TIMES,
-  SKEWS,
+  SKEWS, STORE_COSTS,
   CAPACITIES;
 
   /** Returns the name on the command line, such as {@code service-times}. */

@@ -66,7 +66,7 @@ public final class SimulatedRunner implements ChainRunner {
       SimulatedLoad load = new SimulatedLoad(world, scenario, controls, history, hooks);
       RunContext context =
           new RunContext(world.getLoop(), cluster, load, HostGroup.SINGLE_HOST, recorder);
-      RunSequence sequence = new RunSequence(scenario, context, listener);
+      RunSequence sequence = new RunSequence(scenario, controls, context, listener);
       runToCompletion(world, sequence.run(List.of(planWarmUp(scenario))), listener);
     }
   }

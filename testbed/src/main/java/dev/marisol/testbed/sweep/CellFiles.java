@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
@@ -24,12 +25,9 @@ public record CellFiles(Path outputDirectory) {
     Files.createDirectories(outputDirectory.resolve(DIRECTORY_NAME));
     Path file = Files.write(outputDirectory.resolve(name), yaml);
     String command =
-        "marisol run %s --simulate --controls %s"
-            .formatted(quoteForShell(file.toRealPath().toString()), controls.name());
+        ReplayCommands.formatCommand(file.toRealPath(), List.of(controls));
     return new MapCell(value, regionsBySeed, name, command);
   }
 
-  private static String quoteForShell(String word) {
-    return word.matches("[A-Za-z0-9_./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
-  }
+  
 }

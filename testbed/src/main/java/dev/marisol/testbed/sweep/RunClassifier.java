@@ -32,7 +32,8 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
     Path runDirectory = Files.createDirectory(directory.resolve(controls.name()));
     OutputDirectory.writeScenario(directory, scenario);
     EarlyStop earlyStop = new EarlyStop(scenario);
-    runner.run(scenario, controls, runDirectory, stopsEarly ? earlyStop : ProgressListener.SILENT);
+    // An action can still end a collapse that has settled.
+boolean hasActions = !scenario.actions().isEmpty() || controls.equals(ControlSet.RESCUE); runner.run(scenario, controls, runDirectory, stopsEarly && !hasActions ? earlyStop : ProgressListener.SILENT);
     Optional<Region> earlyRegion = earlyStop.findRegion();
     Classification outcome =
         earlyRegion.isPresent()

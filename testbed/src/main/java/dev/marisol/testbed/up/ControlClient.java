@@ -39,7 +39,10 @@ public final class ControlClient {
     return sendRequest(new ControlRequest.InjectFault(keys, waitsForRemoval));
   }
 
-  private String sendRequest(ControlRequest request) throws IOException, InterruptedException {
+  /** Switches every node to {@code controls}, and waits until each running node has confirmed. */
+public String setControls(String controls) throws IOException, InterruptedException { return sendRequest(new ControlRequest.SetControls(controls)); }
+
+private String sendRequest(ControlRequest request) throws IOException, InterruptedException {
     String notUpMessage = "no cluster is up in " + directory + "; start one with marisol up";
     if (!Files.exists(directory.resolve(ClusterFile.FILE_NAME))
         || !Files.exists(directory.resolve(ControlEndpoint.FILE_NAME))) {

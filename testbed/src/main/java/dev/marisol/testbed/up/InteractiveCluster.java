@@ -84,7 +84,7 @@ public final class InteractiveCluster {
 
     ConsoleHandler handler =
         new ConsoleHandler(
-            new ClusterConsole(scenario, group, cluster, injector), page, group.getRecorder());
+            new ClusterConsole(scenario, controls, group, cluster, injector), page, group.getRecorder());
     InetSocketAddress address = new InetSocketAddress(layout.bindHost(), ports.acquirePort());
     group.runOnLoop(
         () -> {

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.fault;
 
+import dev.marisol.services.settings.ChainSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.node.assembly.NodeConditions;
@@ -80,7 +81,11 @@ public final class FakeCluster implements ClusterControl {
     confirmCommand(node, onApplied);
   }
 
-  @Override
+  @Override public void setLaunchSettings(ChainSettings newSettings) { operations.add("launch with " + newSettings.controls()); }
+
+@Override public void setControls(int node, ChainSettings newSettings, Runnable onApplied) { operations.add("controls " + node + " " + newSettings.controls()); confirmCommand(node, onApplied); }
+
+@Override
   public void flushCache(int node, Runnable onFlushed) {
     operations.add("flush " + node);
     confirmCommand(node, onFlushed);

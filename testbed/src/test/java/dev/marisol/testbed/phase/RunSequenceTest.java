@@ -1,5 +1,6 @@
 package dev.marisol.testbed.phase;
 
+import dev.marisol.services.settings.ControlSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,7 +102,7 @@ class RunSequenceTest {
         "topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}\n";
     RunSequence sequence =
         new RunSequence(
-            ScenarioDocument.parse(topology + yaml, "test").resolve(),
+            ScenarioDocument.parse(topology + yaml, ControlSet.ON, "test").resolve(),
             new RunContext(loop, cluster, new FakeLoad(), HostGroup.SINGLE_HOST, recorder),
             ProgressListener.SILENT);
     reportSamples();
