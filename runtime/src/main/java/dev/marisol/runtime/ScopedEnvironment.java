@@ -1,10 +1,11 @@
 package dev.marisol.runtime;
 
+import dev.marisol.controls.Timer;
 import java.util.LinkedHashSet;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Set;
-import dev.marisol.controls.Timer;
+import java.util.function.Function;
+
 /**
  * An environment whose timers and connections can all be ended at once, so that a service can be
  * replaced in a running process. Confined to its event loop.
@@ -15,10 +16,17 @@ public final class ScopedEnvironment {
   private boolean closed;
 
   public ScopedEnvironment(Environment parent) {
-    environment = new Environment(new ScopedLoop(parent.loop()), new ScopedTransport(parent.transport()), parent.random(), null);
+    environment =
+        new Environment(
+            new ScopedLoop(parent.loop()),
+            new ScopedTransport(parent.transport()),
+            parent.random(),
+            null);
   }
 
-  public Environment getEnvironment() { return environment; }
+  public Environment getEnvironment() {
+    return environment;
+  }
 
   /** Closes every connection. No timer runs afterwards. */
   public void close() {
@@ -29,40 +37,78 @@ public final class ScopedEnvironment {
   private final class ScopedLoop implements EventLoop {
     private final EventLoop parent;
 
-    ScopedLoop(EventLoop parent) { this.parent = parent; }
-
-    @Override public long nanoTime() { return parent.nanoTime(); }
-
-    @Override public Timer schedule(long delayNanos, Runnable task) {
-      return parent.schedule(delayNanos, () -> { if (!closed) { task.run(); } });
+    ScopedLoop(EventLoop parent) {
+      this.parent = parent;
     }
 
-    @Override public void execute(Runnable task) { parent.execute(task); }
+    @Override
+    public long nanoTime() {
+      return parent.nanoTime();
+    }
 
-    @Override public long getLagNanos() { return parent.getLagNanos(); }
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      return parent.schedule(
+          delayNanos,
+          () -> {
+            if (!closed) {
+              task.run();
+            }
+          });
+    }
 
-    @Override public long getBusyNanos() { return parent.getBusyNanos(); }
+    @Override
+    public void execute(Runnable task) {
+      parent.execute(task);
+    }
+
+    @Override
+    public long getLagNanos() {
+      return parent.getLagNanos();
+    }
+
+    @Override
+    public long getBusyNanos() {
+      return parent.getBusyNanos();
+    }
   }
 
   private final class ScopedTransport implements Transport {
     private final Transport parent;
 
-    ScopedTransport(Transport parent) { this.parent = parent; }
+    ScopedTransport(Transport parent) {
+      this.parent = parent;
+    }
 
-    @Override public void listen(Function<Connection, ConnectionHandler> acceptor) { parent.listen(connection -> trackConnection(connection, acceptor)); }
+    @Override
+    public void listen(Function<Connection, ConnectionHandler> acceptor) {
+      parent.listen(connection -> trackConnection(connection, acceptor));
+    }
 
-    @Override public void connect(int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
+    @Override
+    public void connect(
+        int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
       parent.connect(nodeIndex, connection -> trackConnection(connection, onOpen), onFailure);
     }
 
-    private ConnectionHandler trackConnection(Connection connection, Function<Connection, ConnectionHandler> onOpen) {
+    private ConnectionHandler trackConnection(
+        Connection connection, Function<Connection, ConnectionHandler> onOpen) {
       openConnections.add(connection);
-      if (closed) { environment.loop().execute(connection::close); }
+      if (closed) {
+        environment.loop().execute(connection::close);
+      }
       ConnectionHandler handler = onOpen.apply(connection);
       return new ConnectionHandler() {
-        @Override public void onFrame(Frame frame) { handler.onFrame(frame); }
+        @Override
+        public void onFrame(Frame frame) {
+          handler.onFrame(frame);
+        }
 
-        @Override public void onClose() { openConnections.remove(connection); handler.onClose(); }
+        @Override
+        public void onClose() {
+          openConnections.remove(connection);
+          handler.onClose();
+        }
       };
     }
   }

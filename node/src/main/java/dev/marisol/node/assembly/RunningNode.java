@@ -1,6 +1,5 @@
 package dev.marisol.node.assembly;
 
-import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
@@ -9,6 +8,7 @@ import dev.marisol.services.cache.CacheService;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
+import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.LoadMeter;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.NodeStage;
@@ -50,9 +50,11 @@ public final class RunningNode implements RequestHandler {
     }
   }
 
-  public void setControls(ChainSettings newSettings) { throw new UnsupportedOperationException("a running node cannot switch its controls"); }
+  public void setControls(ChainSettings newSettings) {
+    throw new UnsupportedOperationException("a running node cannot switch its controls");
+  }
 
-public Metrics getMetrics() {
+  public Metrics getMetrics() {
     return metrics;
   }
 

@@ -1,7 +1,7 @@
 package dev.marisol.node.process;
 
-import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.services.settings.ChainSettings;
 import java.util.List;
 
 /**
@@ -18,7 +18,7 @@ public sealed interface NodeCommand {
 
     void setControls(SetControls command);
 
-void setWarmUp(SetWarmUp command);
+    void setWarmUp(SetWarmUp command);
 
     void flushCache();
 
@@ -34,9 +34,14 @@ void setWarmUp(SetWarmUp command);
   }
 
   /** Switches the node to the controls, timeouts, retries and TTL of {@code settings}. */
-record SetControls(ChainSettings settings) implements NodeCommand { @Override public void applyTo(Handler handler) { handler.setControls(this); } }
+  record SetControls(ChainSettings settings) implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.setControls(this);
+    }
+  }
 
-/** Makes a gateway accept or refuse shadow trains. Other tiers only confirm it. */
+  /** Makes a gateway accept or refuse shadow trains. Other tiers only confirm it. */
   record SetWarmUp(boolean enabled) implements NodeCommand {
     @Override
     public void applyTo(Handler handler) {

@@ -99,9 +99,12 @@ final class NodeProcess implements NodeCommand.Handler {
     loop.runAndWait(() -> riderApi.setShadowTrainsEnabled(command.enabled()));
   }
 
-  @Override public void setControls(NodeCommand.SetControls command) { loop.runAndWait(() -> node.setControls(command.settings())); }
+  @Override
+  public void setControls(NodeCommand.SetControls command) {
+    loop.runAndWait(() -> node.setControls(command.settings()));
+  }
 
-@Override
+  @Override
   public void flushCache() {
     loop.runAndWait(node::flushCache);
   }

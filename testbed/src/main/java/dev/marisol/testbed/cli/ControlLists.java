@@ -1,10 +1,10 @@
 package dev.marisol.testbed.cli;
 
-import java.util.stream.Stream;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
@@ -30,7 +30,9 @@ final class ControlLists {
       throw new ParameterException(
           command, "--controls must list one or more distinct entries, got " + sets);
     }
-    try { for (ControlSet set : Stream.concat(sets.stream(), scenario.streamSwitchedControls()).toList()) {
+    try {
+      for (ControlSet set :
+          Stream.concat(sets.stream(), scenario.streamSwitchedControls()).toList()) {
 
         if (simulated) {
           PeerPresets.validateSimulation(set, scenario.controlParameters());

@@ -12,12 +12,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Objects;
 import picocli.AutoComplete;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
-import picocli.CommandLine;
 
 /** The entry point of the command line. */
 @Command(
@@ -34,7 +34,8 @@ import picocli.CommandLine;
       RunCommand.class,
       ValidateCommand.class,
       UpCommand.class,
-      FaultCommand.class, ControlsCommand.class,
+      FaultCommand.class,
+      ControlsCommand.class,
       StatusCommand.class,
       CheckCommand.class,
       CompareCommand.class,

@@ -122,7 +122,11 @@ final class SearchCommand implements Callable<Integer> {
         incidentCount, scenario.seed(), options.jobCount(), directory);
     IncidentRunner runner =
         new IncidentRunner(generator, new SimulatedRunner(), controls, baseline, directory);
-    Severity worst = new Search(runner, options, out).run(directory, scenarioOptions.listInputFiles()).get(0).severity();
+    Severity worst =
+        new Search(runner, options, out)
+            .run(directory, scenarioOptions.listInputFiles())
+            .get(0)
+            .severity();
     if (worst.isViolation()) {
       return ExitStatus.VIOLATED;
     }

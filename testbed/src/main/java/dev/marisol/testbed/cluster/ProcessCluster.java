@@ -32,7 +32,7 @@ public final class ProcessCluster implements ClusterControl {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   private final ProcessGroup group;
-  
+
   private final Topology topology;
   private final ClusterLayout layout;
   private final Path directory;
@@ -41,7 +41,8 @@ public final class ProcessCluster implements ClusterControl {
   private final int localNodeCount;
   private final double requestRate;
   private final StartLimiter restarts;
-  private final Map<Integer, ChildProcess> processesByNode = new ConcurrentSkipListMap<>(); private ChainSettings settings;
+  private final Map<Integer, ChildProcess> processesByNode = new ConcurrentSkipListMap<>();
+  private ChainSettings settings;
 
   /** Creates a cluster that keeps its data and {@code cluster.json} in {@code directory}. */
   public ProcessCluster(
@@ -146,11 +147,17 @@ public final class ProcessCluster implements ClusterControl {
     sendCommand(node, new NodeCommand.SetWarmUp(enabled), onApplied);
   }
 
-  @Override public void setLaunchSettings(ChainSettings newSettings) { settings = newSettings; }
+  @Override
+  public void setLaunchSettings(ChainSettings newSettings) {
+    settings = newSettings;
+  }
 
-@Override public void setControls(int node, ChainSettings newSettings, Runnable onApplied) { sendCommand(node, new NodeCommand.SetControls(newSettings), onApplied); }
+  @Override
+  public void setControls(int node, ChainSettings newSettings, Runnable onApplied) {
+    sendCommand(node, new NodeCommand.SetControls(newSettings), onApplied);
+  }
 
-@Override
+  @Override
   public void flushCache(int node, Runnable onFlushed) {
     sendCommand(node, new NodeCommand.FlushCache(), onFlushed);
   }

@@ -1,18 +1,19 @@
 package dev.marisol.testbed.fault;
 
-import java.util.function.Consumer;
-import dev.marisol.testbed.scenario.Target;
+import dev.marisol.checker.events.Event;
 import dev.marisol.node.assembly.NodeConditions;
-import java.util.TreeSet;
-import java.util.function.LongFunction;
-import dev.marisol.testbed.scenario.Scenario;
-import java.util.Set;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
-import dev.marisol.checker.events.Event;
 import dev.marisol.testbed.scenario.Action;
+import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.Target;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
 /** Applies an operator's actions to a cluster. Confined to the runner's event loop. */
 public final class ActionExecutor {
   private final FaultInjector injector;
@@ -21,36 +22,64 @@ public final class ActionExecutor {
   private ControlSet controls;
 
   /** Creates an executor for a cluster that started with {@code scenario} and {@code controls}. */
-  public ActionExecutor(Scenario scenario, ControlSet controls, FaultInjector injector, Consumer<LongFunction<Event>> eventSink) {
+  public ActionExecutor(
+      Scenario scenario,
+      ControlSet controls,
+      FaultInjector injector,
+      Consumer<LongFunction<Event>> eventSink) {
     this.chain = scenario;
     this.controls = controls;
     this.injector = injector;
     this.eventSink = eventSink;
   }
 
-  public ControlSet getControls() { return controls; }
+  public ControlSet getControls() {
+    return controls;
+  }
 
   /**
-   * Starts {@code action}, whatever its {@code at}. Completes when every node has confirmed its end.
+   * Starts {@code action}, whatever its {@code at}. Completes when every node has confirmed its
+   * end.
    *
    * @param actionIndex unique among the actions of this executor, and the same on every host
    */
   public CompletableFuture<Void> executeAction(int actionIndex, Action action) {
     List<Target> targets = action instanceof Action.Restart restart ? restart.targets() : List.of();
-    String newControls = action instanceof Action.SetControls change ? change.controls().name() : null;
-    return injector.resolveTargets("action/" + actionIndex, targets)
-      .thenCompose(nodes -> {
-        eventSink.accept(timeNanos -> new Event.ActionStarted(timeNanos, actionIndex, action.getLabel(), newControls, List.copyOf(nodes)));
-        return applyAction(action, nodes);
-      })
-      .thenRun(() -> eventSink.accept(timeNanos -> new Event.ActionEnded(timeNanos, actionIndex)));
+    String newControls =
+        action instanceof Action.SetControls change ? change.controls().name() : null;
+    return injector
+        .resolveTargets("action/" + actionIndex, targets)
+        .thenCompose(
+            nodes -> {
+              eventSink.accept(
+                  timeNanos ->
+                      new Event.ActionStarted(
+                          timeNanos,
+                          actionIndex,
+                          action.getLabel(),
+                          newControls,
+                          List.copyOf(nodes)));
+              return applyAction(action, nodes);
+            })
+        .thenRun(
+            () -> eventSink.accept(timeNanos -> new Event.ActionEnded(timeNanos, actionIndex)));
   }
 
   private CompletableFuture<Void> applyAction(Action action, Set<Integer> nodes) {
     return switch (action.type()) {
-      case SET_CONTROLS -> { controls = ((Action.SetControls) action).controls(); yield injector.reconfigureNodes(chain.toChainSettings(controls)); }
-      case SET -> { chain = ((Action.SetKey) action).chain(); yield injector.reconfigureNodes(chain.toChainSettings(controls)); }
-      case THROTTLE -> injector.imposeConditions(new TreeSet<>(Target.parse(Tier.GATEWAY.getName(), chain.topology()).nodeIndexes()), NodeConditions.ofThrottle(((Action.Throttle) action).admittedShare()), action.duration());
+      case SET_CONTROLS -> {
+        controls = ((Action.SetControls) action).controls();
+        yield injector.reconfigureNodes(chain.toChainSettings(controls));
+      }
+      case SET -> {
+        chain = ((Action.SetKey) action).chain();
+        yield injector.reconfigureNodes(chain.toChainSettings(controls));
+      }
+      case THROTTLE ->
+          injector.imposeConditions(
+              new TreeSet<>(Target.parse(Tier.GATEWAY.getName(), chain.topology()).nodeIndexes()),
+              NodeConditions.ofThrottle(((Action.Throttle) action).admittedShare()),
+              action.duration());
       case RESTART -> injector.restartNodes(nodes, action.duration());
     };
   }

@@ -1,7 +1,7 @@
 package dev.marisol.testbed.fault;
 
-import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.services.settings.ChainSettings;
 
 /**
  * The operations that a runner offers on its nodes, by node index. Methods do not block. They are
@@ -32,12 +32,12 @@ public interface ClusterControl {
   void setConditions(int node, NodeConditions conditions, Runnable onApplied);
 
   /** Sets the settings of the nodes that start from now on. */
-void setLaunchSettings(ChainSettings newSettings);
+  void setLaunchSettings(ChainSettings newSettings);
 
-/** Switches a running node to the controls, timeouts, retries and TTL of {@code newSettings}. */
-void setControls(int node, ChainSettings newSettings, Runnable onApplied);
+  /** Switches a running node to the controls, timeouts, retries and TTL of {@code newSettings}. */
+  void setControls(int node, ChainSettings newSettings, Runnable onApplied);
 
-/** Makes a gateway accept or refuse shadow trains. */
+  /** Makes a gateway accept or refuse shadow trains. */
   void setWarmUp(int node, boolean enabled, Runnable onApplied);
 
   /** Empties a cache node. */

@@ -1,12 +1,12 @@
 package dev.marisol.testbed.fault;
 
-import dev.marisol.services.settings.ChainSettings;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.fault.NodeFaultState.Impairment;
 import dev.marisol.testbed.scenario.Fault;
@@ -97,26 +97,32 @@ public final class FaultInjector {
             .toList());
   }
 
-  CompletableFuture<? extends Set<Integer>> resolveTargets(String key, List<Target> targets) { return resolver.resolveTargets(key, targets); }
+  CompletableFuture<? extends Set<Integer>> resolveTargets(String key, List<Target> targets) {
+    return resolver.resolveTargets(key, targets);
+  }
 
-/** Gives {@code settings} to every running node, and to every node that starts later. */
-CompletableFuture<Void> reconfigureNodes(ChainSettings settings) {
- cluster.setLaunchSettings(settings);
- return Futures.runAll(IntStream.range(0, nodes.size()).boxed().toList(), node -> nodes.get(node).sendCommand(done -> cluster.setControls(node, settings, done)));
-}
+  /** Gives {@code settings} to every running node, and to every node that starts later. */
+  CompletableFuture<Void> reconfigureNodes(ChainSettings settings) {
+    cluster.setLaunchSettings(settings);
+    return Futures.runAll(
+        IntStream.range(0, nodes.size()).boxed().toList(),
+        node -> nodes.get(node).sendCommand(done -> cluster.setControls(node, settings, done)));
+  }
 
-/** Acts as a fault does, but records no event. Completes once the conditions are removed. */
-CompletableFuture<Void> imposeConditions(Set<Integer> targets, NodeConditions conditions, Duration duration) {
- return startEffect(targets, impairNodes(targets, duration, node -> conditions), duration).removed();
-}
+  /** Acts as a fault does, but records no event. Completes once the conditions are removed. */
+  CompletableFuture<Void> imposeConditions(
+      Set<Integer> targets, NodeConditions conditions, Duration duration) {
+    return startEffect(targets, impairNodes(targets, duration, node -> conditions), duration)
+        .removed();
+  }
 
-/** Acts as a fault does, but records no event. Completes once the nodes are back. */
-CompletableFuture<Void> restartNodes(Set<Integer> targets, Duration duration) {
- Fault restart = new Fault.Restart(Duration.ZERO, duration, List.of(), Fault.Disk.KEEP);
- return startEffect(targets, createEffect(restart, targets, Set.of()), duration).removed();
-}
+  /** Acts as a fault does, but records no event. Completes once the nodes are back. */
+  CompletableFuture<Void> restartNodes(Set<Integer> targets, Duration duration) {
+    Fault restart = new Fault.Restart(Duration.ZERO, duration, List.of(), Fault.Disk.KEEP);
+    return startEffect(targets, createEffect(restart, targets, Set.of()), duration).removed();
+  }
 
-/** Returns the labels of the faults that have started and are not confirmed removed. */
+  /** Returns the labels of the faults that have started and are not confirmed removed. */
   public List<String> listActiveFaults() {
     return List.copyOf(activeLabelsByIndex.values());
   }
@@ -130,14 +136,27 @@ CompletableFuture<Void> restartNodes(Set<Integer> targets, Duration duration) {
       int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
     activeLabelsByIndex.put(faultIndex, fault.getLabel());
     eventSink.accept(timeNanos -> describeStart(timeNanos, faultIndex, fault, targets, fromNodes));
-    ActiveFault active = startEffect(targets, createEffect(fault, targets, fromNodes), fault.duration());
-CompletableFuture<Void> recorded = active.removed().thenRun(() -> { activeLabelsByIndex.remove(faultIndex); eventSink.accept(timeNanos -> new Event.FaultEnded(timeNanos, faultIndex)); });
-return new ActiveFault(targets, active.applied(), recorded); }
+    ActiveFault active =
+        startEffect(targets, createEffect(fault, targets, fromNodes), fault.duration());
+    CompletableFuture<Void> recorded =
+        active
+            .removed()
+            .thenRun(
+                () -> {
+                  activeLabelsByIndex.remove(faultIndex);
+                  eventSink.accept(timeNanos -> new Event.FaultEnded(timeNanos, faultIndex));
+                });
+    return new ActiveFault(targets, active.applied(), recorded);
+  }
 
-private ActiveFault startEffect(Set<Integer> targets, Effect effect, Duration duration) {
-CompletableFuture<Void> applied = Futures.runAll(effect.nodes(), effect.apply());
-CompletableFuture<Void> removed = Futures.sleep(loop, duration.toNanos()).thenCompose(due -> Futures.runAll(effect.nodes(), node -> effect.remove().apply(nodes.get(node))));
-return new ActiveFault(targets, applied, CompletableFuture.allOf(applied, removed));
+  private ActiveFault startEffect(Set<Integer> targets, Effect effect, Duration duration) {
+    CompletableFuture<Void> applied = Futures.runAll(effect.nodes(), effect.apply());
+    CompletableFuture<Void> removed =
+        Futures.sleep(loop, duration.toNanos())
+            .thenCompose(
+                due ->
+                    Futures.runAll(effect.nodes(), node -> effect.remove().apply(nodes.get(node))));
+    return new ActiveFault(targets, applied, CompletableFuture.allOf(applied, removed));
   }
 
   private Effect createEffect(Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {

@@ -1,17 +1,17 @@
 package dev.marisol.testbed.phase;
 
-import java.util.function.BiFunction;
-import java.util.List;
-import dev.marisol.testbed.fault.ActionExecutor;
 import dev.marisol.services.settings.ControlSet;
-import dev.marisol.testbed.scenario.Action;
+import dev.marisol.testbed.fault.ActionExecutor;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.run.ProgressListener;
+import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Runs the load, the faults and the actions, until the recovery window after them has passed. */
@@ -23,19 +23,28 @@ final class MeasuredPeriod {
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(60);
 
   /** From the trigger's end to the switch of {@link ControlSet#RESCUE}. */
-private static final Duration RESCUE_DELAY = Duration.ofSeconds(20);
+  private static final Duration RESCUE_DELAY = Duration.ofSeconds(20);
 
-private final Scenario scenario; private final ControlSet controls; private final ActionExecutor actions;
+  private final Scenario scenario;
+  private final ControlSet controls;
+  private final ActionExecutor actions;
   private final RunContext context;
   private final FaultInjector injector;
   private final long originNanos;
-  private final ProgressReporter progress; private CompletableFuture<?> lastActionStart = Futures.getCompleted();
+  private final ProgressReporter progress;
+  private CompletableFuture<?> lastActionStart = Futures.getCompleted();
 
   MeasuredPeriod(
-      Scenario scenario, ControlSet controls, RunContext context, FaultInjector injector, ProgressListener listener) {
+      Scenario scenario,
+      ControlSet controls,
+      RunContext context,
+      FaultInjector injector,
+      ProgressListener listener) {
     this.scenario = scenario;
     this.context = context;
-    this.injector = injector; this.controls = controls; actions = new ActionExecutor(scenario, controls, injector, context.recorder()::recordEvent);
+    this.injector = injector;
+    this.controls = controls;
+    actions = new ActionExecutor(scenario, controls, injector, context.recorder()::recordEvent);
     originNanos = context.loop().nanoTime() + START_DELAY_NANOS;
     progress = new ProgressReporter(scenario, context, injector, listener);
   }
@@ -45,9 +54,15 @@ private final Scenario scenario; private final ControlSet controls; private fina
     progress.start();
     context.recorder().startRecording(originNanos);
     context.load().startMeasuring(originNanos);
-    CompletableFuture<Duration> triggerEnd = waitForEnd("trigger-end", runAll(scenario.faults(), this::runFault), scenario.getTriggerEnd());
-CompletableFuture<Void> actionsEnded = runAll(scenario.actions(), this::runAction);
-return triggerEnd.thenCompose(time -> finishActions(actionsEnded, time)).thenCompose(windowStart -> { Duration duration = scenario.getMeasuredDuration(windowStart);
+    CompletableFuture<Duration> triggerEnd =
+        waitForEnd(
+            "trigger-end", runAll(scenario.faults(), this::runFault), scenario.getTriggerEnd());
+    CompletableFuture<Void> actionsEnded = runAll(scenario.actions(), this::runAction);
+    return triggerEnd
+        .thenCompose(time -> finishActions(actionsEnded, time))
+        .thenCompose(
+            windowStart -> {
+              Duration duration = scenario.getMeasuredDuration(windowStart);
               long endNanos = Math.max(originNanos + duration.toNanos(), context.loop().nanoTime());
               progress.stopAt(endNanos);
               return Futures.limitTime(
@@ -60,44 +75,58 @@ return triggerEnd.thenCompose(time -> finishActions(actionsEnded, time)).thenCom
   }
 
   /** Completes with the end of the trigger or of the last action, whichever is later. */
-private CompletableFuture<Duration> finishActions(CompletableFuture<Void> actionsEnded, Duration triggerEnd) {
- CompletableFuture<Void> allEnded = actionsEnded;
- Duration scheduledEnd = triggerEnd;
- if (controls.equals(ControlSet.RESCUE)) {
-  scheduledEnd = triggerEnd.plus(RESCUE_DELAY);
-  Action rescue = new Action.SetControls(scheduledEnd, ControlSet.ON);
-  allEnded = CompletableFuture.allOf(actionsEnded, runAction(scenario.actions().size(), rescue));
- }
- return waitForEnd("actions-end", allEnded, scenario.getRecoveryWindowStart(scheduledEnd));
-}
+  private CompletableFuture<Duration> finishActions(
+      CompletableFuture<Void> actionsEnded, Duration triggerEnd) {
+    CompletableFuture<Void> allEnded = actionsEnded;
+    Duration scheduledEnd = triggerEnd;
+    if (controls.equals(ControlSet.RESCUE)) {
+      scheduledEnd = triggerEnd.plus(RESCUE_DELAY);
+      Action rescue = new Action.SetControls(scheduledEnd, ControlSet.ON);
+      allEnded =
+          CompletableFuture.allOf(actionsEnded, runAction(scenario.actions().size(), rescue));
+    }
+    return waitForEnd("actions-end", allEnded, scenario.getRecoveryWindowStart(scheduledEnd));
+  }
 
-/**
- * Completes with the time at which every host has seen {@code confirmation}. Gives up on it without failing: the checker finds it missing from the event log.
- */
-private CompletableFuture<Duration> waitForEnd(String key, CompletableFuture<Void> confirmation, Duration scheduledEnd) {
- return CompletableFuture.anyOf(confirmation, sleepUntil(scheduledEnd.plus(REMOVAL_TIMEOUT)))
-  .thenCompose(ended -> context.hosts().agreeOnMaximum(key, Math.max(scheduledEnd.toNanos(), context.recorder().getElapsedNanos())))
-  .thenApply(Duration::ofNanos);
-}
+  /**
+   * Completes with the time at which every host has seen {@code confirmation}. Gives up on it
+   * without failing: the checker finds it missing from the event log.
+   */
+  private CompletableFuture<Duration> waitForEnd(
+      String key, CompletableFuture<Void> confirmation, Duration scheduledEnd) {
+    return CompletableFuture.anyOf(confirmation, sleepUntil(scheduledEnd.plus(REMOVAL_TIMEOUT)))
+        .thenCompose(
+            ended ->
+                context
+                    .hosts()
+                    .agreeOnMaximum(
+                        key,
+                        Math.max(scheduledEnd.toNanos(), context.recorder().getElapsedNanos())))
+        .thenApply(Duration::ofNanos);
+  }
 
-private static <T> CompletableFuture<Void> runAll(List<T> entries, BiFunction<Integer, T, CompletableFuture<Void>> runner) {
- return Futures.runAll(IntStream.range(0, entries.size()).boxed().toList(), index -> runner.apply(index, entries.get(index)));
-}
+  private static <T> CompletableFuture<Void> runAll(
+      List<T> entries, BiFunction<Integer, T, CompletableFuture<Void>> runner) {
+    return Futures.runAll(
+        IntStream.range(0, entries.size()).boxed().toList(),
+        index -> runner.apply(index, entries.get(index)));
+  }
 
-/** Actions with the same start time begin in their order, since each builds on the last. */
-@SuppressWarnings("FutureReturnValueIgnored") // The inner future is the returned one.
-private CompletableFuture<Void> runAction(int index, Action action) {
- CompletableFuture<CompletableFuture<Void>> started = sleepUntil(action.at()).thenCombine(lastActionStart, (due, previous) -> actions.executeAction(index, action));
- lastActionStart = started;
- return started.thenCompose(ended -> ended); }
+  /** Actions with the same start time begin in their order, since each builds on the last. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The inner future is the returned one.
+  private CompletableFuture<Void> runAction(int index, Action action) {
+    CompletableFuture<CompletableFuture<Void>> started =
+        sleepUntil(action.at())
+            .thenCombine(lastActionStart, (due, previous) -> actions.executeAction(index, action));
+    lastActionStart = started;
+    return started.thenCompose(ended -> ended);
+  }
 
-private CompletableFuture<Void> runFault(int index, Fault fault) {
+  private CompletableFuture<Void> runFault(int index, Fault fault) {
     return sleepUntil(fault.at())
         .thenCompose(due -> injector.injectFault(index, fault))
         .thenCompose(FaultInjector.ActiveFault::removed);
   }
-
-  
 
   private CompletableFuture<Void> sleepUntil(Duration time) {
     return Futures.sleep(context.loop(), time.toNanos() - context.recorder().getElapsedNanos());

@@ -28,7 +28,9 @@ public final class RunDescriptions {
     Expectation expectation =
         scenario.expectations().getOrDefault(controls.name(), Expectation.NONE);
     Trigger trigger = scenario.trigger();
-    Topology topology = scenario.topology(); boolean isRescue = controls.equals(ControlSet.RESCUE); boolean switchesControls = isRescue || scenario.streamSwitchedControls().findAny().isPresent();
+    Topology topology = scenario.topology();
+    boolean isRescue = controls.equals(ControlSet.RESCUE);
+    boolean switchesControls = isRescue || scenario.streamSwitchedControls().findAny().isPresent();
     ChainSettings settings = scenario.toChainSettings(controls);
     return new RunDescription(
         scenario.name(),
@@ -44,11 +46,12 @@ public final class RunDescriptions {
                 trigger.start().toNanos(), trigger.end().toNanos(), trigger.explicit()),
         hostCount,
         generatorCount,
-        scenario.faults().size(), scenario.actions().size() + (isRescue ? 1 : 0),
+        scenario.faults().size(),
+        scenario.actions().size() + (isRescue ? 1 : 0),
         scenario.inventory().seats(),
         settings.riderTimeoutNanos(),
         // Riders keep the behavior of the first control set when the nodes switch to another.
-scenario.rider().cooperative() && (controls.hasCooperativeRiders() || !switchesControls),
+        scenario.rider().cooperative() && (controls.hasCooperativeRiders() || !switchesControls),
         settings.cache().maxStalenessNanos(),
         scenario.recoveryWindow().toNanos(),
         predictFinalQueryRatio(scenario),

@@ -1,7 +1,7 @@
 package dev.marisol.testbed.phase;
 
-import dev.marisol.services.settings.ControlSet;
 import dev.marisol.checker.events.Event;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
@@ -24,15 +24,18 @@ public final class RunSequence {
   /** Read-back covers every attempted booking, so its timeout grows with the measured period. */
   private static final int READ_BACK_TIMEOUT_FACTOR = 10;
 
-  private final Scenario scenario; private final ControlSet controls;
+  private final Scenario scenario;
+  private final ControlSet controls;
   private final RunContext context;
   private final ProgressListener listener;
   private final FaultInjector injector;
   private final QueueDrain drain;
   private final NodeBroadcast nodes;
 
-  public RunSequence(Scenario scenario, ControlSet controls, RunContext context, ProgressListener listener) {
-    this.scenario = scenario; this.controls = controls;
+  public RunSequence(
+      Scenario scenario, ControlSet controls, RunContext context, ProgressListener listener) {
+    this.scenario = scenario;
+    this.controls = controls;
     this.context = context;
     this.listener = listener;
     injector =
@@ -58,7 +61,8 @@ public final class RunSequence {
                 runStep(
                     "warming up", () -> new WarmUp(context, nodes, drain).runSteps(warmUpSteps)))
         .thenCompose(done -> runStep("preloading the caches", this::prepareMeasurement))
-        .thenCompose(done -> new MeasuredPeriod(scenario, controls, context, injector, listener).run())
+        .thenCompose(
+            done -> new MeasuredPeriod(scenario, controls, context, injector, listener).run())
         .thenCompose(this::finishRun);
   }
 

@@ -22,7 +22,9 @@ final class ChainGenerator {
   private static final long MAX_SERVICE_MILLIS = 20;
 
   /** A healthy store answers well within its caller's timeout. */
-  private static final int MIN_SERVICE_TIMES_PER_TIMEOUT = 5; private static final int MIN_SERVICE_TIMES_PER_TIMEOUT_WITH_TAIL = 40;
+  private static final int MIN_SERVICE_TIMES_PER_TIMEOUT = 5;
+
+  private static final int MIN_SERVICE_TIMES_PER_TIMEOUT_WITH_TAIL = 40;
 
   private static final double MIN_UTILIZATION = 0.3;
   private static final double MAX_UTILIZATION = 0.75;
@@ -50,7 +52,8 @@ final class ChainGenerator {
             case TOPOLOGY -> this::varyTopology;
             case TIMEOUTS -> this::varyTimeouts;
             case SERVICE_TIMES -> this::varyServiceTime;
-            case SKEWS -> this::varySkews; case STORE_COSTS -> this::varyStoreCosts;
+            case SKEWS -> this::varySkews;
+            case STORE_COSTS -> this::varyStoreCosts;
             case CAPACITIES -> this::varyCapacities;
           };
       step.accept(new RandomStream(seed, variation.getName()));
@@ -106,14 +109,25 @@ final class ChainGenerator {
   }
 
   private void varyStoreCosts(RandomStream random) {
- Scenario chain = document.resolve();
- boolean hasTimeForTail = chain.booking().calls().timeout().dividedBy(chain.store().serviceTime()) >= MIN_SERVICE_TIMES_PER_TIMEOUT_WITH_TAIL;
- String distribution = random.drawElement(List.of("exponential", "{type: lognormal, sigma: 1}", "{type: bimodal, share: 0.05, factor: 10}"));
- if (random.drawBoolean(0.4) && hasTimeForTail) { setValue("store.distribution", distribution); }
- if (random.drawBoolean(0.25)) { setValue("store.booking_cost", random.drawInteger(2, 5)); }
-}
+    Scenario chain = document.resolve();
+    boolean hasTimeForTail =
+        chain.booking().calls().timeout().dividedBy(chain.store().serviceTime())
+            >= MIN_SERVICE_TIMES_PER_TIMEOUT_WITH_TAIL;
+    String distribution =
+        random.drawElement(
+            List.of(
+                "exponential",
+                "{type: lognormal, sigma: 1}",
+                "{type: bimodal, share: 0.05, factor: 10}"));
+    if (random.drawBoolean(0.4) && hasTimeForTail) {
+      setValue("store.distribution", distribution);
+    }
+    if (random.drawBoolean(0.25)) {
+      setValue("store.booking_cost", random.drawInteger(2, 5));
+    }
+  }
 
-private void varyCapacities(RandomStream random) {
+  private void varyCapacities(RandomStream random) {
     Scenario chain = document.resolve();
     busiestShardUtilization = random.drawUniform(MIN_UTILIZATION, MAX_UTILIZATION);
     double rate = chain.workload().rateProfile().getMaxRate();

@@ -37,7 +37,8 @@ public final class Search {
   }
 
   /** Returns the results, the worst first. Refuses to archive any of {@code inputFiles}. */
-  public List<IncidentResult> run(Path outputDirectory, List<Path> inputFiles) throws IOException, InterruptedException {
+  public List<IncidentResult> run(Path outputDirectory, List<Path> inputFiles)
+      throws IOException, InterruptedException {
 
     SearchPrinter printer = new SearchPrinter(runner.controls(), runner.baseline(), out);
     try (LockedDirectory directory = LockedDirectory.acquire(outputDirectory);

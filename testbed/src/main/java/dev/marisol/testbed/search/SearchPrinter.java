@@ -1,11 +1,11 @@
 package dev.marisol.testbed.search;
 
-import java.util.List;
-import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.testbed.scenario.Durations;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Prints the results of a search for a terminal. */
 record SearchPrinter(ControlSet controls, ControlSet baseline, PrintWriter out) {

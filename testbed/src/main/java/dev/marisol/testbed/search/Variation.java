@@ -8,7 +8,8 @@ public enum Variation {
   TOPOLOGY,
   TIMEOUTS,
   SERVICE_TIMES,
-  SKEWS, STORE_COSTS,
+  SKEWS,
+  STORE_COSTS,
   CAPACITIES;
 
   /** Returns the name on the command line, such as {@code service-times}. */

@@ -25,12 +25,13 @@ final class SimulatedCluster implements ClusterControl {
   private static final long RESTART_NANOS = SECONDS.toNanos(1);
 
   private final SimulatedWorld world;
-  
+
   private final CachePreload preload;
   private final SimulationHooks hooks;
   private final Consumer<Sample> sampleSink;
   private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
-  private final Map<Integer, Map<String, byte[]>> savedDisks = new HashMap<>(); private ChainSettings settings;
+  private final Map<Integer, Map<String, byte[]>> savedDisks = new HashMap<>();
+  private ChainSettings settings;
 
   SimulatedCluster(
       SimulatedWorld world,
@@ -102,11 +103,17 @@ final class SimulatedCluster implements ClusterControl {
     onApplied.run();
   }
 
-  @Override public void setLaunchSettings(ChainSettings newSettings) { settings = newSettings; }
+  @Override
+  public void setLaunchSettings(ChainSettings newSettings) {
+    settings = newSettings;
+  }
 
-@Override public void setControls(int node, ChainSettings newSettings, Runnable onApplied) { runCommand(node, running -> running.setControls(newSettings), onApplied); }
+  @Override
+  public void setControls(int node, ChainSettings newSettings, Runnable onApplied) {
+    runCommand(node, running -> running.setControls(newSettings), onApplied);
+  }
 
-@Override
+  @Override
   public void flushCache(int node, Runnable onFlushed) {
     runCommand(node, RunningNode::flushCache, onFlushed);
   }

@@ -1,7 +1,7 @@
 package dev.marisol.testbed.sweep;
 
-import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,10 +24,7 @@ public record CellFiles(Path outputDirectory) {
             .formatted(DIRECTORY_NAME, UUID.nameUUIDFromBytes(yaml).getMostSignificantBits());
     Files.createDirectories(outputDirectory.resolve(DIRECTORY_NAME));
     Path file = Files.write(outputDirectory.resolve(name), yaml);
-    String command =
-        ReplayCommands.formatCommand(file.toRealPath(), List.of(controls));
+    String command = ReplayCommands.formatCommand(file.toRealPath(), List.of(controls));
     return new MapCell(value, regionsBySeed, name, command);
   }
-
-  
 }

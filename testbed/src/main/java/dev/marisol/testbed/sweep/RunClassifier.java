@@ -33,7 +33,12 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
     OutputDirectory.writeScenario(directory, scenario);
     EarlyStop earlyStop = new EarlyStop(scenario);
     // An action can still end a collapse that has settled.
-boolean hasActions = !scenario.actions().isEmpty() || controls.equals(ControlSet.RESCUE); runner.run(scenario, controls, runDirectory, stopsEarly && !hasActions ? earlyStop : ProgressListener.SILENT);
+    boolean hasActions = !scenario.actions().isEmpty() || controls.equals(ControlSet.RESCUE);
+    runner.run(
+        scenario,
+        controls,
+        runDirectory,
+        stopsEarly && !hasActions ? earlyStop : ProgressListener.SILENT);
     Optional<Region> earlyRegion = earlyStop.findRegion();
     Classification outcome =
         earlyRegion.isPresent()

@@ -1,15 +1,15 @@
 package dev.marisol.testbed.up;
 
-import dev.marisol.testbed.fault.ActionExecutor;
 import dev.marisol.services.settings.ControlSet;
-import dev.marisol.testbed.scenario.Action;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
+import dev.marisol.testbed.fault.ActionExecutor;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
+import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -29,34 +29,52 @@ final class ClusterConsole {
   private final Scenario scenario;
   private final ProcessGroup group;
   private final ProcessCluster cluster;
-  private final FaultInjector injector; private final ActionExecutor actions;
+  private final FaultInjector injector;
+  private final ActionExecutor actions;
   private CompletableFuture<?> lastDiskDamage = Futures.getCompleted();
-  private int nextFaultIndex; private int nextActionIndex;
+  private int nextFaultIndex;
+  private int nextActionIndex;
 
   ClusterConsole(
-      Scenario scenario, ControlSet controls, ProcessGroup group, ProcessCluster cluster, FaultInjector injector) {
+      Scenario scenario,
+      ControlSet controls,
+      ProcessGroup group,
+      ProcessCluster cluster,
+      FaultInjector injector) {
     this.scenario = scenario;
     this.group = group;
     this.cluster = cluster;
-    this.injector = injector; actions = new ActionExecutor(scenario, controls, injector, group.getRecorder()::recordEvent);
+    this.injector = injector;
+    actions = new ActionExecutor(scenario, controls, injector, group.getRecorder()::recordEvent);
   }
 
-  /**
-   * Throws {@link BadRequestException} or {@code ScenarioException} for an invalid request.
-   */
-  CompletableFuture<String> handleRequest(ControlRequest request) { if (request instanceof ControlRequest.SetControls change) { return setControls(change.controls()); }
+  /** Throws {@link BadRequestException} or {@code ScenarioException} for an invalid request. */
+  CompletableFuture<String> handleRequest(ControlRequest request) {
+    if (request instanceof ControlRequest.SetControls change) {
+      return setControls(change.controls());
+    }
     return request instanceof ControlRequest.InjectFault injection
         ? injectFault(injection)
         : CompletableFuture.completedFuture(formatStatus());
   }
 
   private CompletableFuture<String> setControls(String name) {
- ControlSet controls;
- try { controls = ControlSet.parseSwitchTarget(name); } catch (IllegalArgumentException e) { throw new BadRequestException(String.valueOf(e.getMessage()), e); }
- return Futures.limitTime(group.getLoop(), START_TIMEOUT, "controls " + controls + " stay pending: the wait for a paused node", actions.executeAction(nextActionIndex++, new Action.SetControls(Duration.ZERO, controls))).thenApply(done -> "controls are now %s%n".formatted(controls));
-}
+    ControlSet controls;
+    try {
+      controls = ControlSet.parseSwitchTarget(name);
+    } catch (IllegalArgumentException e) {
+      throw new BadRequestException(String.valueOf(e.getMessage()), e);
+    }
+    return Futures.limitTime(
+            group.getLoop(),
+            START_TIMEOUT,
+            "controls " + controls + " stay pending: the wait for a paused node",
+            actions.executeAction(
+                nextActionIndex++, new Action.SetControls(Duration.ZERO, controls)))
+        .thenApply(done -> "controls are now %s%n".formatted(controls));
+  }
 
-private CompletableFuture<String> injectFault(ControlRequest.InjectFault request) {
+  private CompletableFuture<String> injectFault(ControlRequest.InjectFault request) {
     String type = request.keys().get("type");
     if ("surge".equals(type) || "release".equals(type)) {
       throw new BadRequestException(type + " needs the load of marisol run; up generates none");
@@ -106,7 +124,9 @@ private CompletableFuture<String> injectFault(ControlRequest.InjectFault request
         .forEach((node, pid) -> table.append(formatRow(node, pid, samplesByNode.get(node))));
     List<String> faults = injector.listActiveFaults();
     return table
-        + "controls: %s%nactive faults: %s%n".formatted(actions.getControls(), faults.isEmpty() ? "none" : String.join("; ", faults));
+        + "controls: %s%nactive faults: %s%n"
+            .formatted(
+                actions.getControls(), faults.isEmpty() ? "none" : String.join("; ", faults));
   }
 
   private String formatRow(int node, long pid, @Nullable Sample sample) {

@@ -40,9 +40,11 @@ public final class ControlClient {
   }
 
   /** Switches every node to {@code controls}, and waits until each running node has confirmed. */
-public String setControls(String controls) throws IOException, InterruptedException { return sendRequest(new ControlRequest.SetControls(controls)); }
+  public String setControls(String controls) throws IOException, InterruptedException {
+    return sendRequest(new ControlRequest.SetControls(controls));
+  }
 
-private String sendRequest(ControlRequest request) throws IOException, InterruptedException {
+  private String sendRequest(ControlRequest request) throws IOException, InterruptedException {
     String notUpMessage = "no cluster is up in " + directory + "; start one with marisol up";
     if (!Files.exists(directory.resolve(ClusterFile.FILE_NAME))
         || !Files.exists(directory.resolve(ControlEndpoint.FILE_NAME))) {

@@ -3,7 +3,10 @@ package dev.marisol.testbed.up;
 import dev.marisol.node.process.JsonLineCodec;
 import java.util.Map;
 
-/** The body of a request from {@code marisol fault}, {@code marisol controls} or {@code marisol status} to the cluster. */
+/**
+ * The body of a request from {@code marisol fault}, {@code marisol controls} or {@code marisol
+ * status} to the cluster.
+ */
 sealed interface ControlRequest {
   JsonLineCodec<ControlRequest> CODEC = new JsonLineCodec<>(ControlRequest.class);
 
@@ -11,8 +14,8 @@ sealed interface ControlRequest {
   record GetStatus() implements ControlRequest {}
 
   /** Switches every node to the control set named {@code controls}. */
-record SetControls(String controls) implements ControlRequest {}
+  record SetControls(String controls) implements ControlRequest {}
 
-/** Starts the fault that {@code keys} describe, as in a scenario's {@code faults} entry. */
+  /** Starts the fault that {@code keys} describe, as in a scenario's {@code faults} entry. */
   record InjectFault(Map<String, String> keys, boolean waitsForRemoval) implements ControlRequest {}
 }

@@ -84,7 +84,9 @@ public final class InteractiveCluster {
 
     ConsoleHandler handler =
         new ConsoleHandler(
-            new ClusterConsole(scenario, controls, group, cluster, injector), page, group.getRecorder());
+            new ClusterConsole(scenario, controls, group, cluster, injector),
+            page,
+            group.getRecorder());
     InetSocketAddress address = new InetSocketAddress(layout.bindHost(), ports.acquirePort());
     group.runOnLoop(
         () -> {

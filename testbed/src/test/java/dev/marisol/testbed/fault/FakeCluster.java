@@ -1,10 +1,10 @@
 package dev.marisol.testbed.fault;
 
-import dev.marisol.services.settings.ChainSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.settings.ChainSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -81,11 +81,18 @@ public final class FakeCluster implements ClusterControl {
     confirmCommand(node, onApplied);
   }
 
-  @Override public void setLaunchSettings(ChainSettings newSettings) { operations.add("launch with " + newSettings.controls()); }
+  @Override
+  public void setLaunchSettings(ChainSettings newSettings) {
+    operations.add("launch with " + newSettings.controls());
+  }
 
-@Override public void setControls(int node, ChainSettings newSettings, Runnable onApplied) { operations.add("controls " + node + " " + newSettings.controls()); confirmCommand(node, onApplied); }
+  @Override
+  public void setControls(int node, ChainSettings newSettings, Runnable onApplied) {
+    operations.add("controls " + node + " " + newSettings.controls());
+    confirmCommand(node, onApplied);
+  }
 
-@Override
+  @Override
   public void flushCache(int node, Runnable onFlushed) {
     operations.add("flush " + node);
     confirmCommand(node, onFlushed);

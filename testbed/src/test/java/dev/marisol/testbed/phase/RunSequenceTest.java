@@ -1,6 +1,5 @@
 package dev.marisol.testbed.phase;
 
-import dev.marisol.services.settings.ControlSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.FakeCluster;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.fault.ReplicaSamples;
