@@ -50,6 +50,7 @@ public final class RunningNode implements RequestHandler {
     }
   }
 
+  @SuppressWarnings("DoNotCallSuggester")
   public void setControls(ChainSettings newSettings) {
     throw new UnsupportedOperationException("a running node cannot switch its controls");
   }
