@@ -102,7 +102,8 @@ class RunSequenceTest {
         "topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}\n";
     RunSequence sequence =
         new RunSequence(
-            ScenarioDocument.parse(topology + yaml, ControlSet.ON, "test").resolve(),
+            ScenarioDocument.parse(topology + yaml, "test").resolve(),
+            ControlSet.ON,
             new RunContext(loop, cluster, new FakeLoad(), HostGroup.SINGLE_HOST, recorder),
             ProgressListener.SILENT);
     reportSamples();
