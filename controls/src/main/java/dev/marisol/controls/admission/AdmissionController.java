@@ -42,6 +42,9 @@ public final class AdmissionController implements AdmissionStatistics {
   /** In an overload, the limit falls by this many seconds per second. */
   private static final double DRAIN_RATE = 0.25;
 
+/** A queue that fills within this many service times may hide a slowdown that no sample shows yet. */
+private static final double CONFIRMATION_SERVICE_TIMES = 4;
+
   /** Time spent downstream counts this many times, since it may grow while a request waits here. */
   private static final double DOWNSTREAM_MARGIN = 4;
 
@@ -52,7 +55,7 @@ public final class AdmissionController implements AdmissionStatistics {
 
   private final QueueDelayLimit limit;
   private final QueueTracker queue;
-  private final OverloadEpisode overload;
+  private final OverloadEpisode rankedOverload; private final OverloadEpisode criticalOverload;
   private final OverloadEpisode downstreamOverload;
   private final RecentMaximum downstreamNanos;
   private final Map<ShedReason, LongAdder> shedCounts = new EnumMap<>(ShedReason.class);
@@ -67,7 +70,7 @@ public final class AdmissionController implements AdmissionStatistics {
   public AdmissionController(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
     this.queue = new QueueTracker(clock);
-    this.overload = new OverloadEpisode(clock);
+    this.rankedOverload = new OverloadEpisode(clock); this.criticalOverload = new OverloadEpisode(clock);
     this.downstreamOverload = new OverloadEpisode(clock);
     this.downstreamNanos = new RecentMaximum(clock, DOWNSTREAM_WINDOW_NANOS);
     for (ShedReason reason : ShedReason.values()) {
@@ -120,13 +123,13 @@ public final class AdmissionController implements AdmissionStatistics {
     if (getServiceAllowanceNanos(snapshot) > remainingNanos) {
       return ShedReason.DEADLINE_UNREACHABLE;
     }
-    if (!snapshot.mustWait()) {
+    if (!snapshot.mustWait()) { rankedOverload.recordIdleWorker(); criticalOverload.recordIdleWorker();
       return null;
     }
     double intervalNanos = snapshot.estimateIntervalNanos();
     double delayNanos = (snapshot.waitingCount() + 1) * intervalNanos;
     if (snapshot.waitingCount() == 0) {
-      return delayNanos + getServiceAllowanceNanos(snapshot) > remainingNanos
+      return SERVICE_MARGIN * delayNanos + getServiceAllowanceNanos(snapshot) > remainingNanos
           ? ShedReason.QUEUE_DELAY
           : null;
     }
@@ -136,8 +139,7 @@ public final class AdmissionController implements AdmissionStatistics {
     double countedNanos =
         priority.isCritical() ? snapshot.criticalWaitingCount() * intervalNanos : delayNanos;
     // Callers withhold what is over the limit, so a full queue is seen as an almost full one.
-    if (countedNanos > 0.9 * limitNanos && !priority.equals(Priority.BACKGROUND)) {
-      overload.recordFullQueue();
+    if (countedNanos > 0.9 * limitNanos && !priority.equals(Priority.BACKGROUND)) { getOverload(priority).recordFullQueue();
     }
     return countedNanos > limitNanos || delayNanos > feasibleNanos ? ShedReason.QUEUE_DELAY : null;
   }
@@ -152,7 +154,7 @@ public final class AdmissionController implements AdmissionStatistics {
         deadline.getTimeoutNanos() == Deadline.NEVER
             ? limit.defaultTimeout().toNanos()
             : deadline.getRemainingNanos();
-    double slackNanos = remainingNanos - getServiceAllowanceNanos(snapshot);
+    double slackNanos = Math.max(0, remainingNanos - getServiceAllowanceNanos(snapshot) - snapshot.getMeanIntervalNanos() / 2);
     // Few requests take as long downstream as the slowest, and the others must keep the workers
     // busy.
     return Math.max(slackNanos / 8, slackNanos - downstreamNanos.getValue())
@@ -163,15 +165,16 @@ public final class AdmissionController implements AdmissionStatistics {
       Priority priority, Deadline deadline, double feasibleNanos, Snapshot snapshot) {
     double share = QueueDelayLimit.getShare(priority);
     double overloadLimitNanos =
-        limit.getLimitNanos(priority, deadline, snapshot.getFluctuationNanos());
+        limit.getLimitNanos(priority, deadline, snapshot.getMeanIntervalNanos());
     boolean isOverdue = limit.isOverdue(priority, deadline);
     double burstLimitNanos =
         share * feasibleNanos * (isOverdue || priority.isCritical() ? 1 : 1 - RESERVED_SHARE);
-    if (priority.equals(Priority.BACKGROUND) || snapshot.isStalled()) {
+    boolean mayBeBurst = !snapshot.isStalled() && getOverload(priority).getGrowthNanos() > CONFIRMATION_SERVICE_TIMES * snapshot.service().meanNanos();
+if (priority.equals(Priority.BACKGROUND) || !(mayBeBurst || isOverdue)) {
       return Math.min(overloadLimitNanos, burstLimitNanos);
     }
     double reductionNanos =
-        DRAIN_RATE * overload.getDurationNanos()
+        DRAIN_RATE * getOverload(priority).getDurationNanos()
             + (isOverdue ? 0 : DOWNSTREAM_MARGIN * downstreamNanos.getValue());
     double limitNanos =
         Math.min(
@@ -183,7 +186,10 @@ public final class AdmissionController implements AdmissionStatistics {
     return Math.min(limitNanos, share * limit.promptShedTime().toNanos());
   }
 
-  private static boolean isProbeDue(Snapshot snapshot) {
+  /** Critical work keeps its allowance for bursts while only ranked work exceeds the capacity. */
+private OverloadEpisode getOverload(Priority priority) { return priority.isCritical() ? criticalOverload : rankedOverload; }
+
+private static boolean isProbeDue(Snapshot snapshot) {
     return snapshot.waitingCount() == 0
         && (snapshot.runningCount() == 0 || snapshot.stallNanos() > PROBE_INTERVAL_NANOS);
   }

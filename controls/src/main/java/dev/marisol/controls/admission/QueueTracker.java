@@ -32,12 +32,7 @@ final class QueueTracker {
       return service.meanNanos() / Math.max(1, runningCount);
     }
 
-    /**
-     * Returns the mean interval, scaled by how much the spread of service times lengthens a queue.
-     */
-    double getFluctuationNanos() {
-      return getMeanIntervalNanos() * (1 + service.relativeVariance());
-    }
+    
 
     /** Returns whether the service has slowed by a factor that no completion has shown yet. */
     boolean isStalled() {
