@@ -34,9 +34,9 @@ final class QueueTracker {
 
     
 
-    /** Returns whether the service has slowed by a factor that no completion has shown yet. */
+    /** Returns whether the service may have slowed by a factor that the mean does not show yet. */
     boolean isStalled() {
-      return estimateIntervalNanos() > 2 * getMeanIntervalNanos();
+      return  estimateIntervalNanos() > 2 * getMeanIntervalNanos();
     }
 
     /** Returns the interval between completions, raised while the next one is overdue. */

@@ -15,7 +15,7 @@ final class ServiceTimeEstimator {
    * @param uncertainty 1 after a restart from one sample, and falling with the square root of the
    *     sample count
    */
-  record Estimate(double meanNanos, double relativeVariance, double uncertainty) {}
+record Estimate(double meanNanos, double relativeVariance, double uncertainty) {}
 
   private static final int MEAN_SAMPLE_COUNT = 128;
   private static final int SPREAD_SAMPLE_COUNT = 512;
@@ -86,7 +86,9 @@ final class ServiceTimeEstimator {
       restartMean(drift.sumNanos / drift.count, drift.logSum / drift.count, drift.count);
     } else {
       sampleCount = Math.min(sampleCount + 1, MEAN_SAMPLE_COUNT);
-      meanNanos += (sampleNanos - meanNanos) / sampleCount;
+      // One sample from a heavy tail raises a settled mean by at most a quarter.
+double maxSampleNanos = meanNanos * Math.max(MAX_SCORE, sampleCount / 4.0);
+meanNanos += (Math.min(sampleNanos, maxSampleNanos) - meanNanos) / sampleCount;
       meanLog += (log - meanLog) / sampleCount;
       updateVariance(sampleNanos / meanNanos - 1, drift.score < CHANGE_THRESHOLD / 4);
     }
