@@ -42,8 +42,10 @@ public final class AdmissionController implements AdmissionStatistics {
   /** In an overload, the limit falls by this many seconds per second. */
   private static final double DRAIN_RATE = 0.25;
 
-/** A queue that fills within this many service times may hide a slowdown that no sample shows yet. */
-private static final double CONFIRMATION_SERVICE_TIMES = 4;
+  /**
+   * A queue that fills within this many service times may hide a slowdown that no sample shows yet.
+   */
+  private static final double CONFIRMATION_SERVICE_TIMES = 4;
 
   /** Time spent downstream counts this many times, since it may grow while a request waits here. */
   private static final double DOWNSTREAM_MARGIN = 4;
@@ -55,7 +57,8 @@ private static final double CONFIRMATION_SERVICE_TIMES = 4;
 
   private final QueueDelayLimit limit;
   private final QueueTracker queue;
-  private final OverloadEpisode rankedOverload; private final OverloadEpisode criticalOverload;
+  private final OverloadEpisode rankedOverload;
+  private final OverloadEpisode criticalOverload;
   private final OverloadEpisode downstreamOverload;
   private final RecentMaximum downstreamNanos;
   private final Map<ShedReason, LongAdder> shedCounts = new EnumMap<>(ShedReason.class);
@@ -70,7 +73,8 @@ private static final double CONFIRMATION_SERVICE_TIMES = 4;
   public AdmissionController(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
     this.queue = new QueueTracker(clock);
-    this.rankedOverload = new OverloadEpisode(clock); this.criticalOverload = new OverloadEpisode(clock);
+    this.rankedOverload = new OverloadEpisode(clock);
+    this.criticalOverload = new OverloadEpisode(clock);
     this.downstreamOverload = new OverloadEpisode(clock);
     this.downstreamNanos = new RecentMaximum(clock, DOWNSTREAM_WINDOW_NANOS);
     for (ShedReason reason : ShedReason.values()) {
@@ -123,7 +127,9 @@ private static final double CONFIRMATION_SERVICE_TIMES = 4;
     if (getServiceAllowanceNanos(snapshot) > remainingNanos) {
       return ShedReason.DEADLINE_UNREACHABLE;
     }
-    if (!snapshot.mustWait()) { rankedOverload.recordIdleWorker(); criticalOverload.recordIdleWorker();
+    if (!snapshot.mustWait()) {
+      rankedOverload.recordIdleWorker();
+      criticalOverload.recordIdleWorker();
       return null;
     }
     double intervalNanos = snapshot.estimateIntervalNanos();
@@ -139,7 +145,8 @@ private static final double CONFIRMATION_SERVICE_TIMES = 4;
     double countedNanos =
         priority.isCritical() ? snapshot.criticalWaitingCount() * intervalNanos : delayNanos;
     // Callers withhold what is over the limit, so a full queue is seen as an almost full one.
-    if (countedNanos > 0.9 * limitNanos && !priority.equals(Priority.BACKGROUND)) { getOverload(priority).recordFullQueue();
+    if (countedNanos > 0.9 * limitNanos && !priority.equals(Priority.BACKGROUND)) {
+      getOverload(priority).recordFullQueue();
     }
     return countedNanos > limitNanos || delayNanos > feasibleNanos ? ShedReason.QUEUE_DELAY : null;
   }
@@ -154,7 +161,12 @@ private static final double CONFIRMATION_SERVICE_TIMES = 4;
         deadline.getTimeoutNanos() == Deadline.NEVER
             ? limit.defaultTimeout().toNanos()
             : deadline.getRemainingNanos();
-    double slackNanos = Math.max(0, remainingNanos - getServiceAllowanceNanos(snapshot) - snapshot.getMeanIntervalNanos() / 2);
+    double slackNanos =
+        Math.max(
+            0,
+            remainingNanos
+                - getServiceAllowanceNanos(snapshot)
+                - snapshot.getMeanIntervalNanos() / 2);
     // Few requests take as long downstream as the slowest, and the others must keep the workers
     // busy.
     return Math.max(slackNanos / 8, slackNanos - downstreamNanos.getValue())
@@ -169,8 +181,11 @@ private static final double CONFIRMATION_SERVICE_TIMES = 4;
     boolean isOverdue = limit.isOverdue(priority, deadline);
     double burstLimitNanos =
         share * feasibleNanos * (isOverdue || priority.isCritical() ? 1 : 1 - RESERVED_SHARE);
-    boolean mayBeBurst = !snapshot.isStalled() && getOverload(priority).getGrowthNanos() > CONFIRMATION_SERVICE_TIMES * snapshot.service().meanNanos();
-if (priority.equals(Priority.BACKGROUND) || !(mayBeBurst || isOverdue)) {
+    boolean mayBeBurst =
+        !snapshot.isStalled()
+            && getOverload(priority).getGrowthNanos()
+                > CONFIRMATION_SERVICE_TIMES * snapshot.service().meanNanos();
+    if (priority.equals(Priority.BACKGROUND) || !(mayBeBurst || isOverdue)) {
       return Math.min(overloadLimitNanos, burstLimitNanos);
     }
     double reductionNanos =
@@ -187,9 +202,11 @@ if (priority.equals(Priority.BACKGROUND) || !(mayBeBurst || isOverdue)) {
   }
 
   /** Critical work keeps its allowance for bursts while only ranked work exceeds the capacity. */
-private OverloadEpisode getOverload(Priority priority) { return priority.isCritical() ? criticalOverload : rankedOverload; }
+  private OverloadEpisode getOverload(Priority priority) {
+    return priority.isCritical() ? criticalOverload : rankedOverload;
+  }
 
-private static boolean isProbeDue(Snapshot snapshot) {
+  private static boolean isProbeDue(Snapshot snapshot) {
     return snapshot.waitingCount() == 0
         && (snapshot.runningCount() == 0 || snapshot.stallNanos() > PROBE_INTERVAL_NANOS);
   }

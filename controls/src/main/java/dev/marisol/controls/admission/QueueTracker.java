@@ -32,11 +32,9 @@ final class QueueTracker {
       return service.meanNanos() / Math.max(1, runningCount);
     }
 
-    
-
     /** Returns whether the service may have slowed by a factor that the mean does not show yet. */
     boolean isStalled() {
-      return  estimateIntervalNanos() > 2 * getMeanIntervalNanos();
+      return estimateIntervalNanos() > 2 * getMeanIntervalNanos();
     }
 
     /** Returns the interval between completions, raised while the next one is overdue. */

@@ -15,7 +15,7 @@ final class ServiceTimeEstimator {
    * @param uncertainty 1 after a restart from one sample, and falling with the square root of the
    *     sample count
    */
-record Estimate(double meanNanos, double relativeVariance, double uncertainty) {}
+  record Estimate(double meanNanos, double relativeVariance, double uncertainty) {}
 
   private static final int MEAN_SAMPLE_COUNT = 128;
   private static final int SPREAD_SAMPLE_COUNT = 512;
@@ -75,7 +75,9 @@ record Estimate(double meanNanos, double relativeVariance, double uncertainty) {
     double deviation = Math.max(MIN_LOG_DEVIATION, DEVIATION_PER_DISTANCE * logDistance);
     double score = (log - meanLog) / deviation;
     double stallNanos = Math.min(sampleNanos, (double) gapNanos);
-    slower.addSample(score, sampleNanos, log);
+    // Where very slow samples are common, it takes more of them to show a change.
+    slower.addSample(
+        relativeVariance > 1 ? Math.min(score, MAX_SCORE / 2) : score, sampleNanos, log);
     faster.addSample(-score, sampleNanos, log);
     Drift drift = slower.score > faster.score ? slower : faster;
     if (stallNanos > Math.max(MIN_STALL_NANOS, MAX_SCORE * (1 + relativeVariance) * meanNanos)
@@ -87,8 +89,8 @@ record Estimate(double meanNanos, double relativeVariance, double uncertainty) {
     } else {
       sampleCount = Math.min(sampleCount + 1, MEAN_SAMPLE_COUNT);
       // One sample from a heavy tail raises a settled mean by at most a quarter.
-double maxSampleNanos = meanNanos * Math.max(MAX_SCORE, sampleCount / 4.0);
-meanNanos += (Math.min(sampleNanos, maxSampleNanos) - meanNanos) / sampleCount;
+      double maxSampleNanos = meanNanos * Math.max(MAX_SCORE, sampleCount / 4.0);
+      meanNanos += (Math.min(sampleNanos, maxSampleNanos) - meanNanos) / sampleCount;
       meanLog += (log - meanLog) / sampleCount;
       updateVariance(sampleNanos / meanNanos - 1, drift.score < CHANGE_THRESHOLD / 4);
     }
