@@ -11,8 +11,13 @@ public interface EventLoop extends Scheduler {
   /** Runs {@code task} on this loop after the current task, in submission order. */
   void execute(Runnable task);
 
+  /** Runs {@code task} as soon as the loop has next read its sockets. */
+  default void executeAfterPoll(Runnable task) {
+    schedule(0, task);
+  }
+
   /**
-   * Returns how long the loop was kept from polling its sockets before the current iteration, by
+   * Returns how long the loop was kept from draining its sockets before the current iteration, by
    * work, a pause or the operating system. Time spent waiting for input does not count.
    */
   long getLagNanos();

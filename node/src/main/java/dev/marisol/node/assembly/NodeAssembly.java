@@ -1,5 +1,6 @@
 package dev.marisol.node.assembly;
 
+import dev.marisol.controls.admission.SaturationQueue;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.QueueDelayLimit;
@@ -36,7 +37,7 @@ import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.NodeStage;
 import dev.marisol.services.tier.PriorityPolicy;
-import dev.marisol.services.tier.SaturationAdmission;
+import dev.marisol.services.tier.QueuedStage;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.StaticPool;
 import dev.marisol.services.tier.WorkerClock;
@@ -145,14 +146,17 @@ public final class NodeAssembly {
   }
 
   private MeasuredStage createDirectStage() {
+    DirectStage stage = new DirectStage(loop, deadlines, metrics);
     if (!controls.has(Control.ADMISSION)) {
-      return new MeasuredStage(
-          new DirectStage(loop, AdmissionPolicy.UNLIMITED, deadlines, metrics), () -> 0);
+      return new MeasuredStage(stage, () -> 0);
     }
-    SaturationAdmission admission = new SaturationAdmission(loop, tier == Tier.GATEWAY);
-    metrics.bind(Metric.BACKLOG_NANOS, admission::getBacklogNanos);
-    return new MeasuredStage(
-        new DirectStage(loop, admission, deadlines, metrics), admission::getBacklogNanos);
+    if (tier != Tier.GATEWAY) {
+      metrics.bind(Metric.BACKLOG_NANOS, stage::getBacklogNanos);
+      return new MeasuredStage(stage, stage::getBacklogNanos);
+    }
+    var queue = new SaturationQueue(loop, loop::getLagNanos, loop::executeAfterPoll, limit);
+    metrics.bind(Metric.BACKLOG_NANOS, queue::getQueueDelayNanos);
+    return new MeasuredStage(new QueuedStage(stage, queue, metrics), queue::getQueueDelayNanos);
   }
 
   private GatewayService.Controls createGatewayControls() {

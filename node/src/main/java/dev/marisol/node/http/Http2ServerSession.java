@@ -1,5 +1,6 @@
 package dev.marisol.node.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
 import static io.netty.handler.codec.http2.Http2Error.STREAM_CLOSED;
 
@@ -34,6 +35,8 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   /** A client stops sending on a stream within a round trip, so only the latest matter. */
   private static final int MAX_DISCARDED_STREAMS = 256;
 
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(500);
+  private static final int MIN_STALLED_BYTES = 64 << 10;
   private static final long UNDECLARED_LENGTH = -1;
 
   private static final Http2Headers CONTINUE_HEADERS =
@@ -50,6 +53,8 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private final Set<Integer> discardedStreamIds = new LinkedHashSet<>();
 
   private long partialRequestBytes;
+  private long stalledAtMessageCount = -1;
+  private long stalledSinceNanos;
   private long lastRequestNanos;
   private @Nullable Timer timer;
 
@@ -152,12 +157,11 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
           HttpLimits.MAX_STALLED_STREAMS);
     }
     Exchange exchange = openExchange(streamId);
-    if (streams.size() > HttpLimits.MAX_CONCURRENT_STREAMS) {
-      throw Http2Exception.streamError(
-          streamId,
-          Http2Error.REFUSED_STREAM,
-          "at most %d streams may be open",
-          HttpLimits.MAX_CONCURRENT_STREAMS);
+    if (streams.size() > HttpLimits.MAX_CONCURRENT_STREAMS || isStalled()) {
+      discardInput(streamId);
+      streams.close(streamId);
+      writer.writeReset(streamId, Http2Error.REFUSED_STREAM);
+      return;
     }
     CharSequence method = headers.method();
     CharSequence path = headers.path();
@@ -236,6 +240,18 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   void closeConnection(Http2Error error) {
     writer.writeGoAway(streams.getLastStreamId(), error);
     super.closeConnection(error);
+  }
+
+  /** Returns whether responses have piled up while flow control has admitted none of them. */
+  private boolean isStalled() {
+    if (streams.countBlockedBytes() < MIN_STALLED_BYTES) {
+      return false;
+    }
+    if (stalledAtMessageCount != streams.getSentMessageCount()) {
+      stalledAtMessageCount = streams.getSentMessageCount();
+      stalledSinceNanos = loop.nanoTime();
+    }
+    return loop.nanoTime() - stalledSinceNanos > STALL_NANOS;
   }
 
   /** Trailers only end the body. */

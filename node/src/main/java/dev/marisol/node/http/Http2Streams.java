@@ -27,6 +27,7 @@ final class Http2Streams<S extends Http2Stream> {
   private boolean hasWindowChanged;
   private int lastStreamId;
   private long blockedBodyBytes;
+  private long sentMessageCount;
 
   /** {@code closesAfterSending} is true for a server, whose message is a stream's last. */
   Http2Streams(Http2FrameWriter writer, boolean closesAfterSending) {
@@ -67,6 +68,10 @@ final class Http2Streams<S extends Http2Stream> {
 
   long countBlockedBytes() {
     return blockedBodyBytes + (long) STREAM_OVERHEAD_BYTES * blockedStreams.size();
+  }
+
+  long getSentMessageCount() {
+    return sentMessageCount;
   }
 
   int getLastStreamId() {
@@ -136,6 +141,7 @@ final class Http2Streams<S extends Http2Stream> {
       stream.windowDelta -= length;
       connectionWindow -= length;
     }
+    sentMessageCount++;
     if (closesAfterSending) {
       streamsById.remove(stream.id);
     }

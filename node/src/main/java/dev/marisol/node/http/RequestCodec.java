@@ -30,8 +30,10 @@ final class RequestCodec {
   static final String HEALTH_PATH = "/healthz";
 
   private static final String CAPACITY_PATH = "/v1/capacity";
-  private static final Pattern KEY_PATH =
-      Pattern.compile("/v1/trains/([^/]*)/days/([^/]*)/(?:availability|bookings/([^/]*))");
+  private static final String TRAINS_PREFIX = "/v1/trains/";
+  private static final String DAYS_PREFIX = "/days/";
+  private static final String BOOKINGS_PREFIX = "/bookings/";
+  private static final String AVAILABILITY_SUFFIX = "/availability";
   private static final Pattern BOOKING_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
   private static final Set<String> BOOKING_MEMBERS = Set.of("rider", "seat");
   private static final ContextHeaders CONTEXT_HEADERS = new ContextHeaders(Duration.ofDays(1));
@@ -69,19 +71,25 @@ final class RequestCodec {
       requireRead(request, "GET, HEAD");
       return new ReadCapacity();
     }
-    Matcher matcher = KEY_PATH.matcher(path);
-    if (!matcher.matches()) {
+    int trainEnd = path.indexOf('/', TRAINS_PREFIX.length());
+    int dayStart = trainEnd + DAYS_PREFIX.length();
+    int dayEnd = path.indexOf('/', dayStart);
+    int idStart = dayEnd + BOOKINGS_PREFIX.length();
+    boolean isAvailability = path.endsWith(AVAILABILITY_SUFFIX) && path.length() == dayEnd + AVAILABILITY_SUFFIX.length();
+    if (!path.startsWith(TRAINS_PREFIX)
+        || !path.startsWith(DAYS_PREFIX, trainEnd)
+        || !(isAvailability || (path.startsWith(BOOKINGS_PREFIX, dayEnd) && path.indexOf('/', idStart) < 0))) {
       throw new ProblemException(Problem.NOT_FOUND, "no resource has the path " + path);
     }
     int key =
         inventory.getKey(
-            parseIndex("train", matcher.group(1), trainCount),
-            parseIndex("day", matcher.group(2), inventory.days()));
-    String bookingId = matcher.group(3);
-    if (bookingId == null) {
+            parseIndex("train", path.substring(TRAINS_PREFIX.length(), trainEnd), trainCount),
+            parseIndex("day", path.substring(dayStart, dayEnd), inventory.days()));
+    if (isAvailability) {
       requireRead(request, "GET, HEAD");
       return new ReadAvailability(key);
     }
+    String bookingId = path.substring(idStart);
     if (!BOOKING_ID.matcher(bookingId).matches()) {
       throw createMalformed("booking_id must match " + BOOKING_ID + ", got " + bookingId);
     }
@@ -113,11 +121,11 @@ final class RequestCodec {
 
   private String formatPath(Message message) {
     if (message instanceof ReadAvailability read) {
-      return formatKeyPath(read, "availability", "");
+      return formatKeyPath(read, AVAILABILITY_SUFFIX, "");
     } else if (message instanceof BookSeat booking) {
-      return formatKeyPath(booking, "bookings/", booking.bookingId());
+      return formatKeyPath(booking, BOOKINGS_PREFIX, booking.bookingId());
     } else if (message instanceof ReadBooking read) {
-      return formatKeyPath(read, "bookings/", read.bookingId());
+      return formatKeyPath(read, BOOKINGS_PREFIX, read.bookingId());
     } else if (message instanceof ReadCapacity) {
       return CAPACITY_PATH;
     } else if (message instanceof Ping) {
@@ -129,7 +137,7 @@ final class RequestCodec {
   private String formatKeyPath(RiderRequest request, String resource, String id) {
     int train = inventory.getTrain(request.key());
     int day = inventory.getDay(request.key());
-    return "/v1/trains/" + train + "/days/" + day + "/" + resource + id;
+    return TRAINS_PREFIX + train + DAYS_PREFIX + day + resource + id;
   }
 
   private static byte[] encodeBooking(BookSeat booking) {

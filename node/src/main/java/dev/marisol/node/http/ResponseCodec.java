@@ -9,12 +9,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Availability;
-import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
-import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
+import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.Ping;
@@ -27,16 +27,16 @@ import java.util.Set;
 /** Converts between the rider API's HTTP responses and protocol replies. */
 final class ResponseCodec {
   private static final long NANOS_PER_MILLI = MILLISECONDS.toNanos(1);
-  private static final Set<String> AVAILABILITY_MEMBERS =
-      Set.of("train", "day", "seats", "available", "sold", "age_ms");
   private static final Set<String> BOOKING_MEMBERS =
       Set.of("booking_id", "train", "day", "seat", "rider");
   private static final Set<String> CAPACITY_MEMBERS = Set.of("advertised_capacity");
 
   private final Inventory inventory;
+  private final AvailabilityJson availabilityJson;
 
   ResponseCodec(Inventory inventory) {
     this.inventory = inventory;
+    availabilityJson = new AvailabilityJson(inventory);
   }
 
   static long roundUpToMillis(long nanos) {
@@ -45,7 +45,7 @@ final class ResponseCodec {
 
   Response encode(Message request, Message reply) {
     if (reply instanceof Availability availability && request instanceof ReadAvailability read) {
-      return encodeAvailability(read, availability);
+      return Response.createJson(OK, availabilityJson.encode(read.key(), availability));
     } else if (reply instanceof Capacity capacity) {
       return Response.createJson(
           OK,
@@ -65,7 +65,7 @@ final class ResponseCodec {
     if (statusCode != OK.code() && !created) {
       return decodeProblem(request, statusCode, body);
     } else if (request instanceof ReadAvailability read) {
-      return decodeAvailability(read, JsonObject.parse(body, AVAILABILITY_MEMBERS));
+      return availabilityJson.decode(read.key(), body);
     } else if (request instanceof Ping) {
       return request;
     } else if (request instanceof RiderRequest booking) {
@@ -74,43 +74,6 @@ final class ResponseCodec {
     }
     return new Capacity(
         JsonObject.parse(body, CAPACITY_MEMBERS).getLong("advertised_capacity", 0, Long.MAX_VALUE));
-  }
-
-  private Response encodeAvailability(ReadAvailability request, Availability availability) {
-    byte[] body =
-        JsonObject.write(
-            json -> {
-              writeKey(json, request);
-              json.writeNumberField("seats", inventory.seats());
-              json.writeNumberField(
-                  "available", inventory.seats() - availability.sold().countSold());
-              json.writeStringField(
-                  "sold", HexFormat.of().formatHex(availability.sold().getBytes()));
-              json.writeNumberField("age_ms", roundUpToMillis(availability.ageNanos()));
-            });
-    return Response.createJson(OK, body);
-  }
-
-  private Availability decodeAvailability(ReadAvailability request, JsonObject json)
-      throws ProblemException {
-    checkKey(json, request);
-    json.requireLong("seats", inventory.seats());
-    SeatMap sold = decodeSeatMap(json.getString("sold"));
-    json.requireLong("available", inventory.seats() - sold.countSold());
-    return new Availability(
-        sold, MILLISECONDS.toNanos(json.getLong("age_ms", 0, Integer.MAX_VALUE)), 0);
-  }
-
-  private SeatMap decodeSeatMap(String hex) throws ProblemException {
-    int digitCount = 2 * ((inventory.seats() + 7) / 8);
-    if (hex.length() != digitCount) {
-      throw createMalformed("sold must have " + digitCount + " digits, got " + hex.length());
-    }
-    try {
-      return SeatMap.wrap(HexFormat.of().parseHex(hex));
-    } catch (IllegalArgumentException exception) {
-      throw createMalformed("sold must be hexadecimal, got " + hex);
-    }
   }
 
   private Response encodeBooking(RiderRequest request, BookingResult result) {

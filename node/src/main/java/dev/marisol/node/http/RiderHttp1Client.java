@@ -1,5 +1,8 @@
 package dev.marisol.node.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.function.BooleanSupplier;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.netty.NettyEventLoop;
@@ -19,12 +22,21 @@ import java.util.Map;
  * {@link RiderHttpClient}, and checks responses in the same way. Confined to its event loop.
  */
 public final class RiderHttp1Client implements Caller {
+  private static final int WARM_UP_REQUESTS_PER_CONNECTION = 8;
+
   private final NettyEventLoop loop;
   private final Http1Client client;
   private final RequestCodec requestCodec;
   private final ResponseCodec responseCodec;
+  private final BooleanSupplier isWarmingUp;
+  private int callCount;
 
-  public RiderHttp1Client(NettyEventLoop loop, InetSocketAddress gateway, Inventory inventory) {
+  /**
+   * While {@code isWarmingUp}, connections are short-lived, so that both ends compile the code that
+   * a fault will run for every attempt.
+   */
+  public RiderHttp1Client(NettyEventLoop loop, InetSocketAddress gateway, Inventory inventory, BooleanSupplier isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
     this.loop = loop;
     URI origin = URI.create("http://" + NetUtil.toSocketAddressString(gateway));
     client = new Http1Client(loop, origin, HttpLimits.MAX_RESPONSE_BODY_BYTES);
@@ -39,6 +51,9 @@ public final class RiderHttp1Client implements Caller {
         requestCodec.encode(message, loop.nanoTime(), timeoutNanos, context.isRetry());
     Map<AsciiString, CharSequence> headers = new HashMap<>();
     request.forEachHeader(headers::put);
+    if (isWarmingUp.getAsBoolean() && ++callCount % WARM_UP_REQUESTS_PER_CONNECTION == 0) {
+      headers.put(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    }
     client.send(
         request.method(),
         request.target(),

@@ -13,6 +13,12 @@ enum JvmProfile {
   /** A node with too few requests to repay the seconds of CPU that C2 takes to compile it. */
   LIGHT("-XX:+UseSerialGC -Xms256m -Xmn4m -XX:MaxTenuringThreshold=2 -XX:TieredStopAtLevel=1"),
 
+  /**
+   * A light store replica. Its log entries are promoted and die at each snapshot, and Serial could
+   * reclaim them only in a full collection.
+   */
+  REPLICA("-XX:+UseG1GC -Xms24m -Xmn4m -XX:MaxTenuringThreshold=2 -XX:TieredStopAtLevel=1"),
+
   /** The old generation is large so that it is not collected; unused pages cost nothing. */
   BUSY("-XX:+UseSerialGC -Xms512m -Xmn16m -XX:MaxTenuringThreshold=2"),
 
@@ -46,7 +52,7 @@ enum JvmProfile {
     } else if (settings.bookingStage().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE) {
       return tier == Tier.CACHE ? BUSY : LARGE_HEAP;
     }
-    return isBusy ? BUSY : LIGHT;
+    return isBusy ? BUSY : tier == Tier.STORE ? REPLICA : LIGHT;
   }
 
   List<String> listOptions() {

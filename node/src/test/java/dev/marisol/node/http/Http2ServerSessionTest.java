@@ -129,6 +129,23 @@ class Http2ServerSessionTest {
   }
 
   @Test
+  void refusesStreamsWhileTheClientAcceptsNoResponse() throws Exception {
+    Response response = Response.createJson(HttpResponseStatus.OK, new byte[70_000]);
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> responder.accept(response),
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    try (Client client = new Client(address, "000400100000")) {
+      client.exchangeFrames(Frame.createGet(1, "/"), Frame.createGet(3, "/"));
+      Thread.sleep(600);
+      assertThat(client.exchangeFrames(Frame.createGet(5, "/")))
+          .containsExactly(new Frame(RST_STREAM, 0, 5, "00000007"));
+      client.exchangeFrames(new Frame(WINDOW_UPDATE, 0, 0, "00100000"));
+      assertThat(client.exchangeFrames(Frame.createGet(7, "/")).get(0).type()).isEqualTo(HEADERS);
+    }
+  }
+
+  @Test
   void sendsNothingOnAResetStream() throws Exception {
     try (Client client = new Client(gateway.address, "000400000000")) {
       client.exchangeFrames(

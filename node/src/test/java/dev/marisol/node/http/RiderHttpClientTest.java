@@ -13,8 +13,8 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Availability;
-import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -80,7 +80,7 @@ class RiderHttpClientTest implements ReplyHandler {
   @MethodSource("listExchanges")
   void carriesEveryRequestAndReplyUnchangedOverHttp1(Message request, Message reply)
       throws Exception {
-    client = new RiderHttp1Client(gateway.loop, gateway.address, INVENTORY);
+    client = new RiderHttp1Client(gateway.loop, gateway.address, INVENTORY, () -> false);
     carriesEveryRequestAndReplyUnchanged(request, reply);
   }
 
@@ -88,12 +88,12 @@ class RiderHttpClientTest implements ReplyHandler {
   @CsvSource(
       quoteCharacter = '"',
       value = {
-        "200, 'train':1, 'train':2, train",
-        "200, 'available':11, 'available':12, available",
-        "200, 0100, 01, digits",
-        "200, 0100, 01zz, hexadecimal",
+        "200, 'train':1, 'train':2, 'train':1",
+        "200, 'available':11, 'available':12, 'available':11",
+        "200, 0100, 01, 'sold':'01'",
+        "200, 0100, 01zz, 01zz",
         "200, 'age_ms':0, 'age_ms':-1, age_ms",
-        "200, }, ], JSON",
+        "200, }, ], 0]",
         "500, {, {, unexpected body"
       })
   void reportsAMalformedReply(int statusCode, String valid, String invalid, String expectedReason)
@@ -112,7 +112,7 @@ class RiderHttpClientTest implements ReplyHandler {
     assertThat(outcomes.take())
         .isInstanceOfSatisfying(
             MalformedReply.class,
-            reply -> assertThat(reply.description()).contains(expectedReason));
+            reply -> assertThat(reply.description()).contains(expectedReason.replace("'", "\\\"")));
   }
 
   @Test

@@ -32,14 +32,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final PollSchedule pollSchedule;
   private final TrafficMeter traffic;
   private final ReceiveBufferAllocator receiveBuffers =
-      new ReceiveBufferAllocator(this::requestPoll);
+      new ReceiveBufferAllocator(this::recordPartialRead);
   private final SendBufferPool sendBuffers = new SendBufferPool();
   private final TimerQueue timers = new TimerQueue();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> tasksAfterPoll = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private @Nullable Throwable failure;
   private boolean waiting;
   private boolean isPollRequested;
+  private boolean hasUnreadInput;
+  private long carriedLagNanos;
   private long plannedWakeNanos;
   private long wakeNanos = System.nanoTime();
   private long lastWorkNanos;
@@ -79,6 +82,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     } else {
       ioLoop.execute(() -> tasks.add(task));
     }
+  }
+
+  @Override
+  public void executeAfterPoll(Runnable task) {
+    tasksAfterPoll.add(task);
   }
 
   @Override
@@ -132,13 +140,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return sendBuffers;
   }
 
-  /** Starts the next iteration without a wait. For a socket whose input was read only in part. */
+  /** Starts the next iteration without a wait. */
   void requestPoll() {
     isPollRequested = true;
   }
 
   void addFlush(Runnable flush) {
     flushes.add(flush);
+  }
+
+  private void recordPartialRead() {
+    hasUnreadInput = true;
+    requestPoll();
   }
 
   private void runIterations() {
@@ -172,6 +185,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     lastWorkNanos = nowNanos - wakeNanos;
     busyNanos += lastWorkNanos;
     waiting = true;
+    carriedLagNanos = hasUnreadInput ? lagNanos : 0;
+    hasUnreadInput = false;
+    while (!tasksAfterPoll.isEmpty()) {
+      tasks.add(tasksAfterPoll.remove());
+    }
     if (isPollRequested || !tasks.isEmpty() || !flushes.isEmpty()) {
       isPollRequested = false;
       plannedWakeNanos = nowNanos;
@@ -196,7 +214,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       wakeNanos = nanoTime();
       // Input that arrived during the last iteration's work would have ended the wait at once.
       long workLagNanos = wakeNanos - waitStartNanos < lastWorkNanos ? lastWorkNanos : 0;
-      lagNanos = workLagNanos + Math.max(0, wakeNanos - plannedWakeNanos);
+      lagNanos = carriedLagNanos + workLagNanos + Math.max(0, wakeNanos - plannedWakeNanos);
     }
   }
 

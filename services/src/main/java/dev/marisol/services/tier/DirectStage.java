@@ -1,21 +1,21 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.admission.SaturationDetector;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Refusal;
 
-/** The stage of a tier that only its CPU limits: admitted work is served at once. */
+/** The stage of a tier that only its CPU limits: work is served at once. */
 public final class DirectStage implements NodeStage {
   private final EventLoop loop;
-  private final AdmissionPolicy admission;
+  private final SaturationDetector detector;
   private final DeadlinePolicy deadlines;
   private final Metrics metrics;
 
-  public DirectStage(
-      EventLoop loop, AdmissionPolicy admission, DeadlinePolicy deadlines, Metrics metrics) {
+  public DirectStage(EventLoop loop, DeadlinePolicy deadlines, Metrics metrics) {
     this.loop = loop;
-    this.admission = admission;
+    this.detector = new SaturationDetector(loop, loop::getBusyNanos);
     this.deadlines = deadlines;
     this.metrics = metrics;
     metrics.bind(Metric.BUSY_NANOS, loop::getBusyNanos);
@@ -28,17 +28,22 @@ public final class DirectStage implements NodeStage {
   @Override
   public void submit(Message request, RequestContext context, Work work) {
     metrics.increment(Metric.REQUESTS);
-    boolean isExpired = deadlines.isExpired(context, loop.nanoTime());
-    AdmissionPolicy.Ticket ticket = isExpired ? null : admission.tryAdmit(request, context);
-    if (ticket == null) {
-      metrics.increment(isExpired ? Metric.EXPIRED : Metric.SHED);
+    if (isExpired(context)) {
+      metrics.increment(Metric.EXPIRED);
       work.onRefused(Refusal.SHED);
       return;
     }
+    detector.recordRequest(context.deadline().getStartNanos());
     metrics.increment(Metric.SERVED);
-    ticket.onStart();
     work.onServed();
-    ticket.onSuccess();
+  }
+
+  public long getBacklogNanos() {
+    return detector.getBacklogNanos();
+  }
+
+  boolean isExpired(RequestContext context) {
+    return deadlines.isExpired(context, loop.nanoTime());
   }
 
   /** Has no effect: nothing is queued. */

@@ -38,6 +38,7 @@ public final class GeneratorMain {
   private final OutputStream events =
       new BackgroundOutputStream(new FileOutputStream(FileDescriptor.out), "events");
   private final LoadGenerator generator;
+  private boolean isWarmingUp;
 
   private GeneratorMain(GeneratorLaunch launch) throws IOException {
     Scenario scenario = ScenarioDocument.parse(launch.scenarioYaml(), "scenarioYaml").resolve();
@@ -71,7 +72,7 @@ public final class GeneratorMain {
 
   private Caller createClient(InetSocketAddress gateway, Scenario scenario) {
     if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
-      return new RiderHttp1Client(loop, gateway, scenario.inventory());
+      return new RiderHttp1Client(loop, gateway, scenario.inventory(), () -> isWarmingUp);
     }
     var client = new RiderHttpClient(loop, gateway, scenario.inventory());
     loop.execute(client::connectIfIdle);
@@ -88,6 +89,7 @@ public final class GeneratorMain {
   }
 
   private void runCommand(GeneratorCommand command, Runnable confirm) {
+    isWarmingUp = command instanceof GeneratorCommand.WarmUp;
     if (command instanceof GeneratorCommand.WarmUp warmUp) {
       generator.warmUp(warmUp.rateFactor(), warmUp.durationNanos(), confirm);
     } else if (command instanceof GeneratorCommand.Measure measure) {

@@ -21,6 +21,9 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    */
   private static final double DENSE_RATE_PER_GENERATOR = 50_000;
 
+  /** Each HTTP/1.1 attempt has its own system calls, and during a fault its own connection. */
+  private static final double HTTP1_RATE_PER_GENERATOR = 5000;
+
   private static final int MIN_DENSE_GENERATOR_COUNT = 4;
 
   public KeyPartition {
@@ -33,6 +36,9 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   /** Returns how many generator processes a run with the control set {@code controls} needs. */
   public static int countGenerators(Scenario scenario, ControlSet controls) {
     double peakRate = OfferedLoad.fromScenario(scenario).getPeakRate();
+    if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
+      return Math.max(1, (int) Math.ceil(peakRate / HTTP1_RATE_PER_GENERATOR));
+    }
     int count = Math.max(1, (int) Math.ceil(peakRate / RATE_PER_GENERATOR));
     if (!controls.equals(ControlSet.ON) || !scenario.rider().cooperative()) {
       return count;

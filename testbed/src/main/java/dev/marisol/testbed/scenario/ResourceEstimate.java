@@ -14,6 +14,9 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
   private static final double IDLE_CORES_PER_NODE = 0.005;
   private static final double WORK_SECONDS_PER_REQUEST = 75e-6;
 
+  /** What HTTP/1.1 adds in the generator and the gateway, with a connection for each attempt. */
+  private static final double HTTP1_SECONDS_PER_REQUEST = 200e-6;
+
   /** Wake-ups cost this per request, until the nodes are busy enough to batch their messages. */
   private static final double WAKE_UP_SECONDS_PER_REQUEST = 400e-6;
 
@@ -57,8 +60,10 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
         rate * (1 + (READS_PER_BOOKING - 1) * scenario.workload().bookingShare());
     double stormRate =
         scenario.booking().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE ? rate : 0;
+    double http1Rate = scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1 ? rate : 0;
     double busyCores =
         nodeCount * IDLE_CORES_PER_NODE
+            + http1Rate * HTTP1_SECONDS_PER_REQUEST
             + stormRate * STORM_SECONDS_PER_REQUEST
             + readEquivalents * WORK_SECONDS_PER_REQUEST
             + Math.min(readEquivalents * wakeUpSeconds, nodeCount * MAX_WAKE_UP_CORES_PER_NODE);
