@@ -1,9 +1,9 @@
 package dev.marisol.node.assembly;
 
-import dev.marisol.controls.admission.SaturationQueue;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.admission.SaturationQueue;
 import dev.marisol.controls.cache.PopularityEstimator;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.peers.PeerPreset;

@@ -8,7 +8,6 @@ import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.settings.Inventory;
 import java.util.Arrays;
-import java.util.HexFormat;
 
 /**
  * The body of an availability response, which is 99% of all bodies. It has only digits to fill in,
@@ -45,7 +44,8 @@ final class AvailabilityJson {
   Availability decode(int key, byte[] body) throws ProblemException {
     int ageEnd = body.length - 1;
     int ageStart = ageEnd;
-    while (ageStart > Math.max(0, ageEnd - MAX_AGE_DIGITS) && Character.isDigit(body[ageStart - 1] & 0xff)) {
+    while (ageStart > Math.max(0, ageEnd - MAX_AGE_DIGITS)
+        && Character.isDigit(body[ageStart - 1] & 0xff)) {
       ageStart--;
     }
     long ageMillis = 0;
@@ -57,19 +57,22 @@ final class AvailabilityJson {
     if (!Arrays.equals(body, 0, body.length, output, 0, outputLength)) {
       throw createMalformed(
           "expected %s, got %s"
-              .formatted(new String(output, 0, outputLength, ISO_8859_1), new String(body, ISO_8859_1)));
+              .formatted(
+                  new String(output, 0, outputLength, ISO_8859_1), new String(body, ISO_8859_1)));
     }
     return new Availability(sold, MILLISECONDS.toNanos(ageMillis), 0);
   }
 
   private SeatMap readBitmap(byte[] body, int offset) throws ProblemException {
     if (offset < 0) {
-      throw createMalformed("the body is too short for its bitmap: " + new String(body, ISO_8859_1));
+      throw createMalformed(
+          "the body is too short for its bitmap: " + new String(body, ISO_8859_1));
     }
     byte[] bitmap = new byte[bitmapLength];
     for (int index = 0; index < bitmap.length; index++) {
       int position = offset + 2 * index;
-      bitmap[index] = (byte) (decodeHexDigit(body[position]) << 4 | decodeHexDigit(body[position + 1]));
+      bitmap[index] =
+          (byte) (decodeHexDigit(body[position]) << 4 | decodeHexDigit(body[position + 1]));
     }
     return SeatMap.wrap(bitmap);
   }

@@ -1,8 +1,8 @@
 package dev.marisol.node.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
 import static io.netty.handler.codec.http2.Http2Error.STREAM_CLOSED;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.netty.NettyEventLoop;

@@ -18,7 +18,6 @@ import dev.marisol.services.settings.Inventory;
 import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Converts between the rider API's HTTP requests and protocol messages. */
@@ -75,10 +74,13 @@ final class RequestCodec {
     int dayStart = trainEnd + DAYS_PREFIX.length();
     int dayEnd = path.indexOf('/', dayStart);
     int idStart = dayEnd + BOOKINGS_PREFIX.length();
-    boolean isAvailability = path.endsWith(AVAILABILITY_SUFFIX) && path.length() == dayEnd + AVAILABILITY_SUFFIX.length();
+    boolean isAvailability =
+        path.endsWith(AVAILABILITY_SUFFIX)
+            && path.length() == dayEnd + AVAILABILITY_SUFFIX.length();
     if (!path.startsWith(TRAINS_PREFIX)
         || !path.startsWith(DAYS_PREFIX, trainEnd)
-        || !(isAvailability || (path.startsWith(BOOKINGS_PREFIX, dayEnd) && path.indexOf('/', idStart) < 0))) {
+        || !(isAvailability
+            || (path.startsWith(BOOKINGS_PREFIX, dayEnd) && path.indexOf('/', idStart) < 0))) {
       throw new ProblemException(Problem.NOT_FOUND, "no resource has the path " + path);
     }
     int key =

@@ -9,19 +9,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Availability;
-import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
-import dev.marisol.services.protocol.RiderRequest;
-import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.settings.Inventory;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.Set;
 
 /** Converts between the rider API's HTTP responses and protocol replies. */

@@ -1,8 +1,5 @@
 package dev.marisol.node.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import java.util.function.BooleanSupplier;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.netty.NettyEventLoop;
@@ -10,12 +7,15 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.settings.Inventory;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Calls one gateway's rider API through an {@link Http1Client}. It takes the same requests as
@@ -35,7 +35,11 @@ public final class RiderHttp1Client implements Caller {
    * While {@code isWarmingUp}, connections are short-lived, so that both ends compile the code that
    * a fault will run for every attempt.
    */
-  public RiderHttp1Client(NettyEventLoop loop, InetSocketAddress gateway, Inventory inventory, BooleanSupplier isWarmingUp) {
+  public RiderHttp1Client(
+      NettyEventLoop loop,
+      InetSocketAddress gateway,
+      Inventory inventory,
+      BooleanSupplier isWarmingUp) {
     this.isWarmingUp = isWarmingUp;
     this.loop = loop;
     URI origin = URI.create("http://" + NetUtil.toSocketAddressString(gateway));

@@ -31,7 +31,8 @@ class AvailabilityJsonTest {
 
       byte[] damaged = damageBody(body);
       try {
-        assertThat(encodeWithJackson(inventory, key, codec.decode(key, damaged))).isEqualTo(damaged);
+        assertThat(encodeWithJackson(inventory, key, codec.decode(key, damaged)))
+            .isEqualTo(damaged);
       } catch (ProblemException rejected) {
         rejectedCount++;
       }

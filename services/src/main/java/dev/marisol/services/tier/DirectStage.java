@@ -1,7 +1,7 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.admission.SaturationDetector;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.SaturationDetector;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Refusal;
