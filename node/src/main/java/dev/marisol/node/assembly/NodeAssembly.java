@@ -100,8 +100,8 @@ public final class NodeAssembly {
         switch (tier) {
           case GATEWAY -> new GatewayService(settings, environment, stage, createGatewayControls());
           case BOOKING ->
-              new BookingService(settings, loop, stage, metrics, createBookingControls());
-          case CACHE -> new CacheService(settings, environment, stage, metrics);
+              new BookingService(settings, nodeIndex, environment, stage, metrics, createBookingControls());
+          case CACHE -> new CacheService(settings, nodeIndex, environment, stage, metrics);
           case STORE -> new StoreService(settings, nodeIndex, environment, stage, metrics);
         };
     LoadMeter loadMeter = new LoadMeter(loop, metrics);
@@ -184,9 +184,9 @@ public final class NodeAssembly {
         controls.has(Control.COALESCING)
             ? new LookupSharing.Coalescing(loop, settings.riderTimeoutNanos(), metrics)
             : LookupSharing.NONE,
-        shards ->
+        feeds ->
             controls.has(Control.FAILOVER)
-                ? new FallbackCache.InProcess(settings, environment, shards, metrics)
+                ? new FallbackCache.InProcess(settings, environment, feeds, metrics)
                 : FallbackCache.NONE,
         controls.has(Control.DEFERRED_EXPIRY) ? ExpiryPolicy.DEFERRED : ExpiryPolicy.STRICT,
         this::createShardPolicy,

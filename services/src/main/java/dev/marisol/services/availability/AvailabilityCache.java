@@ -1,5 +1,6 @@
 package dev.marisol.services.availability;
 
+import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -31,20 +32,19 @@ public final class AvailabilityCache {
   private final int maxEntries;
   private final long maxAgeNanos;
   private final long incarnation;
-  private final ChangeFeed[] feeds;
-  private final Int2ObjectLinkedOpenHashMap<CacheEntry> entries =
+  private final ChangeFeeds feeds;
+  private final Int2ObjectLinkedOpenHashMap<CacheRow> entries =
       new Int2ObjectLinkedOpenHashMap<>();
 
   public AvailabilityCache(
-      ChainSettings settings, Environment environment, Metrics metrics, int maxEntries) {
+      ChainSettings settings, Environment environment, ChangeFeeds feeds, Metrics metrics, int maxEntries) {
     this.settings = settings;
     this.loop = environment.loop();
     this.metrics = metrics;
     this.maxEntries = maxEntries;
     this.maxAgeNanos = (long) (SERVABLE_SHARE * settings.cache().maxStalenessNanos());
     this.incarnation = environment.random().nextLong() ^ loop.nanoTime();
-    this.feeds = new ChangeFeed[settings.topology().storeShards()];
-    Arrays.setAll(feeds, shard -> new ChangeFeed());
+    this.feeds = feeds; feeds.addListener(this::applySale);
     metrics.bind(Metric.CACHE_ENTRIES, entries::size);
   }
 
@@ -52,7 +52,7 @@ public final class AvailabilityCache {
   public Message get(int key) {
     long nowNanos = loop.nanoTime();
     // Relinking costs three cache misses, and the order matters only to a table that may fill up.
-    CacheEntry entry =
+    CacheRow entry =
         entries.size() > maxEntries / 2 ? entries.getAndMoveToLast(key) : entries.get(key);
     Availability fresh = null;
     if (entry != null) {
@@ -77,7 +77,7 @@ public final class AvailabilityCache {
 
   /** Returns the TTL that the entry of {@code key} has left, or 0 without an entry. */
   public long getRemainingTtlNanos(int key) {
-    CacheEntry entry = entries.get(key);
+    CacheRow entry = entries.get(key);
     return entry == null ? 0 : entry.expiryNanos - loop.nanoTime();
   }
 
@@ -88,10 +88,10 @@ public final class AvailabilityCache {
     }
     int key = fill.key();
     long readAtNanos = fill.token().issuedAtNanos();
-    CacheEntry entry =
-        new CacheEntry(
+    CacheRow entry =
+        new CacheRow(
             fill.sold(), fill.version(), readAtNanos, readAtNanos + fill.ttlNanos(), getFeed(key));
-    CacheEntry existing = entries.get(key);
+    CacheRow existing = entries.get(key);
     if (existing == null
         || (entry.version >= existing.version
             && findCurrentAtNanos(key, entry) >= findCurrentAtNanos(key, existing))) {
@@ -113,7 +113,7 @@ public final class AvailabilityCache {
       long expiryNanos = nowNanos + remainingTtlNanos[index];
       putEntry(
           keys[index],
-          new CacheEntry(
+          new CacheRow(
               empty,
               Math.max(0, feed.getVersion()),
               Math.min(nowNanos, expiryNanos - lifetimeNanos),
@@ -126,26 +126,13 @@ public final class AvailabilityCache {
     entries.clear();
   }
 
-  long getFeedVersion(int shard) {
-    return feeds[shard].getVersion();
-  }
+  private void applySale(Sale sale) { CacheRow entry = entries.get(sale.key());
+if (entry != null) { entry.sold = entry.sold.withSold(sale.seat()); } }
 
-  void applyChanges(int shard, Changes changes, long sentNanos) {
-    feeds[shard].applyChanges(
-        changes,
-        sentNanos,
-        sale -> {
-          CacheEntry entry = entries.get(sale.key());
-          if (entry != null) {
-            entry.sold = entry.sold.withSold(sale.seat());
-          }
-        });
-  }
-
-  private void putEntry(int key, CacheEntry entry) {
+private void putEntry(int key, CacheRow entry) {
     // Replays now, while the sales since the entry's version are few and still retained.
     entry.feed.tryTrack(key, entry);
-    CacheEntry existing = entries.getAndMoveToLast(key);
+    CacheRow existing = entries.getAndMoveToLast(key);
     if (existing != null) {
       existing.copyFrom(entry);
       return;
@@ -157,12 +144,12 @@ public final class AvailabilityCache {
   }
 
   private ChangeFeed getFeed(int key) {
-    return feeds[Placement.getShard(key, settings.topology())];
+    return feeds.getFeed(Placement.getShard(key, settings.topology()));
   }
 
-  private static long findCurrentAtNanos(int key, CacheEntry entry) {
+  private static long findCurrentAtNanos(int key, CacheRow entry) {
     return entry.feed.tryTrack(key, entry)
-        ? Math.max(entry.readAtNanos, entry.feed.getPolledAtNanos())
+        ? Math.max(entry.readAtNanos, entry.feed.getCurrentAtNanos())
         : entry.readAtNanos;
   }
 }

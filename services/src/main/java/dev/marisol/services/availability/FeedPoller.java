@@ -1,98 +1,153 @@
 package dev.marisol.services.availability;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.Timer;
+import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.protocol.RelayMessage.PollRelay;
+import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-
+import java.util.random.RandomGenerator;
 /**
- * Polls every shard's leader for an {@link AvailabilityCache}, at a rate that load does not change.
+ * Keeps a node's {@link ChangeFeeds} current, at a rate that load does not change. A relay polls the
+ * shards' leaders, and any other node polls a relay. While a feed lags, the node tries the relays in
+ * turn, and the store as often as the {@link FeedPlan} allows.
  */
 public final class FeedPoller {
-  /** Bounds the polls of a large cache tier to about 1,250 a second for each shard. */
-  private static final long INTERVAL_NANOS_PER_CACHE = MICROSECONDS.toNanos(800);
-
   private final EventLoop loop;
-  private final AvailabilityCache cache;
-  private final List<ShardClient> shards;
+  private final RandomGenerator random;
   private final Metrics metrics;
-  private final boolean hasChangeFeed;
-  private final long intervalNanos;
-  private final long timeoutNanos;
-  private final boolean[] isUnanswered;
-  private @Nullable Timer timer;
+  private final ChainSettings.Cache settings;
+  private final FeedPlan plan;
+  private final ChangeFeeds feeds;
+  private final List<ShardClient> shards;
+  private final List<RpcClient> relays;
+  private final boolean[] isShardUnanswered;
+  private boolean isRelayUnanswered;
+  private int relayIndex;
+  private long directDueNanos;
+  
 
   public FeedPoller(
-      ChainSettings settings,
-      EventLoop loop,
-      AvailabilityCache cache,
-      List<ShardClient> shards,
-      Metrics metrics) {
-    this.loop = loop;
-    this.cache = cache;
-    this.shards = shards;
+      ChainSettings settings, int nodeIndex, Environment environment, List<ShardClient> shards, Metrics metrics) {
+    this.loop = environment.loop();
+    this.random = environment.random();
     this.metrics = metrics;
-    this.hasChangeFeed = settings.cache().changeFeed();
-    long maxStalenessNanos = settings.cache().maxStalenessNanos();
-    this.intervalNanos =
-        Math.min(
-            maxStalenessNanos / 4,
-            Math.max(
-                maxStalenessNanos / 8,
-                INTERVAL_NANOS_PER_CACHE * settings.topology().cacheNodes()));
-    this.timeoutNanos = maxStalenessNanos / 2;
-    this.isUnanswered = new boolean[shards.size()];
+    this.settings = settings.cache();
+    this.plan = FeedPlan.of(settings.topology(), nodeIndex, settings.cache().maxStalenessNanos());
+    this.feeds = new ChangeFeeds(shards.size(), plan.isRelay());
+    this.shards = shards;
+    this.relays = plan.otherRelays().stream().map(relay -> new RpcClient(environment, relay)).toList();
+    this.isShardUnanswered = new boolean[shards.size()];
+  }
+
+  /** Creates the poller of a node that has no other use for the store. */
+public FeedPoller(ChainSettings settings, int nodeIndex, Environment environment, Metrics metrics) {
+this(settings, nodeIndex, environment, ShardClient.createAll(settings.topology(), settings.topology().getTier(nodeIndex), new EndpointFactory(environment, QueueDelayLimit.DEFAULT, metrics, null)), metrics); }
+
+public ChangeFeeds getFeeds() {
+    return feeds;
   }
 
   /** Starts polling, unless the scenario has no change feed. */
   public void start() {
-    if (hasChangeFeed) {
-      pollShards();
+    if (settings.changeFeed() ) {
+      directDueNanos = loop.nanoTime() + random.nextLong(plan.directIntervalNanos());
+      pollSources();
     }
   }
 
-  public void stop() {
-    if (timer != null) {
-      timer.cancel();
-    }
+  public RelayedChanges answerPoll(PollRelay poll) {
+    return feeds.answerPoll(poll, loop.nanoTime());
   }
 
-  private void pollShards() {
-    shards.forEach(this::pollShard);
-    timer = loop.schedule(intervalNanos, this::pollShards);
+  private void pollSources() {
+    long nowNanos = loop.nanoTime();
+    boolean isDirectDue = nowNanos >= directDueNanos;
+    if (isDirectDue) {
+      // An unused chance lapses, or a whole tier would poll at the first moment of a lag.
+      directDueNanos = nowNanos + plan.directIntervalNanos() - (nowNanos - directDueNanos) % plan.directIntervalNanos();
+    }
+    boolean isLagging = false;
+    for (int shard = 0; shard < shards.size(); shard++) {
+      ChangeFeed feed = feeds.getFeed(shard);
+      boolean isShardLagging = !feed.isCurrent(nowNanos, plan.maxLagNanos());
+      isLagging |= isShardLagging;
+      if (plan.isRelay() || (isShardLagging && isDirectDue)) {
+        pollShard(shard, feed.getVersion());
+      }
+    }
+    boolean shouldFailOver = isLagging || (isRelayUnanswered && !plan.isRelay());
+    if (shouldFailOver) {
+      relayIndex = (relayIndex + 1) % relays.size();
+    }
+    if (shouldFailOver || !plan.isRelay()) {
+      pollRelay();
+    }
+    loop.schedule(shouldFailOver ? plan.lagIntervalNanos() : plan.intervalNanos(), this::pollSources);
   }
 
-  private void pollShard(ShardClient client) {
-    int shard = client.getShard();
-    if (isUnanswered[shard]) {
-      client.searchLeader();
+  private void pollRelay() {
+    long sentNanos = loop.nanoTime();
+    isRelayUnanswered = true;
+    sendPoll(
+        relays.get(relayIndex),
+        feeds.createPoll(),
+        reply -> {
+          if (reply instanceof RelayedChanges changes) {
+            isRelayUnanswered = false;
+            feeds.applyReply(changes, sentNanos);
+          }
+        });
+  }
+
+  private void pollShard(int shard, long version) {
+    if (isShardUnanswered[shard]) {
+      shards.get(shard).searchLeader();
     }
-    isUnanswered[shard] = true;
+    isShardUnanswered[shard] = true;
     metrics.increment(Metric.FEED_POLLS);
     long sentNanos = loop.nanoTime();
-    client.call(
-        new PollChanges(cache.getFeedVersion(shard)),
+    sendPoll(
+        shards.get(shard),
+        new PollChanges(version),
+        reply -> {
+          if (!(reply instanceof Changes changes)) {
+            return;
+          }
+          isShardUnanswered[shard] = false;
+          if (version == PollChanges.LATEST && changes.fromVersion() > 0 && plan.isRelay()) {
+            // The subscribers of a restarted relay are behind the latest version.
+            pollShard(shard, Math.max(0, changes.fromVersion() - Changes.MAX_SALES / 4));
+          } else {
+            feeds.getFeed(shard).applyChanges(changes, sentNanos);
+          }
+        });
+  }
+
+  /** A reply proves something for as long as the staleness bound. The next poll repairs a failure. */
+  private void sendPoll(Caller source, Message poll, Responder onReply) {
+    source.call(
+        poll,
         RequestContext.DEFAULT,
-        timeoutNanos,
+        settings.maxStalenessNanos(),
         new ReplyHandler() {
           @Override
           public void onReply(Message reply) {
-            if (reply instanceof Changes changes) {
-              isUnanswered[shard] = false;
-              cache.applyChanges(shard, changes, sentNanos);
-            }
+            onReply.reply(reply);
           }
 
           @Override

@@ -29,7 +29,7 @@ final class AvailabilityLookup {
   /** What all lookups of a node share. */
   record Resources(
       EventLoop loop,
-      Downstream downstream,
+      Downstream downstream, FallbackCache fallback,
       BookingControls controls,
       Metrics metrics,
       long maxStalenessNanos) {}
@@ -113,9 +113,9 @@ final class AvailabilityLookup {
   private void readFallback(@Nullable Miss miss) {
     boolean isCacheUsable = miss != null && miss.feedCurrent();
     if (!isCacheUsable) {
-      resources.downstream().getFallback().activate();
+      resources.fallback().activate();
     }
-    AvailabilityCache fallback = resources.downstream().getFallback().findActive();
+    AvailabilityCache fallback = resources.fallback().findActive();
     Message local = fallback == null ? null : fallback.get(key);
     if (fallback != null && local instanceof Availability hit && isFreshEnough(hit)) {
       if (miss != null && isCacheUsable) {

@@ -1,5 +1,6 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.services.availability.ChangeFeeds;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.tier.AdmissionPolicy;
@@ -20,7 +21,7 @@ public record BookingControls(
     PriorityPolicy priorities,
     ConcurrencyPool pool,
     LookupSharing sharing,
-    Function<List<ShardClient>, FallbackCache> fallback,
+    Function<ChangeFeeds, FallbackCache> fallback,
     ExpiryPolicy expiry,
     Function<ShardClient, AdmissionPolicy> shardPolicy,
     LongSupplier fillTtlNanos) {}

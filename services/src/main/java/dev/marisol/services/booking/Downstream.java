@@ -24,7 +24,7 @@ final class Downstream {
   private final List<Destination> retryingShards = new ArrayList<>();
   private final List<Destination> singleAttemptShards = new ArrayList<>();
   private final @Nullable CacheClient[] caches;
-  private final FallbackCache fallback;
+  
 
   Downstream(Topology topology, EventLoop loop, BookingControls controls) {
     this.topology = topology;
@@ -39,7 +39,7 @@ final class Downstream {
     this.cacheOutliers =
         calls.getEndpoints().createOutlierDetector(topology.cacheNodes(), /* messageCount= */ 1);
     this.caches = new CacheClient[topology.cacheNodes()];
-    this.fallback = controls.fallback().apply(shards);
+    
   }
 
   void start() {
@@ -82,7 +82,5 @@ final class Downstream {
     return cache;
   }
 
-  FallbackCache getFallback() {
-    return fallback;
-  }
+  List<ShardClient> getShardClients() { return shards; }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.services.availability.ChangeFeeds;
 import dev.marisol.runtime.Environment;
 import dev.marisol.services.availability.AvailabilityCache;
 import dev.marisol.services.availability.FeedPoller;
@@ -31,30 +32,30 @@ public interface FallbackCache {
 
   /**
    * Part of {@code failover}: a cache inside the booking node, which survives the loss of the whole
-   * cache tier. It starts empty, and is dropped once it has not been needed for two TTLs.
+   * cache tier. It starts empty.
    */
   final class InProcess implements FallbackCache {
     private final ChainSettings settings;
     private final Environment environment;
-    private final List<ShardClient> shards;
+    private final ChangeFeeds feeds;
     private final Metrics metrics;
     private @Nullable AvailabilityCache cache;
-    private boolean wasNeeded;
+    
 
     public InProcess(
         ChainSettings settings,
         Environment environment,
-        List<ShardClient> shards,
+        ChangeFeeds feeds,
         Metrics metrics) {
       this.settings = settings;
       this.environment = environment;
-      this.shards = shards;
+      this.feeds = feeds;
       this.metrics = metrics;
     }
 
     @Override
     public void activate() {
-      wasNeeded = true;
+      
       if (cache == null) {
         // The booking tier as a whole holds no more than the cache tier that it stands in for.
         long maxEntries =
@@ -63,10 +64,8 @@ public interface FallbackCache {
                 / settings.topology().bookingNodes();
         cache =
             new AvailabilityCache(
-                settings, environment, metrics, (int) Math.min(Integer.MAX_VALUE, maxEntries));
-        FeedPoller poller = new FeedPoller(settings, environment.loop(), cache, shards, metrics);
-        poller.start();
-        dropIfUnneeded(cache, poller);
+                settings, environment, feeds, metrics, (int) Math.min(Integer.MAX_VALUE, maxEntries));
+        
       }
     }
 
@@ -75,17 +74,6 @@ public interface FallbackCache {
       return cache;
     }
 
-    private void dropIfUnneeded(AvailabilityCache active, FeedPoller poller) {
-      if (wasNeeded) {
-        wasNeeded = false;
-        environment
-            .loop()
-            .schedule(2 * settings.cache().ttlNanos(), () -> dropIfUnneeded(active, poller));
-      } else {
-        poller.stop();
-        active.clear();
-        cache = null;
-      }
-    }
+    
   }
 }

@@ -13,6 +13,7 @@ import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metrics;
@@ -28,12 +29,11 @@ public final class CacheService implements Service {
   private final RequestHandler lookupHandler;
 
   public CacheService(
-      ChainSettings settings, Environment environment, ServiceStage stage, Metrics metrics) {
-    cache = new AvailabilityCache(settings, environment, metrics, settings.cache().maxEntries());
-    EndpointFactory endpoints =
-        new EndpointFactory(environment, QueueDelayLimit.DEFAULT, metrics, null);
-    List<ShardClient> shards = ShardClient.createAll(settings.topology(), Tier.CACHE, endpoints);
-    poller = new FeedPoller(settings, environment.loop(), cache, shards, metrics);
+
+      ChainSettings settings, int nodeIndex, Environment environment, ServiceStage stage, Metrics metrics) {
+    poller = new FeedPoller(settings, nodeIndex, environment, metrics);
+cache = new AvailabilityCache(settings, environment, poller.getFeeds(), metrics, settings.cache().maxEntries());
+
     lookupHandler =
         new StagedHandler(
             stage,
@@ -54,8 +54,7 @@ public final class CacheService implements Service {
     if (request instanceof Get) {
       lookupHandler.handle(request, context, responder);
     } else if (request instanceof Fill fill) {
-      cache.fill(fill);
-    } else {
+      cache.fill(fill); } else if (request instanceof PollRelay poll) { responder.reply(poller.answerPoll(poll)); } else {
       responder.reply(Refusal.UNAVAILABLE);
     }
   }

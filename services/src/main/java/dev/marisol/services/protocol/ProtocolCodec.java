@@ -6,6 +6,9 @@ import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.Miss;
+import dev.marisol.services.protocol.RelayMessage.PollRelay;
+import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
+import dev.marisol.services.protocol.RelayMessage.ShardChanges;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
@@ -29,7 +32,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The wire format of this package's messages: a one-byte tag, then the record's components. */
 public final class ProtocolCodec implements MessageCodec {
@@ -108,6 +113,9 @@ public final class ProtocolCodec implements MessageCodec {
         (message, output) -> output.writeLong(message.version()),
         input -> new PollChanges(input.readLong())),
     new Format<>(Changes.class, ProtocolCodec::writeChanges, ProtocolCodec::readChanges),
+new Format<>(PollRelay.class, (message, output) -> writeByShard(message.versions(), output, output::writeLong), input -> new PollRelay(readByShard(input, input::readLong))),
+new Format<>(RelayedChanges.class, (message, output) -> writeByShard(message.shards(), output, relayed -> writeChanges(relayed.changes(), output.writeShort(relayed.shard()).writeLong(relayed.ageNanos()))),
+ input -> new RelayedChanges(readByShard(input, () -> new ShardChanges(input.readUnsignedShort(), input.readLong(), readChanges(input))))),
     new Format<>(
         NotLeader.class,
         (message, output) -> output.writeByte(message.leaderReplica()),
@@ -203,7 +211,15 @@ public final class ProtocolCodec implements MessageCodec {
     return new Changes(fromVersion, sales);
   }
 
-  private static ByteBuf writeToken(FillToken token, ByteBuf output) {
+  private static <T> void writeByShard(List<T> elements, ByteBuf output, Consumer<T> writer) {
+output.writeShort(elements.size()); elements.forEach(writer); }
+
+private static <T> List<T> readByShard(ByteBuf input, Supplier<T> reader) {
+List<T> elements = new ArrayList<>();
+for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) { elements.add(reader.get()); }
+return elements; }
+
+private static ByteBuf writeToken(FillToken token, ByteBuf output) {
     return output.writeLong(token.incarnation()).writeLong(token.issuedAtNanos());
   }
 

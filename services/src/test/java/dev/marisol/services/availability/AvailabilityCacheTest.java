@@ -29,7 +29,8 @@ class AvailabilityCacheTest {
 
   private final SimulatedWorld world = new SimulatedWorld(1, 1);
   private final Environment environment = world.getNode(0).start();
-  private final AvailabilityCache cache = createCache();
+  private final ChangeFeeds feeds = new ChangeFeeds(1, false);
+private final AvailabilityCache cache = createCache();
 
   @Test
   void stopsServingOnceItsFeedIsCut() {
@@ -50,7 +51,7 @@ class AvailabilityCacheTest {
     fillKey(KEY, readToken(KEY), EMPTY, 0);
     long sentNanos = environment.loop().nanoTime();
     world.runFor(5 * SECOND);
-    cache.applyChanges(0, new Changes(0, List.of()), sentNanos);
+    feeds.getFeed(0).applyChanges( new Changes(0, List.of()), sentNanos);
 
     assertThat(cache.get(KEY)).isInstanceOf(Miss.class);
   }
@@ -124,7 +125,7 @@ class AvailabilityCacheTest {
   }
 
   private void applyPoll(long fromVersion, Sale... sales) {
-    cache.applyChanges(0, new Changes(fromVersion, List.of(sales)), environment.loop().nanoTime());
+    feeds.getFeed(0).applyChanges( new Changes(fromVersion, List.of(sales)), environment.loop().nanoTime());
   }
 
   private AvailabilityCache createCache() {
@@ -145,6 +146,6 @@ class AvailabilityCacheTest {
             new ChainSettings.Cache(TTL_NANOS, 2 * SECOND, true, 2),
             ControlSet.ON,
             Map.of());
-    return new AvailabilityCache(settings, environment, new Metrics(), 2);
+    return new AvailabilityCache(settings, environment, feeds, new Metrics(), 2);
   }
 }

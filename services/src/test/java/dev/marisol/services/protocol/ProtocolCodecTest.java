@@ -8,6 +8,9 @@ import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.Miss;
+import dev.marisol.services.protocol.RelayMessage.PollRelay;
+import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
+import dev.marisol.services.protocol.RelayMessage.ShardChanges;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
@@ -49,7 +52,7 @@ class ProtocolCodecTest {
           new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT),
           new BookingResult(BookingResult.Status.EXISTING, 6, 7),
           new ReadBooking(5, "b_2"),
-          new PollChanges(6),
+          new PollChanges(6), new PollRelay(List.of(1L, PollChanges.LATEST)), new RelayedChanges(List.of(new ShardChanges(1, 2, new Changes(3, List.of(new Sale(4, 5)))))),
           new Changes(7, List.of(new Sale(8, 9))),
           new NotLeader(StoreMessage.NO_LEADER),
           new ReadLeader(),
@@ -77,11 +80,11 @@ class ProtocolCodecTest {
 
   @Property(seed = "1", tries = 5000)
   void rejectsDamagedInputOrDecodesEncodableMessage(
-      @ForAll @IntRange(max = 19) int messageIndex,
+      @ForAll @IntRange(max = 999) int messageIndex,
       @ForAll @IntRange(max = 200) int offset,
       @ForAll byte value,
       @ForAll boolean isTruncated) {
-    ByteBuf buffer = encode(MESSAGES.get(messageIndex));
+    ByteBuf buffer = encode(MESSAGES.get(messageIndex % MESSAGES.size()));
     int index = offset % buffer.readableBytes();
     if (isTruncated) {
       assertThatThrownBy(() -> codec.decode(buffer.writerIndex(index)))

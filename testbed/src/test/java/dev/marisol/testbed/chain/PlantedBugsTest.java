@@ -1,5 +1,6 @@
 package dev.marisol.testbed.chain;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Promise;
@@ -104,7 +105,7 @@ class PlantedBugsTest {
   void entryServedAfterFeedWasCut() throws Exception {
     String faults = "faults: [{at: 3s, type: partition, target: cache, from: store, duration: 6s}]";
     assertCaught(
-        Promise.STALENESS, "on", MIXED + faults, Tier.CACHE, PlantedBugs::serveEntriesWithoutFeed);
+        Promise.STALENESS, "on", MIXED + faults, Tier.CACHE, PlantedBugs::dropRelayPolls, PlantedBugs::serveEntriesWithoutFeed);
   }
 
   @Test
@@ -198,17 +199,20 @@ class PlantedBugsTest {
   private String assertCaught(
       Promise promise, String controls, String keys, Tier tier, UnaryOperator<Environment> bug)
       throws Exception {
-    SimulationHooks hooks =
-        new SimulationHooks() {
+    return assertCaught(promise, controls, keys, tier, UnaryOperator.identity(), bug); }
+
+private static SimulationHooks decorateTier(Tier tier, Function<Environment, Environment> decorator) {
+return new SimulationHooks() {
           @Override
           public Environment decorateEnvironment(int nodeIndex, Environment environment) {
             return nodeIndex < TOPOLOGY.countNodes() && TOPOLOGY.getTier(nodeIndex) == tier
-                ? bug.apply(environment)
-                : environment;
-          }
-        };
+                ? decorator.apply(environment) : environment; } }; }
+
+/** As above, with {@code condition} applied to the tier in both runs. */
+private String assertCaught(Promise promise, String controls, String keys, Tier tier, UnaryOperator<Environment> condition, UnaryOperator<Environment> bug) throws Exception {
+SimulationHooks hooks = decorateTier(tier, condition.andThen(bug));
     PromiseResult withoutBug =
-        CheckedSimulation.runAndCheck(CHAIN + keys, controls, SimulationHooks.NONE, outputDirectory)
+        CheckedSimulation.runAndCheck(CHAIN + keys, controls, decorateTier(tier, condition), outputDirectory)
             .getPromise(promise);
     PromiseResult withBug =
         CheckedSimulation.runAndCheck(CHAIN + keys, controls, hooks, outputDirectory)

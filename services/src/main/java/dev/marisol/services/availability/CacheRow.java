@@ -3,7 +3,7 @@ package dev.marisol.services.availability;
 import dev.marisol.services.protocol.SeatMap;
 
 /** The cached seats of one key. */
-final class CacheEntry {
+final class CacheRow {
   /** The shard's version at the store read that produced this entry. */
   long version;
 
@@ -17,7 +17,7 @@ final class CacheEntry {
   /** The epoch of the feed in which this entry was last brought up to date. */
   int feedEpoch = -1;
 
-  CacheEntry(SeatMap sold, long version, long readAtNanos, long expiryNanos, ChangeFeed feed) {
+  CacheRow(SeatMap sold, long version, long readAtNanos, long expiryNanos, ChangeFeed feed) {
     this.sold = sold;
     this.version = version;
     this.readAtNanos = readAtNanos;
@@ -29,7 +29,7 @@ final class CacheEntry {
    * Takes the values of {@code newer}. An entry outlives the young generation, so replacing it at
    * each fill would grow the heap until a full collection.
    */
-  void copyFrom(CacheEntry newer) {
+  void copyFrom(CacheRow newer) {
     version = newer.version;
     readAtNanos = newer.readAtNanos;
     expiryNanos = newer.expiryNanos;

@@ -1,0 +1,66 @@
+package dev.marisol.services.availability;
+
+import dev.marisol.services.protocol.RelayMessage.PollRelay;
+import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
+import dev.marisol.services.protocol.RelayMessage.ShardChanges;
+import dev.marisol.services.protocol.StoreMessage.Changes;
+import dev.marisol.services.protocol.StoreMessage.Sale;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+/** A node's copy of every shard's change feed, which all its caches share. */
+public final class ChangeFeeds {
+  private final ChangeFeed[] feeds;
+  private final List<Consumer<Sale>> listeners = new ArrayList<>();
+
+  /** Creates feeds at no version. A relay retains as many sales as the store would send. */
+  ChangeFeeds(int shardCount, boolean isRelay) {
+    int retainedSaleCount = isRelay ? Changes.MAX_SALES : ChangeFeed.MAX_REPLAYED_SALES;
+    feeds = new ChangeFeed[shardCount];
+    Arrays.setAll(feeds, shard -> new ChangeFeed(retainedSaleCount, this::publishSale));
+  }
+
+  ChangeFeed getFeed(int shard) {
+    return feeds[shard];
+  }
+
+  void addListener(Consumer<Sale> listener) {
+    listeners.add(listener);
+  }
+
+  PollRelay createPoll() {
+    List<Long> versions = new ArrayList<>(feeds.length);
+    for (ChangeFeed feed : feeds) {
+      versions.add(feed.getVersion());
+    }
+    return new PollRelay(versions);
+  }
+
+  /** Leaves shards out once the reply has {@link Changes#MAX_SALES}; the next poll gets them. */
+  RelayedChanges answerPoll(PollRelay poll, long nowNanos) {
+    List<ShardChanges> shards = new ArrayList<>(feeds.length);
+    int saleCount = 0;
+    for (int shard = 0; shard < feeds.length && saleCount < Changes.MAX_SALES; shard++) {
+      Changes changes = feeds[shard].findChanges(poll.versions().get(shard));
+      if (changes != null) {
+        shards.add(new ShardChanges(shard, nowNanos - feeds[shard].getCurrentAtNanos(), changes));
+        saleCount += changes.sales().size();
+      }
+    }
+    return new RelayedChanges(shards);
+  }
+
+  /** The poll arrived after {@code sentNanos}, so the proof needs no common clock. */
+  void applyReply(RelayedChanges reply, long sentNanos) {
+    for (ShardChanges relayed : reply.shards()) {
+      feeds[relayed.shard()].applyChanges(relayed.changes(), sentNanos - relayed.ageNanos());
+    }
+  }
+
+  private void publishSale(Sale sale) {
+    for (int index = 0; index < listeners.size(); index++) {
+      listeners.get(index).accept(sale);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.marisol.services.availability;
+
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+/**
+ * Which nodes poll the store, and how often one node polls. With a 2 s staleness bound a shard gets
+ * 16 polls a second, and at most 107 while feeds lag, at any size. See journal/feed-relays.md.
+ *
+ * @param otherRelays the node indexes of the relays other than this node, in the order to try them
+ * @param intervalNanos the time between polls while every feed is on time
+ * @param lagIntervalNanos the time between polls otherwise
+ * @param maxLagNanos the age that a feed on time does not exceed
+ * @param directIntervalNanos the time between the chances of a node that is no relay to poll the store
+ */
+record FeedPlan(
+    boolean isRelay,
+    List<Integer> otherRelays,
+    long intervalNanos,
+    long lagIntervalNanos,
+    long maxLagNanos,
+    long directIntervalNanos) {
+  /** Lengthens the interval of a large tier, whose polls would take much of the relays' CPU. */
+  private static final long INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(800);
+
+  /** Bounds the direct polls of a tier to 25 a second for each shard. */
+  private static final long DIRECT_INTERVAL_NANOS_PER_NODE = MILLISECONDS.toNanos(40);
+
+  static FeedPlan of(Topology topology, int nodeIndex, long maxStalenessNanos) {
+    List<Integer> relays = listRelays(topology);
+    boolean isRelay = relays.remove(Integer.valueOf(nodeIndex));
+    Collections.rotate(relays, nodeIndex);
+    int tierSize = topology.countNodes(topology.getTier(nodeIndex));
+    long relayIntervalNanos = maxStalenessNanos / 8;
+    long intervalNanos =
+        isRelay
+            ? relayIntervalNanos
+            : Math.min(2 * relayIntervalNanos, Math.max(relayIntervalNanos, INTERVAL_NANOS_PER_NODE * tierSize));
+    long lagIntervalNanos = relayIntervalNanos / 2;
+    return new FeedPlan(
+        isRelay,
+        relays,
+        intervalNanos,
+        lagIntervalNanos,
+        intervalNanos + (isRelay ? 0 : relayIntervalNanos) + lagIntervalNanos,
+        DIRECT_INTERVAL_NANOS_PER_NODE * tierSize);
+  }
+
+  /**
+   * Two booking nodes and two cache nodes, in turns, so that the loss of a tier costs one attempt.
+   * They are at opposite ends of their tiers, which puts them on different hosts.
+   */
+  private static List<Integer> listRelays(Topology topology) {
+    int firstBooking = topology.getFirstIndex(Tier.BOOKING);
+    int lastCache = topology.getFirstIndex(Tier.CACHE) + topology.cacheNodes() - 1;
+    List<Integer> relays = new ArrayList<>(List.of(firstBooking, lastCache));
+    if (topology.bookingNodes() > 1) {
+      relays.add(firstBooking + 1);
+    }
+    if (topology.cacheNodes() > 1) {
+      relays.add(lastCache - 1);
+    }
+    return relays;
+  }
+}

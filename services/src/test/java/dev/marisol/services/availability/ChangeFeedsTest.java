@@ -1,0 +1,70 @@
+package dev.marisol.services.availability;
+
+import dev.marisol.services.protocol.RelayMessage.PollRelay;
+import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
+import dev.marisol.services.protocol.RelayMessage.ShardChanges;
+import dev.marisol.services.protocol.StoreMessage.Changes;
+import dev.marisol.services.protocol.StoreMessage.PollChanges;
+import dev.marisol.services.protocol.StoreMessage.Sale;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class ChangeFeedsTest {
+  private static final int NODE_COUNT = 4;
+
+  /** Time is the step number. Replies are reordered and lost, and nodes restart. */
+  @Property(seed = "1", tries = 200)
+  void relayedProofNeverCoversASaleThatWasNotApplied(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Sale> ledger = new ArrayList<>();
+    List<Runnable> replies = new ArrayList<>();
+    ChangeFeeds[] nodes = new ChangeFeeds[NODE_COUNT];
+    Arrays.setAll(nodes, index -> createCheckedFeeds(ledger));
+    for (int step = 0; step < 500; step++) {
+      long nowNanos = step;
+      ChangeFeeds node = nodes[random.nextInt(NODE_COUNT)];
+      int action = random.nextInt(40);
+      if (action < 10) {
+        ledger.add(new Sale(step, 0));
+      } else if (action < 13) {
+        long version = node.getFeed(0).getVersion();
+        int fromVersion = version == PollChanges.LATEST ? ledger.size() : (int) version;
+        Changes changes = new Changes(fromVersion, List.copyOf(ledger.subList(fromVersion, ledger.size())));
+        replies.add(() -> node.getFeed(0).applyChanges(changes, nowNanos));
+      } else if (action < 23) {
+        RelayedChanges reply = nodes[random.nextInt(NODE_COUNT)].answerPoll(node.createPoll(), nowNanos);
+        replies.add(() -> node.applyReply(reply, nowNanos));
+      } else if (action == 23) {
+        nodes[random.nextInt(NODE_COUNT)] = createCheckedFeeds(ledger);
+      } else if (action < 36 && !replies.isEmpty()) {
+        replies.remove(random.nextInt(replies.size())).run();
+      }
+      ChangeFeed feed = node.getFeed(0);
+      if (feed.getVersion() != PollChanges.LATEST && feed.getVersion() < ledger.size()) {
+        long firstMissingSaleNanos = ledger.get((int) feed.getVersion()).key();
+        assertThat(feed.getCurrentAtNanos()).isLessThan(firstMissingSaleNanos);
+      }
+    }
+  }
+
+  @Test
+  void restartedRelayLeavesOutAShardRatherThanCauseAGap() {
+    ChangeFeeds relay = new ChangeFeeds(1, true);
+    relay.getFeed(0).applyChanges(new Changes(100, List.of()), 0);
+
+    assertThat(relay.answerPoll(new PollRelay(List.of(99L)), 5).shards()).isEmpty();
+    assertThat(relay.answerPoll(new PollRelay(List.of(101L)), 5).shards())
+        .containsExactly(new ShardChanges(0, 5, new Changes(100, List.of())));
+  }
+
+  private static ChangeFeeds createCheckedFeeds(List<Sale> ledger) {
+    ChangeFeeds feeds = new ChangeFeeds(1, true);
+    feeds.addListener(sale -> assertThat(sale).isEqualTo(ledger.get((int) feeds.getFeed(0).getVersion() - 1)));
+return feeds;
+  }
+}
