@@ -13,10 +13,6 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.services.booking.BookingControls;
 import dev.marisol.services.booking.BookingService;
-import dev.marisol.services.booking.ExpiryPolicy;
-import dev.marisol.services.booking.FallbackCache;
-import dev.marisol.services.booking.LookupSharing;
-import dev.marisol.services.booking.RefillPacing;
 import dev.marisol.services.cache.CacheService;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.ShardClient;
@@ -36,7 +32,6 @@ import dev.marisol.services.tier.MeasuredAdmission;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.NodeStage;
-import dev.marisol.services.tier.PriorityPolicy;
 import dev.marisol.services.tier.QueuedStage;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.StaticPool;
@@ -175,43 +170,11 @@ public final class NodeAssembly {
   }
 
   private BookingControls createBookingControls() {
-    long ttlNanos = settings.cache().ttlNanos();
-    int keysPerNode = 1 + settings.inventory().countKeys() / settings.topology().bookingNodes();
-    return new BookingControls(
-        createCallStacks(),
-        createPriorities(keysPerNode),
-        pool,
-        controls.has(Control.COALESCING)
-            ? new LookupSharing.Coalescing(loop, settings.riderTimeoutNanos(), metrics)
-            : LookupSharing.NONE,
-        feeds ->
-            controls.has(Control.FAILOVER)
-                ? new FallbackCache.InProcess(settings, environment, feeds, metrics)
-                : FallbackCache.NONE,
-        controls.has(Control.DEFERRED_EXPIRY) ? ExpiryPolicy.DEFERRED : ExpiryPolicy.STRICT,
-        this::createShardPolicy,
-        controls.has(Control.REFILL_PACING)
-            ? RefillPacing.createJitteredTtl(ttlNanos, environment.random())
-            : () -> ttlNanos);
-  }
-
-  private AdmissionPolicy createShardPolicy(ShardClient shard) {
-    AdmissionPolicy pacing =
-        controls.has(Control.REFILL_PACING)
-            ? new RefillPacing(shard, metrics)
-            : AdmissionPolicy.UNLIMITED;
-    return peer == null
-        ? pacing
-        : new ChainedAdmission(pacing, peer.createShardPolicy(shard.getShard()));
-  }
+    return new BookingControls(createCallStacks(), pool, limit, shard -> peer == null ? AdmissionPolicy.UNLIMITED : peer.createShardPolicy(shard.getShard())); }
 
   private CallStacks createCallStacks() {
     return new CallStacks(settings, tier, environment, limit, deadlines, pool, metrics);
   }
 
-  private PriorityPolicy createPriorities(int keyCount) {
-    return controls.has(Control.PRIORITY)
-        ? new PriorityPolicy.ByPopularity(new PopularityEstimator(keyCount), environment.random())
-        : PriorityPolicy.EQUAL;
-  }
+  
 }

@@ -20,10 +20,10 @@ import dev.marisol.services.tier.StagedHandler;
 
 /** The middle tier: reads availability through the cache, and passes bookings to their shard. */
 public final class BookingService implements Service {
-  private final BookingControls controls;
+  
 
   private final Downstream downstream; private final FeedPoller poller;
-  private final AvailabilityLookup.Resources lookupResources;
+  private final AvailabilityReader reader;
   private final RequestHandler riderHandler;
 
   public BookingService(
@@ -32,14 +32,11 @@ public final class BookingService implements Service {
       ServiceStage stage,
       Metrics metrics,
       BookingControls controls) {
-    EventLoop loop = environment.loop(); this.controls = controls;
+    EventLoop loop = environment.loop(); 
 
     this.downstream = new Downstream(settings.topology(), loop, controls);
     this.poller = new FeedPoller(settings, nodeIndex, environment, downstream.getShardClients(), metrics);
-this.lookupResources =
-        new AvailabilityLookup.Resources(
-
-            loop, downstream, controls.fallback().apply(poller.getFeeds()), controls, metrics, settings.cache().maxStalenessNanos());
+this.reader = new AvailabilityReader(settings, environment, downstream, poller.getFeeds(), controls.limit(), metrics);
     this.riderHandler =
         controls
             .calls()
@@ -61,28 +58,7 @@ riderHandler.handle(request, context, responder);
   }
 
   private void executeRequest(Message request, RequestContext context, Responder responder) {
-    int key = ((RiderRequest) request).key();
-    if (!(request instanceof ReadAvailability)) {
-      downstream.getShard(key).call(request, context, responder);
-      return;
-    }
-    long receivedNanos = lookupResources.loop().nanoTime();
-    int readCount = controls.priorities().recordRead(key);
-    controls
-        .sharing()
-        .share(
-            key,
-            context,
-            (lookupContext, onResult) ->
-                new AvailabilityLookup(lookupResources, key, readCount, lookupContext, onResult)
-                    .start(),
-            result -> {
-
-              // The gateway adds its whole round trip, which includes the time spent here.
-              responder.reply(
-                  result.reply() instanceof Availability value
-                      ? value.plusAge(receivedNanos - lookupResources.loop().nanoTime())
-                      : result.reply());
-            });
+    if (request instanceof ReadAvailability) { reader.handle(request, context, responder); } else {
+downstream.getShard(((RiderRequest) request).key()).call(request, context, responder); }
   }
 }

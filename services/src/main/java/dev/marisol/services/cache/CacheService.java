@@ -1,5 +1,7 @@
 package dev.marisol.services.cache;
 
+import dev.marisol.services.availability.AvailabilityTable;
+import dev.marisol.services.availability.LruEviction;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
@@ -24,7 +26,7 @@ import java.util.List;
 
 /** A node of the look-aside availability cache. Lookups pass its stage; fills do not. */
 public final class CacheService implements Service {
-  private final AvailabilityCache cache;
+  private final AvailabilityTable table; private final AvailabilityCache cache;
   private final FeedPoller poller;
   private final RequestHandler lookupHandler;
 
@@ -32,7 +34,8 @@ public final class CacheService implements Service {
 
       ChainSettings settings, int nodeIndex, Environment environment, ServiceStage stage, Metrics metrics) {
     poller = new FeedPoller(settings, nodeIndex, environment, metrics);
-cache = new AvailabilityCache(settings, environment, poller.getFeeds(), metrics, settings.cache().maxEntries());
+table = new AvailabilityTable(settings, environment.loop(), poller.getFeeds(), new LruEviction(settings.cache().maxEntries()));
+cache = new AvailabilityCache(table, environment, metrics);
 
     lookupHandler =
         new StagedHandler(
@@ -40,8 +43,7 @@ cache = new AvailabilityCache(settings, environment, poller.getFeeds(), metrics,
             (request, context, responder) -> responder.reply(cache.get(((Get) request).key())));
   }
 
-  public AvailabilityCache getCache() {
-    return cache;
+  public AvailabilityTable getCache() { return table;
   }
 
   @Override

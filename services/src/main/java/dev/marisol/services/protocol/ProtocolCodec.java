@@ -174,11 +174,11 @@ new Format<>(RelayedChanges.class, (message, output) -> writeByShard(message.sha
   private static void writeAvailability(Availability availability, ByteBuf output) {
     writeSeatMap(availability.sold(), output)
         .writeLong(availability.ageNanos())
-        .writeLong(availability.version());
+        .writeLong(availability.version()).writeLong(availability.ttlNanos());
   }
 
   private static Availability readAvailability(ByteBuf input) {
-    return new Availability(readSeatMap(input), input.readLong(), input.readLong());
+    return new Availability(readSeatMap(input), input.readLong(), input.readLong(), input.readLong());
   }
 
   private static void writeMiss(Miss miss, ByteBuf output) {

@@ -40,7 +40,7 @@ private final AvailabilityCache cache = createCache();
     applyPoll(0, new Sale(KEY, 3));
     world.runFor(SECOND);
 
-    assertThat(cache.get(KEY)).isEqualTo(new Availability(EMPTY.withSold(3), SECOND, 1));
+    assertThat(cache.get(KEY)).isEqualTo(new Availability(EMPTY.withSold(3), SECOND, 1, 19 * SECOND));
     world.runFor(SECOND);
     assertThat(((Miss) cache.get(KEY)).expired()).isNull();
   }
@@ -75,7 +75,7 @@ private final AvailabilityCache cache = createCache();
     fillKey(KEY, olderToken, EMPTY, 7);
 
     assertThat(((Availability) cache.get(KEY)).sold()).isEqualTo(EMPTY.withSold(5));
-    assertThat(cache.getRemainingTtlNanos(KEY)).isEqualTo(TTL_NANOS);
+    assertThat(((Availability) cache.get(KEY)).ttlNanos()).isEqualTo(TTL_NANOS);
   }
 
   @Test
@@ -146,6 +146,6 @@ private final AvailabilityCache cache = createCache();
             new ChainSettings.Cache(TTL_NANOS, 2 * SECOND, true, 2),
             ControlSet.ON,
             Map.of());
-    return new AvailabilityCache(settings, environment, feeds, new Metrics(), 2);
+    return new AvailabilityCache(new AvailabilityTable(settings, environment.loop(), feeds, new LruEviction(2)), environment, new Metrics());
   }
 }

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 
 class ProtocolCodecTest {
   private static final SeatMap SOLD = SeatMap.createEmpty(600).withSold(599);
-  private static final Availability AVAILABILITY = new Availability(SOLD, 1, 2);
+  private static final Availability AVAILABILITY = new Availability(SOLD, 1, 2, 3);
   private static final FillToken TOKEN = new FillToken(3, -4);
   private static final List<Message> MESSAGES =
       List.of(

@@ -1,0 +1,133 @@
+package dev.marisol.services.availability;
+
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.cache.CacheEntry;
+import dev.marisol.controls.cache.CacheLookup;
+import dev.marisol.controls.cache.CacheStore;
+import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.protocol.StoreMessage.Sale;
+import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Placement;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+/**
+ * A bounded table of seat maps, kept fresh by the shards' change feeds. A row's age runs from its
+ * store read or from the latest poll that proves it current, whichever is later, on this process's
+ * monotonic clock.
+ */
+public final class AvailabilityTable implements CacheStore<Integer, Availability> {
+  /** The rest of the staleness bound is left for the way back to the rider. */
+  private static final double SERVABLE_SHARE = 0.95;
+
+  private final ChainSettings settings;
+  private final NanoClock clock;
+  private final ChangeFeeds feeds;
+  private final EvictionPolicy eviction;
+  private final long maxAgeNanos;
+  private final Int2ObjectOpenHashMap<CacheRow> rows = new Int2ObjectOpenHashMap<>();
+
+  public AvailabilityTable(ChainSettings settings, NanoClock clock, ChangeFeeds feeds, EvictionPolicy eviction) {
+    this.settings = settings;
+    this.clock = clock;
+    this.feeds = feeds;
+    this.eviction = eviction;
+    this.maxAgeNanos = (long) (SERVABLE_SHARE * settings.cache().maxStalenessNanos());
+    feeds.addListener(this::applySale);
+  }
+
+  /** Returns the value of {@code key}, expired or not, if it is fresh enough to be served. */
+  public @Nullable Availability findValue(int key) {
+    eviction.recordRead(key);
+    CacheRow row = rows.get(key);
+    if (row == null) {
+      return null;
+    }
+    long nowNanos = clock.nanoTime();
+    long ageNanos = nowNanos - findCurrentAtNanos(key, row);
+    if (ageNanos > maxAgeNanos) {
+      return null;
+    }
+    long version = row.feed.tryTrack(key, row) ? Math.max(row.version, row.feed.getVersion()) : row.version;
+    return new Availability(row.sold, ageNanos, version, row.expiryNanos - nowNanos);
+  }
+
+  /** Stores {@code value}, unless a more recent one exists. */
+  public void putValue(int key, Availability value) {
+    long nowNanos = clock.nanoTime();
+    CacheRow row =
+        new CacheRow(value.sold(), value.version(), nowNanos - value.ageNanos(), nowNanos + value.ttlNanos(), getFeed(key));
+    CacheRow existing = rows.get(key);
+    if (existing == null) {
+      addRow(key, row);
+    } else if (row.version >= existing.version && findCurrentAtNanos(key, row) >= findCurrentAtNanos(key, existing)) {
+      existing.copyFrom(row);
+    }
+  }
+
+  /** Returns whether a value of {@code key} that is stored now would be kept fresh. */
+  public boolean isFeedCurrent(int key) {
+    return !settings.cache().changeFeed() || getFeed(key).isCurrent(clock.nanoTime(), maxAgeNanos);
+  }
+
+  @Override
+  public CompletionStage<CacheLookup<Availability>> get(Integer key, RequestContext context) {
+    Availability value = findValue(key);
+    return completedFuture(CacheLookup.of(value == null ? null : value.toEntry()));
+  }
+
+  @Override
+  public void put(Integer key, CacheEntry<Availability> entry) {
+    putValue(key, Availability.of(entry));
+  }
+
+  /** Stores {@code keys} as having no seat sold, which the caller must know to be true. */
+  public void preload(int[] keys, long[] remainingTtlNanos) {
+    SeatMap empty = SeatMap.createEmpty(settings.inventory().seats());
+    long lifetimeNanos = Math.min(settings.cache().ttlNanos(), settings.cache().maxStalenessNanos());
+    for (int index = 0; index < keys.length; index++) {
+      int key = keys[index];
+      long ttlNanos = remainingTtlNanos[index];
+      long ageNanos = settings.cache().changeFeed() ? 0 : Math.max(0, lifetimeNanos - ttlNanos);
+      putValue(key, new Availability(empty, ageNanos, Math.max(0, getFeed(key).getVersion()), ttlNanos));
+    }
+  }
+
+  /** Returns the number of rows, expired ones included. */
+  public int countRows() {
+    return rows.size();
+  }
+
+  public void clear() {
+    rows.clear();
+    eviction.clear();
+  }
+
+  private void addRow(int key, CacheRow row) {
+    int evictedKey = eviction.addKey(key);
+    if (evictedKey != key) {
+      rows.remove(evictedKey);
+      rows.put(key, row);
+      // Replays now, while the sales since the row's version are few and still retained.
+      row.feed.tryTrack(key, row);
+    }
+  }
+
+  private void applySale(Sale sale) {
+    CacheRow row = rows.get(sale.key());
+    if (row != null) {
+      row.sold = row.sold.withSold(sale.seat());
+    }
+  }
+
+  private ChangeFeed getFeed(int key) {
+    return feeds.getFeed(Placement.getShard(key, settings.topology()));
+  }
+
+  private static long findCurrentAtNanos(int key, CacheRow row) {
+    return row.feed.tryTrack(key, row) ? Math.max(row.readAtNanos, row.feed.getCurrentAtNanos()) : row.readAtNanos;
+  }
+}

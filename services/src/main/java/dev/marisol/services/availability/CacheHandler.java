@@ -1,0 +1,42 @@
+package dev.marisol.services.availability;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.cache.LookAsideCache;
+import dev.marisol.controls.cache.StaleValueException;
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.RequestHandler;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+/** Answers {@link ReadAvailability} from a {@link LookAsideCache}. */
+public record CacheHandler(LookAsideCache<Integer, Availability> cache, EventLoop loop) implements RequestHandler {
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback rethrows on the event loop.
+  public void handle(Message request, RequestContext context, Responder responder) {
+    cache
+        .getAsync(((ReadAvailability) request).key(), context)
+        .handle(
+            (entry, failure) -> {
+              try {
+                responder.reply(failure == null ? Availability.of(entry) : toRefusal(failure));
+              } catch (RuntimeException | Error bug) {
+                // A future would swallow it, and it must end the process as it does elsewhere.
+                loop.execute(() -> { throw bug; });
+              }
+              return null;
+            });
+  }
+
+  private static Refusal toRefusal(Throwable failure) {
+    if (failure instanceof RefusalException refused) {
+      return refused.getRefusal();
+    }
+    if (failure instanceof ShedException) {
+      return failure instanceof StaleValueException ? Refusal.STALE : Refusal.SHED;
+    }
+    throw new IllegalStateException("availability lookup failed", failure);
+  }
+}

@@ -1,0 +1,15 @@
+package dev.marisol.services.availability;
+
+/** Chooses the keys that a bounded table keeps. */
+public interface EvictionPolicy {
+  /** What {@link #addKey} returns while there is room. No key is negative. */
+  int NO_KEY = -1;
+
+  /** Notes a read of {@code key}, which the table may or may not hold. */
+  void recordRead(int key);
+
+  /** Adds a key that the table lacks, and returns the key to evict, which may be {@code key}. */
+  int addKey(int key);
+
+  void clear();
+}

@@ -1,0 +1,106 @@
+package dev.marisol.services.booking;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.cache.BacklogSource;
+import dev.marisol.controls.cache.CacheEvent;
+import dev.marisol.controls.cache.Expiry;
+import dev.marisol.controls.cache.LookAsideCache;
+import dev.marisol.controls.cache.LookAsideCacheBuilder;
+import dev.marisol.controls.cache.PopularityEstimator;
+import dev.marisol.runtime.Environment;
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.RequestHandler;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.availability.AvailabilityTable;
+import dev.marisol.services.availability.CacheHandler;
+import dev.marisol.services.availability.ChangeFeeds;
+import dev.marisol.services.availability.LruEviction;
+import dev.marisol.services.call.Endpoint;
+import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Control;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.services.tier.Metric;
+import dev.marisol.services.tier.Metrics;
+import java.time.Duration;
+import java.util.List;
+/** A booking node's {@link LookAsideCache}, configured by the control set. */
+final class AvailabilityReader implements RequestHandler {
+  private final EventLoop loop;
+  private final AvailabilityTable fallback;
+  private final CacheHandler handler;
+
+  AvailabilityReader(
+      ChainSettings settings, Environment environment, Downstream downstream, ChangeFeeds feeds, QueueDelayLimit limit, Metrics metrics) {
+    ControlSet controls = settings.controls();
+    Topology topology = settings.topology();
+    loop = environment.loop();
+    // The booking tier as a whole holds no more than the cache tier that it stands in for.
+    long maxFallbackEntries = (long) settings.cache().maxEntries() * topology.cacheNodes() / topology.bookingNodes();
+    fallback = new AvailabilityTable(settings, loop, feeds, new LruEviction((int) Math.min(Integer.MAX_VALUE, maxFallbackEntries)));
+    List<BacklogSource> backlogs = downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
+    LookAsideCacheBuilder<Integer, Availability> builder =
+        LookAsideCache.builder(new RemoteCacheStore(topology, downstream, loop), new ShardLoader(downstream))
+            .scheduler(loop)
+            .random(environment.random())
+            .listener(event -> metrics.increment(toMetric(event)))
+            .ttlNanos(value -> settings.cache().ttlNanos())
+            .ageNanos(Availability::ageNanos)
+            .maxStaleness(Duration.ofNanos(settings.cache().maxStalenessNanos()))
+            .withoutStoreTimeout()
+            .loadTimeout(Duration.ofNanos(settings.riderTimeoutNanos()))
+            .queueDelayLimit(limit)
+            .backlog(key -> backlogs.get(Placement.getShard(key, topology)))
+            .coalescing(controls.has(Control.COALESCING))
+            .pacing(controls.has(Control.REFILL_PACING))
+            .expiry(chooseExpiry(controls))
+            .popularity(controls.has(Control.PRIORITY) ? new PopularityEstimator(1 + settings.inventory().countKeys() / topology.bookingNodes()) : null);
+    if (!controls.has(Control.REFILL_PACING) && !controls.has(Control.STALE_WHILE_REVALIDATE)) {
+      builder.ttlJitter(0);
+    }
+    if (controls.has(Control.FAILOVER)) {
+      builder.fallback(fallback);
+    }
+    handler = new CacheHandler(builder.build(), loop);
+  }
+
+  @Override
+  public void handle(Message request, RequestContext context, Responder responder) {
+    long receivedNanos = loop.nanoTime();
+    // The gateway adds its whole round trip, which includes the time spent here.
+    handler.handle(
+        request,
+        context,
+        reply -> responder.reply(reply instanceof Availability value ? value.plusAge(receivedNanos - loop.nanoTime()) : reply));
+  }
+
+  private static Expiry chooseExpiry(ControlSet controls) {
+    if (controls.has(Control.STALE_WHILE_REVALIDATE)) {
+      return Expiry.STALE_WHILE_REVALIDATE;
+    }
+    return controls.has(Control.DEFERRED_EXPIRY) ? Expiry.DEFERRED : Expiry.STRICT;
+  }
+
+  private static BacklogSource toBacklogSource(ShardClient shard) {
+    return () -> {
+      Endpoint leader = shard.findLeader();
+      return leader == null ? 0 : leader.getBacklogNanos();
+    };
+  }
+
+  private static Metric toMetric(CacheEvent event) {
+    return switch (event) {
+      case HIT -> Metric.READ_HITS;
+      case MISS -> Metric.READ_MISSES;
+      case COALESCED -> Metric.READS_COALESCED;
+      case EXPIRY_DEFERRED -> Metric.EXPIRIES_DEFERRED;
+      case LOAD_PACED -> Metric.FILLS_PACED;
+      case STORE_FAILED -> Metric.FAILOVERS;
+    };
+  }
+}

@@ -1,0 +1,158 @@
+package dev.marisol.services.booking;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.cache.CacheEntry;
+import dev.marisol.controls.cache.CacheLookup;
+import dev.marisol.controls.cache.CacheStore;
+import dev.marisol.controls.routing.Health;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.protocol.CacheMessage.Fill;
+import dev.marisol.services.protocol.CacheMessage.FillToken;
+import dev.marisol.services.protocol.CacheMessage.Get;
+import dev.marisol.services.protocol.CacheMessage.Miss;
+import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Topology;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+/** The cache tier, as a booking node's {@link CacheStore}. */
+final class RemoteCacheStore implements CacheStore<Integer, Availability> {
+  /** See journal/failover.md. */
+  private static final long BRIEF_SILENCE_NANOS = MILLISECONDS.toNanos(150);
+
+  /** NTP slews a clock by at most 500 parts per million, so two differ by at most a thousandth. */
+  private static final long CLOCK_DRIFT_DIVISOR = 1000;
+
+  /** A cache node's clock showed at least the time in {@code token} at {@code receivedAtNanos}. */
+  private record ClockReading(FillToken token, long receivedAtNanos) {
+    /** Returns a token that is no later on that clock than {@code localNanos} is on this node's. */
+    FillToken createToken(long localNanos) {
+      long offsetNanos = localNanos - receivedAtNanos;
+      return new FillToken(
+          token.incarnation(), token.issuedAtNanos() + offsetNanos - Math.abs(offsetNanos) / CLOCK_DRIFT_DIVISOR);
+    }
+  }
+
+  private final Topology topology;
+  private final Downstream downstream;
+  private final NanoClock clock;
+  private final @Nullable ClockReading[] readings;
+
+  /** By cache node and shard, whether the latest reply showed that the node lacks that feed. */
+  private final BitSet staleFeeds = new BitSet();
+
+  RemoteCacheStore(Topology topology, Downstream downstream, NanoClock clock) {
+    this.topology = topology;
+    this.downstream = downstream;
+    this.clock = clock;
+    this.readings = new ClockReading[topology.cacheNodes()];
+  }
+
+  @Override
+  public CompletionStage<CacheLookup<Availability>> get(Integer key, RequestContext context) {
+    CacheClient cache = downstream.getCache(key);
+    return switch (cache.getHealth()) {
+      case HEALTHY ->
+          cache.getEndpoint().hasHeadroom(context)
+              ? new PendingGet(key, context).send().promptResult
+              : completedFuture(new CacheLookup.Unavailable<>());
+      case SUSPECT -> completedFuture(new PendingGet(key, context).describeSilence());
+      case DOWN -> completedFuture(new CacheLookup.Unavailable<>());
+    };
+  }
+
+  @Override
+  public void put(Integer key, CacheEntry<Availability> entry) {
+    ClockReading reading = readings[Placement.getCacheNode(key, topology)];
+    if (reading != null) {
+      FillToken token = reading.createToken(clock.nanoTime() - entry.ageNanos());
+      Availability value = entry.value();
+      downstream
+          .getCache(key)
+          .getEndpoint()
+          .send(new Fill(key, token, value.sold(), value.version(), entry.ageNanos() + entry.ttlNanos()));
+    }
+  }
+
+  @Override
+  public boolean isAvailable(Integer key) {
+    CacheClient cache = downstream.getCache(key);
+    return cache.getHealth() == Health.HEALTHY
+        && !cache.getEndpoint().hasBacklog()
+        && !staleFeeds.get(getFeedIndex(key));
+  }
+
+  private int getFeedIndex(int key) {
+    return Placement.getCacheNode(key, topology) * topology.storeShards() + Placement.getShard(key, topology);
+  }
+
+  private CacheLookup<Availability> recordMiss(int key, Miss miss) {
+    readings[Placement.getCacheNode(key, topology)] = new ClockReading(miss.token(), clock.nanoTime());
+    staleFeeds.set(getFeedIndex(key), !miss.feedCurrent());
+    return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry());
+  }
+
+  private final class PendingGet implements ReplyHandler {
+    private final int key;
+    private final RequestContext context;
+
+    /** Completes with the reply, or as soon as the node goes silent. */
+    private final CompletableFuture<CacheLookup<Availability>> promptResult = new CompletableFuture<>();
+
+    /** After a silence, completes with the first reply to the original or the repeated call. */
+    private @Nullable CompletableFuture<CacheLookup<Availability>> lateResult;
+
+    PendingGet(int key, RequestContext context) {
+      this.key = key;
+      this.context = context;
+    }
+
+    PendingGet send() {
+      downstream.getCache(key).call(new Get(key), context, Deadline.NEVER, this);
+      return this;
+    }
+
+    CacheLookup<Availability> describeSilence() {
+      long silenceNanos = downstream.getCache(key).getEndpoint().getSilenceNanos();
+      return new CacheLookup.Unavailable<>(this::retry, silenceNanos < BRIEF_SILENCE_NANOS);
+    }
+
+    @Override
+    public void onReply(Message reply) {
+      if (reply instanceof Availability hit) {
+        complete(new CacheLookup.Hit<>(hit.toEntry()));
+      } else {
+        complete(reply instanceof Miss miss ? recordMiss(key, miss) : new CacheLookup.Unavailable<>());
+      }
+    }
+
+    @Override
+    public void onFailure(CallFailure failure) {
+      complete(new CacheLookup.Unavailable<>());
+    }
+
+    @Override
+    public void onEndpointSilent() {
+      promptResult.complete(describeSilence());
+    }
+
+    private CompletionStage<CacheLookup<Availability>> retry() {
+      CompletableFuture<CacheLookup<Availability>> result = new CompletableFuture<>();
+      lateResult = result;
+      send();
+      return result;
+    }
+
+    private void complete(CacheLookup<Availability> lookup) {
+      (lateResult == null ? promptResult : lateResult).complete(lookup);
+    }
+  }
+}

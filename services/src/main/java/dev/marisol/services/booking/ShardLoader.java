@@ -1,0 +1,28 @@
+package dev.marisol.services.booking;
+
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.cache.CacheLoader;
+import dev.marisol.controls.routing.Health;
+import dev.marisol.services.availability.RefusalException;
+import dev.marisol.services.call.Destination;
+import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+/** Loads a key with one query to its shard. */
+record ShardLoader(Downstream downstream) implements CacheLoader<Integer, Availability> {
+  @Override
+  public CompletionStage<Availability> load(Integer key, RequestContext context) {
+    CompletableFuture<Availability> load = new CompletableFuture<>();
+    boolean isBackground = context.priority().equals(Priority.BACKGROUND);
+    Destination shard = isBackground ? downstream.getShardOnce(key) : downstream.getShard(key);
+    if (isBackground && shard.getHealth() != Health.HEALTHY) {
+      RefusalException.completeLoad(load, Refusal.NOT_FORWARDED);
+    } else {
+      shard.call(new ReadAvailability(key), context, reply -> RefusalException.completeLoad(load, reply));
+    }
+    return load;
+  }
+}
