@@ -81,7 +81,10 @@ public final class NodeFigures {
     figures.put(Figure.HIT_RATIO, samples.getHitRatio(interval));
     figures.put(Figure.FILL_RATE, samples.getRate(Tier.CACHE, SampledMetric.CACHE_FILLS, interval));
     figures.put(
-        Figure.FEED_POLL_RATE, Arrays.stream(Tier.values()).mapToDouble(tier -> samples.getRate(tier, SampledMetric.FEED_POLLS, interval)).sum());
+        Figure.FEED_POLL_RATE,
+        Arrays.stream(Tier.values())
+            .mapToDouble(tier -> samples.getRate(tier, SampledMetric.FEED_POLLS, interval))
+            .sum());
     if (!emptiedCaches.isEmpty()) {
       figures.put(Figure.EMPTIED_CACHE_MISS_RATIO, samples.getMissRatio(emptiedCaches, interval));
       long entryCount =

@@ -4,7 +4,6 @@ import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.SaturationQueue;
-import dev.marisol.controls.cache.PopularityEstimator;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.peers.PeerPreset;
 import dev.marisol.peers.PeerPresets;
@@ -15,7 +14,6 @@ import dev.marisol.services.booking.BookingControls;
 import dev.marisol.services.booking.BookingService;
 import dev.marisol.services.cache.CacheService;
 import dev.marisol.services.call.CallStacks;
-import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.gateway.GatewayService;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
@@ -95,7 +93,8 @@ public final class NodeAssembly {
         switch (tier) {
           case GATEWAY -> new GatewayService(settings, environment, stage, createGatewayControls());
           case BOOKING ->
-              new BookingService(settings, nodeIndex, environment, stage, metrics, createBookingControls());
+              new BookingService(
+                  settings, nodeIndex, environment, stage, metrics, createBookingControls());
           case CACHE -> new CacheService(settings, nodeIndex, environment, stage, metrics);
           case STORE -> new StoreService(settings, nodeIndex, environment, stage, metrics);
         };
@@ -170,11 +169,15 @@ public final class NodeAssembly {
   }
 
   private BookingControls createBookingControls() {
-    return new BookingControls(createCallStacks(), pool, limit, shard -> peer == null ? AdmissionPolicy.UNLIMITED : peer.createShardPolicy(shard.getShard())); }
+    return new BookingControls(
+        createCallStacks(),
+        pool,
+        limit,
+        shard ->
+            peer == null ? AdmissionPolicy.UNLIMITED : peer.createShardPolicy(shard.getShard()));
+  }
 
   private CallStacks createCallStacks() {
     return new CallStacks(settings, tier, environment, limit, deadlines, pool, metrics);
   }
-
-  
 }

@@ -9,6 +9,7 @@ import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
+
 /**
  * Serves an {@link AvailabilityTable} to other processes. A fill is dated by a token on this
  * process's clock, so the time that it spends on the way counts toward its age.
@@ -43,7 +44,9 @@ public final class AvailabilityCache {
     if (fill.token().incarnation() == incarnation) {
       metrics.increment(Metric.CACHE_FILLS);
       long ageNanos = Math.max(0, clock.nanoTime() - fill.token().issuedAtNanos());
-      table.putValue(fill.key(), new Availability(fill.sold(), ageNanos, fill.version(), fill.ttlNanos() - ageNanos));
+      table.putValue(
+          fill.key(),
+          new Availability(fill.sold(), ageNanos, fill.version(), fill.ttlNanos() - ageNanos));
     }
   }
 }

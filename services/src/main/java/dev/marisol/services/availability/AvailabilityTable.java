@@ -1,5 +1,7 @@
 package dev.marisol.services.availability;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheEntry;
@@ -13,7 +15,7 @@ import dev.marisol.services.settings.Placement;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * A bounded table of seat maps, kept fresh by the shards' change feeds. A row's age runs from its
  * store read or from the latest poll that proves it current, whichever is later, on this process's
@@ -30,7 +32,8 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
   private final long maxAgeNanos;
   private final Int2ObjectOpenHashMap<CacheRow> rows = new Int2ObjectOpenHashMap<>();
 
-  public AvailabilityTable(ChainSettings settings, NanoClock clock, ChangeFeeds feeds, EvictionPolicy eviction) {
+  public AvailabilityTable(
+      ChainSettings settings, NanoClock clock, ChangeFeeds feeds, EvictionPolicy eviction) {
     this.settings = settings;
     this.clock = clock;
     this.feeds = feeds;
@@ -51,7 +54,8 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
     if (ageNanos > maxAgeNanos) {
       return null;
     }
-    long version = row.feed.tryTrack(key, row) ? Math.max(row.version, row.feed.getVersion()) : row.version;
+    long version =
+        row.feed.tryTrack(key, row) ? Math.max(row.version, row.feed.getVersion()) : row.version;
     return new Availability(row.sold, ageNanos, version, row.expiryNanos - nowNanos);
   }
 
@@ -59,11 +63,17 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
   public void putValue(int key, Availability value) {
     long nowNanos = clock.nanoTime();
     CacheRow row =
-        new CacheRow(value.sold(), value.version(), nowNanos - value.ageNanos(), nowNanos + value.ttlNanos(), getFeed(key));
+        new CacheRow(
+            value.sold(),
+            value.version(),
+            nowNanos - value.ageNanos(),
+            nowNanos + value.ttlNanos(),
+            getFeed(key));
     CacheRow existing = rows.get(key);
     if (existing == null) {
       addRow(key, row);
-    } else if (row.version >= existing.version && findCurrentAtNanos(key, row) >= findCurrentAtNanos(key, existing)) {
+    } else if (row.version >= existing.version
+        && findCurrentAtNanos(key, row) >= findCurrentAtNanos(key, existing)) {
       existing.copyFrom(row);
     }
   }
@@ -87,12 +97,14 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
   /** Stores {@code keys} as having no seat sold, which the caller must know to be true. */
   public void preload(int[] keys, long[] remainingTtlNanos) {
     SeatMap empty = SeatMap.createEmpty(settings.inventory().seats());
-    long lifetimeNanos = Math.min(settings.cache().ttlNanos(), settings.cache().maxStalenessNanos());
+    long lifetimeNanos =
+        Math.min(settings.cache().ttlNanos(), settings.cache().maxStalenessNanos());
     for (int index = 0; index < keys.length; index++) {
       int key = keys[index];
       long ttlNanos = remainingTtlNanos[index];
       long ageNanos = settings.cache().changeFeed() ? 0 : Math.max(0, lifetimeNanos - ttlNanos);
-      putValue(key, new Availability(empty, ageNanos, Math.max(0, getFeed(key).getVersion()), ttlNanos));
+      putValue(
+          key, new Availability(empty, ageNanos, Math.max(0, getFeed(key).getVersion()), ttlNanos));
     }
   }
 
@@ -128,6 +140,8 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
   }
 
   private static long findCurrentAtNanos(int key, CacheRow row) {
-    return row.feed.tryTrack(key, row) ? Math.max(row.readAtNanos, row.feed.getCurrentAtNanos()) : row.readAtNanos;
+    return row.feed.tryTrack(key, row)
+        ? Math.max(row.readAtNanos, row.feed.getCurrentAtNanos())
+        : row.readAtNanos;
   }
 }

@@ -11,8 +11,10 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+
 /** Answers {@link ReadAvailability} from a {@link LookAsideCache}. */
-public record CacheHandler(LookAsideCache<Integer, Availability> cache, EventLoop loop) implements RequestHandler {
+public record CacheHandler(LookAsideCache<Integer, Availability> cache, EventLoop loop)
+    implements RequestHandler {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The callback rethrows on the event loop.
   public void handle(Message request, RequestContext context, Responder responder) {
@@ -24,7 +26,10 @@ public record CacheHandler(LookAsideCache<Integer, Availability> cache, EventLoo
                 responder.reply(failure == null ? Availability.of(entry) : toRefusal(failure));
               } catch (RuntimeException | Error bug) {
                 // A future would swallow it, and it must end the process as it does elsewhere.
-                loop.execute(() -> { throw bug; });
+                loop.execute(
+                    () -> {
+                      throw bug;
+                    });
               }
               return null;
             });

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** One node's position in one shard's sales: its version, its freshness and the recent sales. */
 final class ChangeFeed {
   /** Bounds the scan that brings one entry up to date. */
@@ -110,7 +111,8 @@ final class ChangeFeed {
   }
 
   private boolean hasSalesSince(long fromVersion, int maxSaleCount) {
-    return version != PollChanges.LATEST && fromVersion >= Math.max(epochVersion, version - maxSaleCount);
+    return version != PollChanges.LATEST
+        && fromVersion >= Math.max(epochVersion, version - maxSaleCount);
   }
 
   private int getSlot(long saleVersion) {

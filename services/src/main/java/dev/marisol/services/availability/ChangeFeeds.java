@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+
 /** A node's copy of every shard's change feed, which all its caches share. */
 public final class ChangeFeeds {
   private final ChangeFeed[] feeds;

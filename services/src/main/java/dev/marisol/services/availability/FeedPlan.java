@@ -1,12 +1,14 @@
 package dev.marisol.services.availability;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /**
  * Which nodes poll the store, and how often one node polls. With a 2 s staleness bound a shard gets
  * 16 polls a second, and at most 107 while feeds lag, at any size. See journal/feed-relays.md.
@@ -15,7 +17,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param intervalNanos the time between polls while every feed is on time
  * @param lagIntervalNanos the time between polls otherwise
  * @param maxLagNanos the age that a feed on time does not exceed
- * @param directIntervalNanos the time between the chances of a node that is no relay to poll the store
+ * @param directIntervalNanos the time between the chances of a node that is no relay to poll the
+ *     store
  */
 record FeedPlan(
     boolean isRelay,
@@ -39,7 +42,9 @@ record FeedPlan(
     long intervalNanos =
         isRelay
             ? relayIntervalNanos
-            : Math.min(2 * relayIntervalNanos, Math.max(relayIntervalNanos, INTERVAL_NANOS_PER_NODE * tierSize));
+            : Math.min(
+                2 * relayIntervalNanos,
+                Math.max(relayIntervalNanos, INTERVAL_NANOS_PER_NODE * tierSize));
     long lagIntervalNanos = relayIntervalNanos / 2;
     return new FeedPlan(
         isRelay,

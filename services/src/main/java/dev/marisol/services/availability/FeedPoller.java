@@ -1,8 +1,7 @@
 package dev.marisol.services.availability;
 
-import dev.marisol.controls.admission.QueueDelayLimit;
-import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -11,6 +10,7 @@ import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcClient;
+import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
@@ -21,10 +21,11 @@ import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.util.List;
 import java.util.random.RandomGenerator;
+
 /**
- * Keeps a node's {@link ChangeFeeds} current, at a rate that load does not change. A relay polls the
- * shards' leaders, and any other node polls a relay. While a feed lags, the node tries the relays in
- * turn, and the store as often as the {@link FeedPlan} allows.
+ * Keeps a node's {@link ChangeFeeds} current, at a rate that load does not change. A relay polls
+ * the shards' leaders, and any other node polls a relay. While a feed lags, the node tries the
+ * relays in turn, and the store as often as the {@link FeedPlan} allows.
  */
 public final class FeedPoller {
   private final EventLoop loop;
@@ -39,10 +40,13 @@ public final class FeedPoller {
   private boolean isRelayUnanswered;
   private int relayIndex;
   private long directDueNanos;
-  
 
   public FeedPoller(
-      ChainSettings settings, int nodeIndex, Environment environment, List<ShardClient> shards, Metrics metrics) {
+      ChainSettings settings,
+      int nodeIndex,
+      Environment environment,
+      List<ShardClient> shards,
+      Metrics metrics) {
     this.loop = environment.loop();
     this.random = environment.random();
     this.metrics = metrics;
@@ -50,21 +54,32 @@ public final class FeedPoller {
     this.plan = FeedPlan.of(settings.topology(), nodeIndex, settings.cache().maxStalenessNanos());
     this.feeds = new ChangeFeeds(shards.size(), plan.isRelay());
     this.shards = shards;
-    this.relays = plan.otherRelays().stream().map(relay -> new RpcClient(environment, relay)).toList();
+    this.relays =
+        plan.otherRelays().stream().map(relay -> new RpcClient(environment, relay)).toList();
     this.isShardUnanswered = new boolean[shards.size()];
   }
 
   /** Creates the poller of a node that has no other use for the store. */
-public FeedPoller(ChainSettings settings, int nodeIndex, Environment environment, Metrics metrics) {
-this(settings, nodeIndex, environment, ShardClient.createAll(settings.topology(), settings.topology().getTier(nodeIndex), new EndpointFactory(environment, QueueDelayLimit.DEFAULT, metrics, null)), metrics); }
+  public FeedPoller(
+      ChainSettings settings, int nodeIndex, Environment environment, Metrics metrics) {
+    this(
+        settings,
+        nodeIndex,
+        environment,
+        ShardClient.createAll(
+            settings.topology(),
+            settings.topology().getTier(nodeIndex),
+            new EndpointFactory(environment, QueueDelayLimit.DEFAULT, metrics, null)),
+        metrics);
+  }
 
-public ChangeFeeds getFeeds() {
+  public ChangeFeeds getFeeds() {
     return feeds;
   }
 
   /** Starts polling, unless the scenario has no change feed. */
   public void start() {
-    if (settings.changeFeed() ) {
+    if (settings.changeFeed()) {
       directDueNanos = loop.nanoTime() + random.nextLong(plan.directIntervalNanos());
       pollSources();
     }
@@ -79,7 +94,10 @@ public ChangeFeeds getFeeds() {
     boolean isDirectDue = nowNanos >= directDueNanos;
     if (isDirectDue) {
       // An unused chance lapses, or a whole tier would poll at the first moment of a lag.
-      directDueNanos = nowNanos + plan.directIntervalNanos() - (nowNanos - directDueNanos) % plan.directIntervalNanos();
+      directDueNanos =
+          nowNanos
+              + plan.directIntervalNanos()
+              - (nowNanos - directDueNanos) % plan.directIntervalNanos();
     }
     boolean isLagging = false;
     for (int shard = 0; shard < shards.size(); shard++) {
@@ -97,7 +115,8 @@ public ChangeFeeds getFeeds() {
     if (shouldFailOver || !plan.isRelay()) {
       pollRelay();
     }
-    loop.schedule(shouldFailOver ? plan.lagIntervalNanos() : plan.intervalNanos(), this::pollSources);
+    loop.schedule(
+        shouldFailOver ? plan.lagIntervalNanos() : plan.intervalNanos(), this::pollSources);
   }
 
   private void pollRelay() {
@@ -138,7 +157,9 @@ public ChangeFeeds getFeeds() {
         });
   }
 
-  /** A reply proves something for as long as the staleness bound. The next poll repairs a failure. */
+  /**
+   * A reply proves something for as long as the staleness bound. The next poll repairs a failure.
+   */
   private void sendPoll(Caller source, Message poll, Responder onReply) {
     source.call(
         poll,

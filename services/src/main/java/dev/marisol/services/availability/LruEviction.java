@@ -1,6 +1,7 @@
 package dev.marisol.services.availability;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+
 /** Evicts the least recently used key. */
 public final class LruEviction implements EvictionPolicy {
   private final IntLinkedOpenHashSet keys = new IntLinkedOpenHashSet();

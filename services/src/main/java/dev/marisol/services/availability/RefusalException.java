@@ -4,6 +4,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import java.util.concurrent.CompletableFuture;
+
 /** Carries a {@link Refusal} from a loader through the library's cache to the reply. */
 public final class RefusalException extends RuntimeException {
   private static final long serialVersionUID = 1;

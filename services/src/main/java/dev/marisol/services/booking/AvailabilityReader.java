@@ -29,6 +29,7 @@ import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.time.Duration;
 import java.util.List;
+
 /** A booking node's {@link LookAsideCache}, configured by the control set. */
 final class AvailabilityReader implements RequestHandler {
   private final EventLoop loop;
@@ -36,16 +37,29 @@ final class AvailabilityReader implements RequestHandler {
   private final CacheHandler handler;
 
   AvailabilityReader(
-      ChainSettings settings, Environment environment, Downstream downstream, ChangeFeeds feeds, QueueDelayLimit limit, Metrics metrics) {
+      ChainSettings settings,
+      Environment environment,
+      Downstream downstream,
+      ChangeFeeds feeds,
+      QueueDelayLimit limit,
+      Metrics metrics) {
     ControlSet controls = settings.controls();
     Topology topology = settings.topology();
     loop = environment.loop();
     // The booking tier as a whole holds no more than the cache tier that it stands in for.
-    long maxFallbackEntries = (long) settings.cache().maxEntries() * topology.cacheNodes() / topology.bookingNodes();
-    fallback = new AvailabilityTable(settings, loop, feeds, new LruEviction((int) Math.min(Integer.MAX_VALUE, maxFallbackEntries)));
-    List<BacklogSource> backlogs = downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
+    long maxFallbackEntries =
+        (long) settings.cache().maxEntries() * topology.cacheNodes() / topology.bookingNodes();
+    fallback =
+        new AvailabilityTable(
+            settings,
+            loop,
+            feeds,
+            new LruEviction((int) Math.min(Integer.MAX_VALUE, maxFallbackEntries)));
+    List<BacklogSource> backlogs =
+        downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
     LookAsideCacheBuilder<Integer, Availability> builder =
-        LookAsideCache.builder(new RemoteCacheStore(topology, downstream, loop), new ShardLoader(downstream))
+        LookAsideCache.builder(
+                new RemoteCacheStore(topology, downstream, loop), new ShardLoader(downstream))
             .scheduler(loop)
             .random(environment.random())
             .listener(event -> metrics.increment(toMetric(event)))
@@ -59,7 +73,11 @@ final class AvailabilityReader implements RequestHandler {
             .coalescing(controls.has(Control.COALESCING))
             .pacing(controls.has(Control.REFILL_PACING))
             .expiry(chooseExpiry(controls))
-            .popularity(controls.has(Control.PRIORITY) ? new PopularityEstimator(1 + settings.inventory().countKeys() / topology.bookingNodes()) : null);
+            .popularity(
+                controls.has(Control.PRIORITY)
+                    ? new PopularityEstimator(
+                        1 + settings.inventory().countKeys() / topology.bookingNodes())
+                    : null);
     if (!controls.has(Control.REFILL_PACING) && !controls.has(Control.STALE_WHILE_REVALIDATE)) {
       builder.ttlJitter(0);
     }
@@ -76,7 +94,11 @@ final class AvailabilityReader implements RequestHandler {
     handler.handle(
         request,
         context,
-        reply -> responder.reply(reply instanceof Availability value ? value.plusAge(receivedNanos - loop.nanoTime()) : reply));
+        reply ->
+            responder.reply(
+                reply instanceof Availability value
+                    ? value.plusAge(receivedNanos - loop.nanoTime())
+                    : reply));
   }
 
   private static Expiry chooseExpiry(ControlSet controls) {

@@ -7,11 +7,10 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.FeedPoller;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
-import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
@@ -20,45 +19,55 @@ import dev.marisol.services.tier.StagedHandler;
 
 /** The middle tier: reads availability through the cache, and passes bookings to their shard. */
 public final class BookingService implements Service {
-  
 
-  private final Downstream downstream; private final FeedPoller poller;
+  private final Downstream downstream;
+  private final FeedPoller poller;
   private final AvailabilityReader reader;
   private final RequestHandler riderHandler;
 
   public BookingService(
       ChainSettings settings,
-      int nodeIndex, Environment environment,
+      int nodeIndex,
+      Environment environment,
       ServiceStage stage,
       Metrics metrics,
       BookingControls controls) {
-    EventLoop loop = environment.loop(); 
+    EventLoop loop = environment.loop();
 
     this.downstream = new Downstream(settings.topology(), loop, controls);
-    this.poller = new FeedPoller(settings, nodeIndex, environment, downstream.getShardClients(), metrics);
-this.reader = new AvailabilityReader(settings, environment, downstream, poller.getFeeds(), controls.limit(), metrics);
+    this.poller =
+        new FeedPoller(settings, nodeIndex, environment, downstream.getShardClients(), metrics);
+    this.reader =
+        new AvailabilityReader(
+            settings, environment, downstream, poller.getFeeds(), controls.limit(), metrics);
     this.riderHandler =
         controls
             .calls()
             .wrapHandler(controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
-
   }
 
   @Override
   public void start() {
-    downstream.start(); poller.start();
+    downstream.start();
+    poller.start();
   }
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof RiderRequest) {
-riderHandler.handle(request, context, responder);
-    } else if (request instanceof PollRelay poll) { responder.reply(poller.answerPoll(poll)); } else { responder.reply(Refusal.UNAVAILABLE);
+      riderHandler.handle(request, context, responder);
+    } else if (request instanceof PollRelay poll) {
+      responder.reply(poller.answerPoll(poll));
+    } else {
+      responder.reply(Refusal.UNAVAILABLE);
     }
   }
 
   private void executeRequest(Message request, RequestContext context, Responder responder) {
-    if (request instanceof ReadAvailability) { reader.handle(request, context, responder); } else {
-downstream.getShard(((RiderRequest) request).key()).call(request, context, responder); }
+    if (request instanceof ReadAvailability) {
+      reader.handle(request, context, responder);
+    } else {
+      downstream.getShard(((RiderRequest) request).key()).call(request, context, responder);
+    }
   }
 }

@@ -24,7 +24,6 @@ final class Downstream {
   private final List<Destination> retryingShards = new ArrayList<>();
   private final List<Destination> singleAttemptShards = new ArrayList<>();
   private final @Nullable CacheClient[] caches;
-  
 
   Downstream(Topology topology, EventLoop loop, BookingControls controls) {
     this.topology = topology;
@@ -39,7 +38,6 @@ final class Downstream {
     this.cacheOutliers =
         calls.getEndpoints().createOutlierDetector(topology.cacheNodes(), /* messageCount= */ 1);
     this.caches = new CacheClient[topology.cacheNodes()];
-    
   }
 
   void start() {
@@ -82,5 +80,7 @@ final class Downstream {
     return cache;
   }
 
-  List<ShardClient> getShardClients() { return shards; }
+  List<ShardClient> getShardClients() {
+    return shards;
+  }
 }

@@ -1,5 +1,8 @@
 package dev.marisol.services.booking;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
@@ -21,8 +24,7 @@ import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /** The cache tier, as a booking node's {@link CacheStore}. */
 final class RemoteCacheStore implements CacheStore<Integer, Availability> {
   /** See journal/failover.md. */
@@ -37,7 +39,8 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
     FillToken createToken(long localNanos) {
       long offsetNanos = localNanos - receivedAtNanos;
       return new FillToken(
-          token.incarnation(), token.issuedAtNanos() + offsetNanos - Math.abs(offsetNanos) / CLOCK_DRIFT_DIVISOR);
+          token.incarnation(),
+          token.issuedAtNanos() + offsetNanos - Math.abs(offsetNanos) / CLOCK_DRIFT_DIVISOR);
     }
   }
 
@@ -78,7 +81,9 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
       downstream
           .getCache(key)
           .getEndpoint()
-          .send(new Fill(key, token, value.sold(), value.version(), entry.ageNanos() + entry.ttlNanos()));
+          .send(
+              new Fill(
+                  key, token, value.sold(), value.version(), entry.ageNanos() + entry.ttlNanos()));
     }
   }
 
@@ -91,11 +96,13 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
   }
 
   private int getFeedIndex(int key) {
-    return Placement.getCacheNode(key, topology) * topology.storeShards() + Placement.getShard(key, topology);
+    return Placement.getCacheNode(key, topology) * topology.storeShards()
+        + Placement.getShard(key, topology);
   }
 
   private CacheLookup<Availability> recordMiss(int key, Miss miss) {
-    readings[Placement.getCacheNode(key, topology)] = new ClockReading(miss.token(), clock.nanoTime());
+    readings[Placement.getCacheNode(key, topology)] =
+        new ClockReading(miss.token(), clock.nanoTime());
     staleFeeds.set(getFeedIndex(key), !miss.feedCurrent());
     return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry());
   }
@@ -105,7 +112,8 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
     private final RequestContext context;
 
     /** Completes with the reply, or as soon as the node goes silent. */
-    private final CompletableFuture<CacheLookup<Availability>> promptResult = new CompletableFuture<>();
+    private final CompletableFuture<CacheLookup<Availability>> promptResult =
+        new CompletableFuture<>();
 
     /** After a silence, completes with the first reply to the original or the repeated call. */
     private @Nullable CompletableFuture<CacheLookup<Availability>> lateResult;
@@ -130,7 +138,8 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
       if (reply instanceof Availability hit) {
         complete(new CacheLookup.Hit<>(hit.toEntry()));
       } else {
-        complete(reply instanceof Miss miss ? recordMiss(key, miss) : new CacheLookup.Unavailable<>());
+        complete(
+            reply instanceof Miss miss ? recordMiss(key, miss) : new CacheLookup.Unavailable<>());
       }
     }
 

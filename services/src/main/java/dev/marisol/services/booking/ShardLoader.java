@@ -11,6 +11,7 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+
 /** Loads a key with one query to its shard. */
 record ShardLoader(Downstream downstream) implements CacheLoader<Integer, Availability> {
   @Override
@@ -21,7 +22,8 @@ record ShardLoader(Downstream downstream) implements CacheLoader<Integer, Availa
     if (isBackground && shard.getHealth() != Health.HEALTHY) {
       RefusalException.completeLoad(load, Refusal.NOT_FORWARDED);
     } else {
-      shard.call(new ReadAvailability(key), context, reply -> RefusalException.completeLoad(load, reply));
+      shard.call(
+          new ReadAvailability(key), context, reply -> RefusalException.completeLoad(load, reply));
     }
     return load;
   }

@@ -1,41 +1,45 @@
 package dev.marisol.services.cache;
 
-import dev.marisol.services.availability.AvailabilityTable;
-import dev.marisol.services.availability.LruEviction;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.AvailabilityCache;
+import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.availability.FeedPoller;
-import dev.marisol.services.call.EndpointFactory;
-import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.availability.LruEviction;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
-import java.util.List;
 
 /** A node of the look-aside availability cache. Lookups pass its stage; fills do not. */
 public final class CacheService implements Service {
-  private final AvailabilityTable table; private final AvailabilityCache cache;
+  private final AvailabilityTable table;
+  private final AvailabilityCache cache;
   private final FeedPoller poller;
   private final RequestHandler lookupHandler;
 
   public CacheService(
-
-      ChainSettings settings, int nodeIndex, Environment environment, ServiceStage stage, Metrics metrics) {
+      ChainSettings settings,
+      int nodeIndex,
+      Environment environment,
+      ServiceStage stage,
+      Metrics metrics) {
     poller = new FeedPoller(settings, nodeIndex, environment, metrics);
-table = new AvailabilityTable(settings, environment.loop(), poller.getFeeds(), new LruEviction(settings.cache().maxEntries()));
-cache = new AvailabilityCache(table, environment, metrics);
+    table =
+        new AvailabilityTable(
+            settings,
+            environment.loop(),
+            poller.getFeeds(),
+            new LruEviction(settings.cache().maxEntries()));
+    cache = new AvailabilityCache(table, environment, metrics);
 
     lookupHandler =
         new StagedHandler(
@@ -43,7 +47,8 @@ cache = new AvailabilityCache(table, environment, metrics);
             (request, context, responder) -> responder.reply(cache.get(((Get) request).key())));
   }
 
-  public AvailabilityTable getCache() { return table;
+  public AvailabilityTable getCache() {
+    return table;
   }
 
   @Override
@@ -56,7 +61,10 @@ cache = new AvailabilityCache(table, environment, metrics);
     if (request instanceof Get) {
       lookupHandler.handle(request, context, responder);
     } else if (request instanceof Fill fill) {
-      cache.fill(fill); } else if (request instanceof PollRelay poll) { responder.reply(poller.answerPoll(poll)); } else {
+      cache.fill(fill);
+    } else if (request instanceof PollRelay poll) {
+      responder.reply(poller.answerPoll(poll));
+    } else {
       responder.reply(Refusal.UNAVAILABLE);
     }
   }

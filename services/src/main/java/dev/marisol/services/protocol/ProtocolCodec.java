@@ -113,9 +113,27 @@ public final class ProtocolCodec implements MessageCodec {
         (message, output) -> output.writeLong(message.version()),
         input -> new PollChanges(input.readLong())),
     new Format<>(Changes.class, ProtocolCodec::writeChanges, ProtocolCodec::readChanges),
-new Format<>(PollRelay.class, (message, output) -> writeByShard(message.versions(), output, output::writeLong), input -> new PollRelay(readByShard(input, input::readLong))),
-new Format<>(RelayedChanges.class, (message, output) -> writeByShard(message.shards(), output, relayed -> writeChanges(relayed.changes(), output.writeShort(relayed.shard()).writeLong(relayed.ageNanos()))),
- input -> new RelayedChanges(readByShard(input, () -> new ShardChanges(input.readUnsignedShort(), input.readLong(), readChanges(input))))),
+    new Format<>(
+        PollRelay.class,
+        (message, output) -> writeByShard(message.versions(), output, output::writeLong),
+        input -> new PollRelay(readByShard(input, input::readLong))),
+    new Format<>(
+        RelayedChanges.class,
+        (message, output) ->
+            writeByShard(
+                message.shards(),
+                output,
+                relayed ->
+                    writeChanges(
+                        relayed.changes(),
+                        output.writeShort(relayed.shard()).writeLong(relayed.ageNanos()))),
+        input ->
+            new RelayedChanges(
+                readByShard(
+                    input,
+                    () ->
+                        new ShardChanges(
+                            input.readUnsignedShort(), input.readLong(), readChanges(input))))),
     new Format<>(
         NotLeader.class,
         (message, output) -> output.writeByte(message.leaderReplica()),
@@ -174,11 +192,13 @@ new Format<>(RelayedChanges.class, (message, output) -> writeByShard(message.sha
   private static void writeAvailability(Availability availability, ByteBuf output) {
     writeSeatMap(availability.sold(), output)
         .writeLong(availability.ageNanos())
-        .writeLong(availability.version()).writeLong(availability.ttlNanos());
+        .writeLong(availability.version())
+        .writeLong(availability.ttlNanos());
   }
 
   private static Availability readAvailability(ByteBuf input) {
-    return new Availability(readSeatMap(input), input.readLong(), input.readLong(), input.readLong());
+    return new Availability(
+        readSeatMap(input), input.readLong(), input.readLong(), input.readLong());
   }
 
   private static void writeMiss(Miss miss, ByteBuf output) {
@@ -212,14 +232,19 @@ new Format<>(RelayedChanges.class, (message, output) -> writeByShard(message.sha
   }
 
   private static <T> void writeByShard(List<T> elements, ByteBuf output, Consumer<T> writer) {
-output.writeShort(elements.size()); elements.forEach(writer); }
+    output.writeShort(elements.size());
+    elements.forEach(writer);
+  }
 
-private static <T> List<T> readByShard(ByteBuf input, Supplier<T> reader) {
-List<T> elements = new ArrayList<>();
-for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) { elements.add(reader.get()); }
-return elements; }
+  private static <T> List<T> readByShard(ByteBuf input, Supplier<T> reader) {
+    List<T> elements = new ArrayList<>();
+    for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
+      elements.add(reader.get());
+    }
+    return elements;
+  }
 
-private static ByteBuf writeToken(FillToken token, ByteBuf output) {
+  private static ByteBuf writeToken(FillToken token, ByteBuf output) {
     return output.writeLong(token.incarnation()).writeLong(token.issuedAtNanos());
   }
 

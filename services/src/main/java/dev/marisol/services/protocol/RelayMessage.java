@@ -2,6 +2,7 @@ package dev.marisol.services.protocol;
 
 import dev.marisol.runtime.Message;
 import java.util.List;
+
 /** How a node that polls the store passes the change feeds on to the others. */
 public sealed interface RelayMessage extends Message {
   /**

@@ -30,7 +30,7 @@ class AvailabilityCacheTest {
   private final SimulatedWorld world = new SimulatedWorld(1, 1);
   private final Environment environment = world.getNode(0).start();
   private final ChangeFeeds feeds = new ChangeFeeds(1, false);
-private final AvailabilityCache cache = createCache();
+  private final AvailabilityCache cache = createCache();
 
   @Test
   void stopsServingOnceItsFeedIsCut() {
@@ -40,7 +40,8 @@ private final AvailabilityCache cache = createCache();
     applyPoll(0, new Sale(KEY, 3));
     world.runFor(SECOND);
 
-    assertThat(cache.get(KEY)).isEqualTo(new Availability(EMPTY.withSold(3), SECOND, 1, 19 * SECOND));
+    assertThat(cache.get(KEY))
+        .isEqualTo(new Availability(EMPTY.withSold(3), SECOND, 1, 19 * SECOND));
     world.runFor(SECOND);
     assertThat(((Miss) cache.get(KEY)).expired()).isNull();
   }
@@ -51,7 +52,7 @@ private final AvailabilityCache cache = createCache();
     fillKey(KEY, readToken(KEY), EMPTY, 0);
     long sentNanos = environment.loop().nanoTime();
     world.runFor(5 * SECOND);
-    feeds.getFeed(0).applyChanges( new Changes(0, List.of()), sentNanos);
+    feeds.getFeed(0).applyChanges(new Changes(0, List.of()), sentNanos);
 
     assertThat(cache.get(KEY)).isInstanceOf(Miss.class);
   }
@@ -125,7 +126,9 @@ private final AvailabilityCache cache = createCache();
   }
 
   private void applyPoll(long fromVersion, Sale... sales) {
-    feeds.getFeed(0).applyChanges( new Changes(fromVersion, List.of(sales)), environment.loop().nanoTime());
+    feeds
+        .getFeed(0)
+        .applyChanges(new Changes(fromVersion, List.of(sales)), environment.loop().nanoTime());
   }
 
   private AvailabilityCache createCache() {
@@ -146,6 +149,9 @@ private final AvailabilityCache cache = createCache();
             new ChainSettings.Cache(TTL_NANOS, 2 * SECOND, true, 2),
             ControlSet.ON,
             Map.of());
-    return new AvailabilityCache(new AvailabilityTable(settings, environment.loop(), feeds, new LruEviction(2)), environment, new Metrics());
+    return new AvailabilityCache(
+        new AvailabilityTable(settings, environment.loop(), feeds, new LruEviction(2)),
+        environment,
+        new Metrics());
   }
 }

@@ -1,5 +1,7 @@
 package dev.marisol.services.availability;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
@@ -13,7 +15,7 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ChangeFeedsTest {
   private static final int NODE_COUNT = 4;
 
@@ -34,10 +36,12 @@ class ChangeFeedsTest {
       } else if (action < 13) {
         long version = node.getFeed(0).getVersion();
         int fromVersion = version == PollChanges.LATEST ? ledger.size() : (int) version;
-        Changes changes = new Changes(fromVersion, List.copyOf(ledger.subList(fromVersion, ledger.size())));
+        Changes changes =
+            new Changes(fromVersion, List.copyOf(ledger.subList(fromVersion, ledger.size())));
         replies.add(() -> node.getFeed(0).applyChanges(changes, nowNanos));
       } else if (action < 23) {
-        RelayedChanges reply = nodes[random.nextInt(NODE_COUNT)].answerPoll(node.createPoll(), nowNanos);
+        RelayedChanges reply =
+            nodes[random.nextInt(NODE_COUNT)].answerPoll(node.createPoll(), nowNanos);
         replies.add(() -> node.applyReply(reply, nowNanos));
       } else if (action == 23) {
         nodes[random.nextInt(NODE_COUNT)] = createCheckedFeeds(ledger);
@@ -64,7 +68,8 @@ class ChangeFeedsTest {
 
   private static ChangeFeeds createCheckedFeeds(List<Sale> ledger) {
     ChangeFeeds feeds = new ChangeFeeds(1, true);
-    feeds.addListener(sale -> assertThat(sale).isEqualTo(ledger.get((int) feeds.getFeed(0).getVersion() - 1)));
-return feeds;
+    feeds.addListener(
+        sale -> assertThat(sale).isEqualTo(ledger.get((int) feeds.getFeed(0).getVersion() - 1)));
+    return feeds;
   }
 }

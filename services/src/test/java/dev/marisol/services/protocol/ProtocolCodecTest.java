@@ -52,7 +52,10 @@ class ProtocolCodecTest {
           new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT),
           new BookingResult(BookingResult.Status.EXISTING, 6, 7),
           new ReadBooking(5, "b_2"),
-          new PollChanges(6), new PollRelay(List.of(1L, PollChanges.LATEST)), new RelayedChanges(List.of(new ShardChanges(1, 2, new Changes(3, List.of(new Sale(4, 5)))))),
+          new PollChanges(6),
+          new PollRelay(List.of(1L, PollChanges.LATEST)),
+          new RelayedChanges(
+              List.of(new ShardChanges(1, 2, new Changes(3, List.of(new Sale(4, 5)))))),
           new Changes(7, List.of(new Sale(8, 9))),
           new NotLeader(StoreMessage.NO_LEADER),
           new ReadLeader(),

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.chain;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
@@ -10,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class FeedRelayTest {
 
   @TempDir Path outputDirectory;
@@ -49,14 +51,16 @@ class FeedRelayTest {
   }
 
   private RunResult simulateFault(int cacheNodeCount, String fault) throws Exception {
-    String scenario = """
+    String scenario =
+        """
       scale: 0.04
       duration: 1s
       recovery_window: 1s
       topology: {gateways: 1, booking_nodes: 4, cache_nodes: %d, store_shards: 1}
       store: {capacity: 10000}
       faults: [%s]
-      """.formatted(cacheNodeCount, "{at: 2s, duration: 6s, " + fault + "}");
+      """
+            .formatted(cacheNodeCount, "{at: 2s, duration: 6s, " + fault + "}");
     return CheckedSimulation.runAndCheck(scenario, "on", SimulationHooks.NONE, outputDirectory);
   }
 }

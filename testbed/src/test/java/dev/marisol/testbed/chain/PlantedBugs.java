@@ -8,8 +8,8 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.Storage;
 import dev.marisol.runtime.Transport;
 import dev.marisol.services.protocol.Availability;
-import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.Refusal;
@@ -19,7 +19,6 @@ import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
-import dev.marisol.services.protocol.StoreMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,12 +63,16 @@ final class PlantedBugs {
 
   /** A replica that has led goes on claiming to, and tells the change feed that nothing changed. */
   static Environment readAfterLosingLeadership(Environment node) {
-    LeaderStatus[] claimedStatus = new LeaderStatus[1]; boolean[] hasLed = new boolean[1];
+    LeaderStatus[] claimedStatus = new LeaderStatus[1];
+    boolean[] hasLed = new boolean[1];
     return rewriteReplies(
         node,
         (request, reply) -> {
           hasLed[0] |= reply instanceof Changes;
-if (reply instanceof LeaderStatus status) { claimedStatus[0] = hasLed[0] ? claimedStatus[0] : status; return claimedStatus[0]; }
+          if (reply instanceof LeaderStatus status) {
+            claimedStatus[0] = hasLed[0] ? claimedStatus[0] : status;
+            return claimedStatus[0];
+          }
           return request instanceof PollChanges poll && reply instanceof NotLeader
               ? new Changes(Math.max(0, poll.version()), List.of())
               : reply;
@@ -90,11 +93,17 @@ if (reply instanceof LeaderStatus status) { claimedStatus[0] = hasLed[0] ? claim
   }
 
   /** Not a bug: with a partition from the store, it cuts a cache's feed and leaves its lookups. */
-static Environment dropRelayPolls(Environment node) {
-CallInterceptor drop = (request, caller, server) -> { if (!(request instanceof PollRelay)) { server.call(request, caller); } };
-return replaceTransport(node, InterceptingTransport.interceptOutbound(node.transport(), drop)); }
+  static Environment dropRelayPolls(Environment node) {
+    CallInterceptor drop =
+        (request, caller, server) -> {
+          if (!(request instanceof PollRelay)) {
+            server.call(request, caller);
+          }
+        };
+    return replaceTransport(node, InterceptingTransport.interceptOutbound(node.transport(), drop));
+  }
 
-static Environment serveEntriesWithoutFeed(Environment node) {
+  static Environment serveEntriesWithoutFeed(Environment node) {
     Map<Message, Message> lastHits = new HashMap<>();
     return rewriteReplies(
         node,

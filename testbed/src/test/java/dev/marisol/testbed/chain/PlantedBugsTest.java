@@ -1,6 +1,5 @@
 package dev.marisol.testbed.chain;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Promise;
@@ -11,6 +10,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import net.bytebuddy.implementation.FixedValue;
 import net.bytebuddy.implementation.StubMethod;
@@ -105,7 +105,12 @@ class PlantedBugsTest {
   void entryServedAfterFeedWasCut() throws Exception {
     String faults = "faults: [{at: 3s, type: partition, target: cache, from: store, duration: 6s}]";
     assertCaught(
-        Promise.STALENESS, "on", MIXED + faults, Tier.CACHE, PlantedBugs::dropRelayPolls, PlantedBugs::serveEntriesWithoutFeed);
+        Promise.STALENESS,
+        "on",
+        MIXED + faults,
+        Tier.CACHE,
+        PlantedBugs::dropRelayPolls,
+        PlantedBugs::serveEntriesWithoutFeed);
   }
 
   @Test
@@ -199,20 +204,34 @@ class PlantedBugsTest {
   private String assertCaught(
       Promise promise, String controls, String keys, Tier tier, UnaryOperator<Environment> bug)
       throws Exception {
-    return assertCaught(promise, controls, keys, tier, UnaryOperator.identity(), bug); }
+    return assertCaught(promise, controls, keys, tier, UnaryOperator.identity(), bug);
+  }
 
-private static SimulationHooks decorateTier(Tier tier, Function<Environment, Environment> decorator) {
-return new SimulationHooks() {
-          @Override
-          public Environment decorateEnvironment(int nodeIndex, Environment environment) {
-            return nodeIndex < TOPOLOGY.countNodes() && TOPOLOGY.getTier(nodeIndex) == tier
-                ? decorator.apply(environment) : environment; } }; }
+  private static SimulationHooks decorateTier(
+      Tier tier, Function<Environment, Environment> decorator) {
+    return new SimulationHooks() {
+      @Override
+      public Environment decorateEnvironment(int nodeIndex, Environment environment) {
+        return nodeIndex < TOPOLOGY.countNodes() && TOPOLOGY.getTier(nodeIndex) == tier
+            ? decorator.apply(environment)
+            : environment;
+      }
+    };
+  }
 
-/** As above, with {@code condition} applied to the tier in both runs. */
-private String assertCaught(Promise promise, String controls, String keys, Tier tier, UnaryOperator<Environment> condition, UnaryOperator<Environment> bug) throws Exception {
-SimulationHooks hooks = decorateTier(tier, condition.andThen(bug));
+  /** As above, with {@code condition} applied to the tier in both runs. */
+  private String assertCaught(
+      Promise promise,
+      String controls,
+      String keys,
+      Tier tier,
+      UnaryOperator<Environment> condition,
+      UnaryOperator<Environment> bug)
+      throws Exception {
+    SimulationHooks hooks = decorateTier(tier, condition.andThen(bug));
     PromiseResult withoutBug =
-        CheckedSimulation.runAndCheck(CHAIN + keys, controls, decorateTier(tier, condition), outputDirectory)
+        CheckedSimulation.runAndCheck(
+                CHAIN + keys, controls, decorateTier(tier, condition), outputDirectory)
             .getPromise(promise);
     PromiseResult withBug =
         CheckedSimulation.runAndCheck(CHAIN + keys, controls, hooks, outputDirectory)
