@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>dev.marisol</groupId>
-      <artifactId>marisol-controls-servlet</artifactId>
+      <artifactId>marisol-controls-spring-boot</artifactId>
       <version>0.1.0</version>
     </dependency>
     <dependency>
@@ -69,6 +69,12 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.h2database</groupId>
+      <artifactId>h2</artifactId>
+      <version>2.3.232</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -5,6 +5,7 @@ import com.netflix.concurrency.limits.limit.Gradient2Limit;
 import com.netflix.concurrency.limits.limit.VegasLimit;
 import com.netflix.concurrency.limits.limiter.SimpleLimiter;
 import jakarta.servlet.Filter;
+import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.Optional;
@@ -54,6 +55,10 @@ public final class BenchmarkServer {
                 type == LimiterType.VEGAS ? VegasLimit.newDefault() : Gradient2Limit.newDefault())
             .build();
     return (request, response, chain) -> {
+      if (((HttpServletRequest) request).getRequestURI().equals("/healthz")) {
+        chain.doFilter(request, response);
+        return;
+      }
       Optional<Limiter.Listener> listener = limiter.acquire("");
       if (listener.isEmpty()) {
         ((HttpServletResponse) response).setStatus(429);
@@ -83,6 +88,12 @@ public final class BenchmarkServer {
               25 * Math.exp(1.5 * new SplittableRandom(id).nextGaussian() - 1.5 * 1.5 / 2));
       case LATENCY_SHIFT -> sleepMillis(isTrigger ? 100 : 20);
     }
+    return Long.toString(id);
+  }
+
+  /** Bypasses every limiter. It warms up the JIT compiler without teaching them a latency. */
+  @GetMapping("/healthz")
+  String getHealth(@RequestParam("id") long id) {
     return Long.toString(id);
   }
 

@@ -1,5 +1,7 @@
 package dev.marisol.benchmarks;
 
+import java.util.Arrays;
+
 /** CPU-bound work of a fixed size, which takes longer when it shares a core. */
 final class Computation {
   private static final int CALIBRATION_ITERATIONS = 2_000_000;
@@ -22,12 +24,13 @@ final class Computation {
 
   /** Returns the iteration count that takes {@code nanos} on an idle core. */
   static long calibrateIterations(long nanos) {
-    long minNanos = Long.MAX_VALUE;
+    long[] runNanos = new long[CALIBRATION_RUNS];
     for (int run = 0; run < CALIBRATION_RUNS; run++) {
       long startNanos = System.nanoTime();
       runIterations(CALIBRATION_ITERATIONS);
-      minNanos = Math.min(minNanos, System.nanoTime() - startNanos);
+      runNanos[run] = System.nanoTime() - startNanos;
     }
-    return CALIBRATION_ITERATIONS * nanos / minNanos;
+    Arrays.sort(runNanos);
+    return CALIBRATION_ITERATIONS * nanos / runNanos[CALIBRATION_RUNS / 2];
   }
 }

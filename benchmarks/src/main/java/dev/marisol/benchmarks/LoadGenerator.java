@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Sends Poisson arrivals, without retries or a deadline header. A request is answered if the right
@@ -16,11 +17,14 @@ import java.util.concurrent.CompletableFuture;
  */
 final class LoadGenerator {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COMPILER_WARM_UP = Duration.ofSeconds(15);
+  private static final int WARM_UP_CONCURRENCY = 8;
 
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   RunCounts runLoad(ServiceType service, int port, long seed) {
+    warmUpCompiler(port);
     SplittableRandom random = new SplittableRandom(seed);
     RunCounts counts = new RunCounts();
     List<CompletableFuture<Void>> requests = new ArrayList<>();
@@ -48,6 +52,18 @@ final class LoadGenerator {
     }
     requests.forEach(CompletableFuture::join);
     return counts;
+  }
+
+  /** Otherwise compilation takes a large part of a CPU-bound service's two cores. */
+  private void warmUpCompiler(int port) {
+    URI uri = URI.create("http://127.0.0.1:" + port + "/healthz?id=1");
+    long endNanos = System.nanoTime() + COMPILER_WARM_UP.toNanos();
+    while (System.nanoTime() - endNanos < 0) {
+      Stream.generate(() -> sendRequest(uri, "1", System.nanoTime()))
+          .limit(WARM_UP_CONCURRENCY)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
   }
 
   private CompletableFuture<Boolean> sendRequest(URI uri, String expectedBody, long dueNanos) {

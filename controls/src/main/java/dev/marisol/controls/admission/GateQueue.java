@@ -69,6 +69,7 @@ final class GateQueue {
     }
     GatePermit permit =
         new GatePermit(this, partition, controllerPermit, context.deadline(), nowNanos);
+    partition.recordDecision(/* isShed= */ false);
     if (canStart) {
       startPermit(permit);
       permit.decision.complete(permit);
@@ -137,6 +138,7 @@ final class GateQueue {
 
   private CompletableFuture<Permit> refuseRequest(Partition partition, ShedReason reason) {
     if (reason != ShedReason.DEADLINE_EXPIRED) {
+      partition.recordDecision(/* isShed= */ true);
       sampler.recordShed(partition);
     }
     return CompletableFuture.completedFuture(recordShed(reason));

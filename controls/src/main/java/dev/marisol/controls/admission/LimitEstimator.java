@@ -22,8 +22,10 @@ final class LimitEstimator {
 
   private static final double MAX_DECREASE_ELASTICITY = 0.1;
 
-  /** A decrease needs evidence that the elasticity is below this. */
-  private static final double HARMFUL_ELASTICITY = 0.3;
+  /** A decrease needs evidence that the elasticity is at most this far above its threshold. */
+  private static final double DECREASE_TOLERANCE = 0.2;
+
+  private static final double UNCONTENDED_ELASTICITY = 0.7;
 
   private static final double CONFIDENCE_SIGMAS = 2;
   private static final double CHANGE_SIGMAS = 3.5;
@@ -35,6 +37,9 @@ final class LimitEstimator {
 
   /** Half of a usual timeout. At a longer latency, excess concurrency makes requests expire. */
   private static final double SLOW_LATENCY_NANOS = 5e8;
+
+  private static final double HARMLESS_LATENCY_NANOS = 1e8;
+  private static final double RETROGRADE_ELASTICITY = -0.5;
 
   private static final double MIN_DISPERSION = 0.01;
   private static final int DISPERSION_BATCHES = 24;
@@ -49,6 +54,9 @@ final class LimitEstimator {
   private double step = FIRST_STEP;
   private boolean isIncreasing = true;
   private boolean isFirstTrial = true;
+
+  /** Whether the latest trial found that throughput falls steeply as the limit rises. */
+  private boolean isPastPeak;
 
   /** The variance of the completion count over its mean: 1 if Poisson, 0 if regular. */
   private double dispersion = 1;
@@ -97,7 +105,7 @@ final class LimitEstimator {
     baseline =
         baseline.addSample(batch).limitCount(2.0 * MAX_TRIAL_BATCHES * batch.completionCount());
     if (batchCount >= requiredBaselineBatches) {
-      isIncreasing &= !(isFirstTrial && isSlow());
+      isIncreasing &= !(isFirstTrial && (isSlow() || isPastPeak));
       isFirstTrial = false;
       startTrial();
     }
@@ -121,10 +129,11 @@ final class LimitEstimator {
     double logStep = StrictMath.log((double) limit / baselineLimit);
     double elasticity = trial.computeGain(baseline) / logStep;
     double margin = CONFIDENCE_SIGMAS * computeStandardError(trial) / Math.abs(logStep);
+    isPastPeak = elasticity + margin / 2 < RETROGRADE_ELASTICITY;
     boolean isBetter =
         isIncreasing
             ? elasticity > Math.max(MIN_INCREASE_ELASTICITY, margin)
-            : elasticity < Math.min(MAX_DECREASE_ELASTICITY, HARMFUL_ELASTICITY - margin);
+            : elasticity < getDecreaseThreshold(margin);
     // A limit that is too low loses requests while it is tried, so less evidence ends that trial.
     boolean isWorse =
         isIncreasing
@@ -143,11 +152,20 @@ final class LimitEstimator {
     }
   }
 
+  /** Spare concurrency absorbs bursts, so while it adds little latency only a gain removes it. */
+  private double getDecreaseThreshold(double margin) {
+    double threshold =
+        getLatencyNanos() > HARMLESS_LATENCY_NANOS
+            ? MAX_DECREASE_ELASTICITY
+            : -MAX_DECREASE_ELASTICITY;
+    return threshold - Math.max(0, margin - DECREASE_TOLERANCE);
+  }
+
   private void acceptTrial(double elasticity) {
     baselineLimit = limit;
     baseline = trial;
     requiredBaselineBatches = MIN_BASELINE_BATCHES;
-    boolean isNearPeak = isIncreasing && elasticity < 1 - HARMFUL_ELASTICITY;
+    boolean isNearPeak = isIncreasing && elasticity < UNCONTENDED_ELASTICITY;
     step = isNearPeak ? MIN_STEP : Math.min(MAX_STEP, step * step);
     startTrial();
   }
@@ -175,10 +193,13 @@ final class LimitEstimator {
     isFirstTrial = true;
   }
 
-  /** Returns whether the latency at the baseline, by Little's law, is long. */
+  /** Returns the latency at the baseline, by Little's law. */
+  private double getLatencyNanos() {
+    return baselineLimit * baseline.durationNanos() / baseline.completionCount();
+  }
+
   private boolean isSlow() {
-    return baselineLimit * baseline.durationNanos() / baseline.completionCount()
-        > SLOW_LATENCY_NANOS;
+    return getLatencyNanos() > SLOW_LATENCY_NANOS;
   }
 
   private double computeStandardError(ThroughputSample sample) {

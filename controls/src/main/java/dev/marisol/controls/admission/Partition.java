@@ -9,6 +9,7 @@ final class Partition {
   private static final int BACKGROUND_WEIGHT = 1;
   private static final int RANKED_WEIGHT = 8;
   private static final int CRITICAL_WEIGHT = 64;
+  private static final int SHED_SHARE_SAMPLES = 256;
 
   final AdmissionController controller;
 
@@ -16,6 +17,9 @@ final class Partition {
   final Set<GatePermit> waiters = new LinkedHashSet<>();
 
   int workerCount;
+
+  /** The share of its recent requests that were refused on arrival. */
+  double shedShare;
 
   /** Its share of the workers is proportional to this. */
   long weight = RANKED_WEIGHT;
@@ -35,6 +39,14 @@ final class Partition {
   /** Returns its weighted share of {@code limit}, rounded up. */
   long computeShare(int limit, long totalWeight) {
     return (limit * weight - 1) / totalWeight + 1;
+  }
+
+  void recordDecision(boolean isShed) {
+    shedShare += ((isShed ? 1 : 0) - shedShare) / SHED_SHARE_SAMPLES;
+  }
+
+  long getOldestWaitNanos(long nowNanos) {
+    return waiters.isEmpty() ? 0 : nowNanos - getOldestWaiter().arrivalNanos;
   }
 
   boolean isIdle() {

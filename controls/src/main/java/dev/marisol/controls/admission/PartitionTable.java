@@ -26,6 +26,9 @@ final class PartitionTable {
   /** A partition is backlogged if its queue delay is within this factor of the longest. */
   private static final int BACKLOG_RATIO = 4;
 
+  /** Or if more than this share of its requests is shed. */
+  private static final double BACKLOG_SHED_SHARE = 0.05;
+
   private final ConcurrencyLimit bounds;
   private final Supplier<AdmissionController> controllerFactory;
   private final Map<String, Partition> partitionsByName = new HashMap<>();
@@ -112,18 +115,17 @@ final class PartitionTable {
   }
 
   Set<Partition> findBacklogged(long nowNanos) {
-    List<Partition> waiting =
-        activePartitions.stream().filter(partition -> !partition.waiters.isEmpty()).toList();
     long maxDelayNanos =
-        waiting.stream()
-            .mapToLong(partition -> nowNanos - partition.getOldestWaiter().arrivalNanos)
+        activePartitions.stream()
+            .mapToLong(partition -> partition.getOldestWaitNanos(nowNanos))
             .max()
             .orElse(0);
-    return waiting.stream()
+    return activePartitions.stream()
         .filter(
             partition ->
-                nowNanos - partition.getOldestWaiter().arrivalNanos
-                    >= maxDelayNanos / BACKLOG_RATIO)
+                partition.shedShare > BACKLOG_SHED_SHARE
+                    || (!partition.waiters.isEmpty()
+                        && partition.getOldestWaitNanos(nowNanos) >= maxDelayNanos / BACKLOG_RATIO))
         .collect(Collectors.toSet());
   }
 

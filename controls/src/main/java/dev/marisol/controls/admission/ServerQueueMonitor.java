@@ -6,8 +6,8 @@ import dev.marisol.controls.Deadline;
  * Decides whether a request waited too long for a server thread. Refusals are fast, so they drain a
  * queue that the gate cannot reorder or bound. Not thread-safe.
  *
- * <p>As in CoDel (Nichols and Jacobson, 2012), a queue that was recently empty is a burst and gets
- * a longer limit than a standing one.
+ * <p>As in CoDel (Nichols and Jacobson, 2012), a queue that was recently empty is a burst and may
+ * use half of the timeout. A standing one gets the {@link QueueDelayLimit}.
  */
 final class ServerQueueMonitor {
   /** A delay up to this is scheduling latency, not a queue. */

@@ -13,6 +13,7 @@ import java.util.Set;
 final class ThroughputSampler {
   private static final int MIN_BATCH_SIZE = 8;
   private static final long MIN_BATCH_NANOS = 40_000_000;
+  private static final long MAX_MIXING_NANOS = 250_000_000;
 
   /** A batch is saturated if this share of its completions found a waiting request. */
   private static final double MIN_CONTENDED_SHARE = 0.9;
@@ -69,7 +70,8 @@ final class ThroughputSampler {
     contendedCount += isContended ? 1 : 0;
     if (completionCount >= MIN_BATCH_SIZE
         && completionCount % estimator.getLimit() == 0
-        && nowNanos - batchStartNanos >= MIN_BATCH_NANOS) {
+        && nowNanos - batchStartNanos >= MIN_BATCH_NANOS
+        && nowNanos - batchStartNanos >= getMixingNanos()) {
       finishBatch(nowNanos);
     }
   }
@@ -83,6 +85,21 @@ final class ThroughputSampler {
       stopMeasurement();
       startMeasurement(backlogged);
     }
+  }
+
+  /** A fast partition's throughput fluctuates over the service time of the slowest. */
+  private long getMixingNanos() {
+    if (measuredPartitions.size() == 1) {
+      return 0;
+    }
+    return Math.min(
+        MAX_MIXING_NANOS,
+        measuredPartitions.stream()
+                .mapToLong(partition -> partition.controller.getServiceTimeNanos())
+                .max()
+                .orElse(0)
+            * 3
+            / 4);
   }
 
   private void finishBatch(long nowNanos) {

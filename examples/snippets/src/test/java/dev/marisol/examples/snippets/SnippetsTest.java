@@ -1,14 +1,16 @@
 package dev.marisol.examples.snippets;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.admission.AdmissionController;
+import dev.marisol.controls.admission.GatedDataSource;
 import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.grpc.AdmissionInterceptor;
 import dev.marisol.controls.grpc.PropagationInterceptor;
@@ -31,6 +33,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -39,8 +42,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BooleanSupplier;
+import javax.sql.DataSource;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.server.Server;
+import org.h2.jdbcx.JdbcDataSource;
 import org.junit.jupiter.api.Test;
 
 /** Every Java block of docs/library.md, word for word. {@link DocumentationTest} checks that. */
@@ -48,13 +53,16 @@ class SnippetsTest {
   private static final InetSocketAddress LOOPBACK =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
+  private static final RequestContext EXPIRED =
+      RequestContext.DEFAULT.withDeadline(Deadline.after(Duration.ZERO));
+
   private final List<String> events = new ArrayList<>();
 
   @Test
   void servletFilter() throws Exception {
     ServletContextHandler handler = new ServletContextHandler();
 
-    WorkerGate gate = new WorkerGate(10); // the size of the connection pool
+    WorkerGate gate = new WorkerGate();
     AdmissionFilter filter =
         new AdmissionFilter(
             gate,
@@ -105,51 +113,63 @@ class SnippetsTest {
   }
 
   @Test
-  void blockingService() throws Exception {
-    WorkerGate gate = new WorkerGate(1);
+  void gatedDataSource() throws Exception {
+    JdbcDataSource pool = new JdbcDataSource();
+    pool.setURL("jdbc:h2:mem:");
 
-    RequestContext context =
-        RequestContext.DEFAULT.withDeadline(Deadline.after(Duration.ofSeconds(30)));
-    try (Permit permit = gate.acquire(context)) {
-      if (permit.isGranted()) {
-        context.runTask(this::handleRequest);
-      } else {
-        refuseRequest();
+    DataSource dataSource = new GatedDataSource(pool, new WorkerGate());
+
+    for (int count = 0; count < 50; count++) {
+      try (Connection connection = dataSource.getConnection()) {
+        assertThat(connection.isValid(1)).isTrue();
       }
     }
+    try (RequestContext.Scope unused = EXPIRED.attach()) {
+      assertThatThrownBy(dataSource::getConnection).isInstanceOf(ShedException.class);
+    }
+  }
 
-    assertThat(events).containsExactly("handled");
+  @Test
+  void gatedCall() throws Exception {
+    WorkerGate gate = new WorkerGate();
+
+    String fare = gate.runCall(() -> fetchFare("train-17"));
+
+    assertThat(fare).isEqualTo("fare of train-17");
+    assertThat(gate.getAdmittedCount()).isEqualTo(1);
     assertThat(gate.getRunningCount()).isZero();
+  }
+
+  private static String fetchFare(String train) {
+    return "fare of " + train;
   }
 
   @Test
   void asynchronousService() {
-    AdmissionController controller = new AdmissionController();
+    WorkerGate gate = new WorkerGate();
 
-    submitRequest(controller, Runnable::run, Deadline.NONE);
-    submitRequest(controller, Runnable::run, Deadline.after(Duration.ZERO));
+    submitRequest(gate, Runnable::run, RequestContext.DEFAULT);
+    submitRequest(gate, Runnable::run, EXPIRED);
 
     assertThat(events).containsExactly("handled", "refused");
-    assertThat(controller.getRunningCount() + controller.getWaitingCount()).isZero();
+    assertThat(gate.getRunningCount() + gate.getWaitingCount()).isZero();
   }
 
-  private void submitRequest(AdmissionController controller, Executor workers, Deadline deadline) {
-    Permit permit = controller.acquire(Priority.NORMAL, deadline);
-    if (!permit.isGranted()) {
-      refuseRequest();
-      return;
-    }
-    workers.execute( // an unbounded FIFO queue, since the controller bounds it
-        () -> {
-          try (permit) {
-            if (deadline.isExpired()) {
-              refuseRequest();
-            } else {
-              permit.start();
-              handleRequest();
-            }
-          }
-        });
+  private void submitRequest(WorkerGate gate, Executor executor, RequestContext context) {
+    CompletableFuture<Permit> decision = gate.acquireAsync(context);
+    CompletableFuture<Void> response =
+        decision.thenAcceptAsync(
+            permit -> {
+              try (permit) {
+                if (permit.isGranted()) {
+                  handleRequest();
+                } else {
+                  refuseRequest();
+                }
+              }
+            },
+            executor);
+    response.join();
   }
 
   @Test
