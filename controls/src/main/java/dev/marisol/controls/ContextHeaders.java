@@ -62,18 +62,18 @@ public record ContextHeaders(Duration maxTimeout, boolean trustsPriority) {
   public RequestContext readContext(
       Function<String, @Nullable String> getter, Priority localPriority) {
 
-    Priority priority = localPriority;
-    if (trustsPriority && !localPriority.equals(Priority.EXEMPT)) {
-      long level =
-          parseNumber(PRIORITY_HEADER, getter.apply(PRIORITY_HEADER), localPriority.level());
-      priority = new Priority((int) Math.min(level, Priority.CRITICAL.level()));
+    RequestContext context =
+        readContext(
+            getter.apply(TIMEOUT_HEADER),
+            getter.apply(RETRY_HEADER),
+            localPriority,
+            NanoClock.SYSTEM,
+            NanoClock.SYSTEM.nanoTime());
+    if (!trustsPriority || localPriority.equals(Priority.EXEMPT)) {
+      return context;
     }
-    return readContext(
-        getter.apply(TIMEOUT_HEADER),
-        getter.apply(RETRY_HEADER),
-        priority,
-        NanoClock.SYSTEM,
-        NanoClock.SYSTEM.nanoTime());
+    long level = parseNumber(PRIORITY_HEADER, getter.apply(PRIORITY_HEADER), localPriority.level());
+    return context.withPriority(new Priority((int) Math.min(level, Priority.CRITICAL.level())));
   }
 
   /**

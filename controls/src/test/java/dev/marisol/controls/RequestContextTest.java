@@ -61,7 +61,7 @@ class RequestContextTest {
   void noHeaderValueExtendsTheTimeoutOrGainsExemption(
       @ForAll @NumericChars @Chars({'-', '+', '.', ' ', '\u0663'}) @StringLength(max = 21)
           String value) {
-    if (value.matches("[0-9]{1,18}")) {
+    if (value.matches("[0-9]+")) {
       RequestContext context = TRUSTING.readContext(name -> value, Priority.NORMAL);
       assertThat(context.deadline().getTimeoutNanos()).isBetween(0L, MAX_TIMEOUT.toNanos());
       assertThat(context.priority()).isNotEqualTo(Priority.EXEMPT);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.retry.Backoff;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.RiderRequest;
@@ -187,7 +188,7 @@ class PeerPresetsTest {
   }
 
   private PeerPreset createPreset(String name, Map<String, String> parameters) {
-    ChainSettings.Calls calls = new ChainSettings.Calls(SECOND, 0, 0);
+    ChainSettings.Calls calls = new ChainSettings.Calls(SECOND, 0, Backoff.NONE);
     ChainSettings.Stage stage = new ChainSettings.Stage(1000, 5 * MILLISECOND, 100, SECOND);
     ChainSettings settings =
         new ChainSettings(

@@ -55,7 +55,7 @@ public final class RetryBudget {
           "creditLifetime must be at least 1 ms, got " + creditLifetime);
     }
     this.retryRatio = retryRatio;
-    this.bucketNanos = creditLifetime.toNanos() / BUCKET_COUNT;
+    this.bucketNanos = creditLifetime.toNanos() / LIFETIME_BUCKET_COUNT;
     this.clock = clock;
     this.newestStartNanos = clock.nanoTime();
   }

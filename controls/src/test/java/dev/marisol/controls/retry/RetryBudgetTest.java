@@ -7,6 +7,7 @@ import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.Threads;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -29,9 +30,10 @@ class RetryBudgetTest {
     for (int count = 0; count < 16; count++) {
       budget.recordRequest();
     }
-    assertThat(budget.tryAcquireRetry()).isTrue();
-
+    assertThat(budget.getCredit()).isEqualTo(2);
     clock.advance(LIFETIME);
+    assertThat(budget.getCredit()).isEqualTo(1);
+    clock.advance(LIFETIME.multipliedBy(4));
 
     assertThat(budget.tryAcquireRetry()).isFalse();
   }
@@ -68,6 +70,37 @@ class RetryBudgetTest {
 
       assertThat(10 * retryCount).isLessThanOrEqualTo(requestCount);
     }
+  }
+
+  @Test
+  void grantsSparseTrafficItsRatioInEveryWindow() {
+    RetryBudget sparse = new RetryBudget(0.05, LIFETIME, clock);
+    List<Integer> grantIndexes = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      clock.advance(Duration.ofMillis(200));
+      sparse.recordRequest();
+      if (sparse.tryAcquireRetry()) {
+        grantIndexes.add(index);
+      }
+    }
+
+    assertThat(grantIndexes).hasSizeBetween(19, 25);
+    for (int index = 2; index < grantIndexes.size(); index++) {
+      assertThat(grantIndexes.get(index) - grantIndexes.get(index - 2)).isGreaterThanOrEqualTo(50);
+    }
+  }
+
+  @Test
+  void refundsNoMoreThanRequestsEarnedAndRevokesTheirCredit() {
+    for (int count = 0; count < 16; count++) {
+      budget.recordRequest();
+    }
+    budget.tryAcquireRetry();
+    budget.refundRetries(5);
+    assertThat(budget.getCredit()).isEqualTo(2);
+
+    budget.revokeRequest();
+    assertThat(budget.getCredit()).isEqualTo(1.875);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.marisol.node.process;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.retry.Backoff;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
@@ -14,7 +15,7 @@ final class SmallChain {
   private SmallChain() {}
 
   static ChainSettings createSettings(ControlSet controls) {
-    var calls = new ChainSettings.Calls(MILLISECONDS.toNanos(500), 3, 0);
+    var calls = new ChainSettings.Calls(MILLISECONDS.toNanos(500), 3, Backoff.NONE);
     var stage = new ChainSettings.Stage(0, MILLISECONDS.toNanos(1), 512, SECONDS.toNanos(10));
     return new ChainSettings(
         1,

@@ -5,7 +5,6 @@ import static dev.marisol.services.call.FilteredDestination.wrapDestination;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
-import dev.marisol.controls.retry.Backoff;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.retry.RetryExecutor;
 import dev.marisol.runtime.Environment;
@@ -71,7 +70,7 @@ public final class CallStacks {
     RetryExecutor.Builder executor =
         RetryExecutor.newBuilder(callBudget, loop)
             .maxRetries(calls.retries())
-            .backoff(Backoff.fixed(Duration.ofNanos(calls.backoffNanos())))
+            .backoff(calls.backoff())
             .random(environment.random());
     if (failover != null) {
       executor.hedgeAfter(failover.getMinHedgeDelay(isGateway ? Tier.BOOKING : Tier.STORE));

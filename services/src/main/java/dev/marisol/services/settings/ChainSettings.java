@@ -1,5 +1,6 @@
 package dev.marisol.services.settings;
 
+import dev.marisol.controls.retry.Backoff;
 import java.util.Map;
 
 /**
@@ -23,7 +24,7 @@ public record ChainSettings(
     Map<String, String> controlParameters) {
 
   /** The calls that a tier makes to the next one. {@code timeoutNanos} is per attempt. */
-  public record Calls(long timeoutNanos, int retries, long backoffNanos) {}
+  public record Calls(long timeoutNanos, int retries, Backoff backoff) {}
 
   /**
    * The queue and workers of each node in a tier.

@@ -3,6 +3,7 @@ package dev.marisol.services.availability;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.retry.Backoff;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.Availability;
@@ -132,7 +133,7 @@ class AvailabilityCacheTest {
   }
 
   private AvailabilityCache createCache() {
-    ChainSettings.Calls calls = new ChainSettings.Calls(SECOND, 0, 0);
+    ChainSettings.Calls calls = new ChainSettings.Calls(SECOND, 0, Backoff.NONE);
     ChainSettings.Stage stage = new ChainSettings.Stage(0, 0, 1, SECOND);
     ChainSettings settings =
         new ChainSettings(

@@ -43,7 +43,7 @@ final class BenchmarkCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SCENARIO",
       completionCandidates = ScenarioOptions.ShippedNames.class,
-      description = "Files or shipped names. Default: the eight reference scenarios.")
+      description = "Files or shipped names. Default: the nine reference scenarios.")
   private List<String> scenarios = ShippedScenarios.REFERENCE_NAMES;
 
   @Option(

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.load;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.controls.RequestContext;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each request as a rider's app would, and records every attempt. Confined to one loop. */
 final class RiderClient {
+  /** The {@code Retry-After} of a 503. A shed is never resent sooner. */
+  private static final long RETRY_AFTER_NANOS = SECONDS.toNanos(1);
+
   private final EventLoop loop;
   private final GatewayRouter router;
   private final RiderRetries retries;
@@ -113,17 +118,22 @@ final class RiderClient {
 
     @Override
     public void onResult(Outcome outcome) {
+      long minDelayNanos = outcome == Outcome.SHED ? RETRY_AFTER_NANOS : 0;
       finished =
-          policy.failover() == null || outcome.isAnswer() || outcome == Outcome.SHED || !canHedge();
+          policy.failover() == null
+              || outcome.isAnswer()
+              || !hasResendLeft()
+              || getRemainingNanos() <= minDelayNanos;
       if (!finished) {
-        deferResend(policy.retries() + 1 - attemptCount);
+        deferResend(policy.retries() + 1 - attemptCount, minDelayNanos);
       }
     }
 
-    private void deferResend(int resendCount) {
+    private void deferResend(int resendCount, long minDelayNanos) {
       long delayNanos =
           Math.max(
-              retries.drawDeferralNanos(getRemainingNanos(), resendCount),
+              minDelayNanos
+                  + retries.drawDeferralNanos(getRemainingNanos() - minDelayNanos, resendCount),
               policy.backoff().drawDelayNanos(attemptCount - 1, retries.random()));
       loop.schedule(
           delayNanos,
@@ -132,7 +142,7 @@ final class RiderClient {
             if (resendCount == 1 || retries.budget().getCredit() >= 1) {
               retries.executor().execute(RequestContext.DEFAULT.asRetry(), this);
             } else {
-              deferResend(resendCount - 1);
+              deferResend(resendCount - 1, 0);
             }
           });
     }

@@ -28,7 +28,7 @@ record RiderPolicy(
     return new RiderPolicy(
         timeoutNanos,
         calls.retries(),
-        Backoff.fixed(calls.backoff()),
+        calls.backoff(),
         cooperative,
         cooperative && controls.hasRiderFailover() ? new FailoverTimes(timeoutNanos) : null);
   }

@@ -72,7 +72,11 @@ public final class RunSequence {
   static Duration getStepTimeout(Scenario scenario) {
     Scenario.Calls calls = scenario.rider().calls();
     return MIN_STEP_TIMEOUT
-        .plus(calls.timeout().plus(calls.backoff()).multipliedBy(calls.retries() + 1L))
+        .plus(
+            calls
+                .timeout()
+                .plusNanos(calls.backoff().getMaxDelayNanos(calls.retries()))
+                .multipliedBy(calls.retries() + 1L))
         .plus(scenario.gateway().queueTimeout())
         .plus(scenario.booking().queueTimeout());
   }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import dev.marisol.controls.retry.Backoff;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.CostModel;
@@ -58,9 +59,9 @@ public record Scenario(
   public static final Duration TIER_SERVICE_TIME = Duration.ofMillis(1);
 
   /** The calls that a layer makes to the next one; {@code timeout} is per attempt. */
-  public record Calls(Duration timeout, int retries, Duration backoff) {
+  public record Calls(Duration timeout, int retries, Backoff backoff) {
     ChainSettings.Calls toSettings() {
-      return new ChainSettings.Calls(timeout.toNanos(), retries, backoff.toNanos());
+      return new ChainSettings.Calls(timeout.toNanos(), retries, backoff);
     }
   }
 

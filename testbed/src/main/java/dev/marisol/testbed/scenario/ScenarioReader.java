@@ -165,7 +165,7 @@ final class ScenarioReader {
     return new Scenario.Calls(
         section.get("timeout").readDuration(MIN_TIMEOUT),
         section.get("retries").readInt(0, MAX_RETRIES),
-        section.get("backoff").readDuration(Duration.ZERO));
+        BackoffReader.readBackoff(section.get("backoff")));
   }
 
   private Scenario.CallingTier readCallingTier(Field section) {

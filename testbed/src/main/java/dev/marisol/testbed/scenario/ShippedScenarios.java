@@ -24,7 +24,8 @@ public final class ShippedScenarios {
           "cold-cache",
           "leader-failover",
           "bookings-overload",
-          "retry-storm");
+          "retry-storm",
+          "machine-loss");
 
   private static final String DIRECTORY = "scenarios";
   private static final String EXTENSION = ".yaml";

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.controls.retry.Backoff;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
@@ -187,7 +188,7 @@ class ScenarioDocumentTest {
         .extracting(Fault::duration)
         .containsExactly(Duration.ZERO, Duration.ofMillis(1500));
     assertThat(scenario.booking().calls())
-        .isEqualTo(new Scenario.Calls(Duration.ofMillis(250), 0, Duration.ZERO));
+        .isEqualTo(new Scenario.Calls(Duration.ofMillis(250), 0, Backoff.NONE));
     assertThat(scenario.expectations())
         .isEqualTo(Map.of("on", new Expectation(Verdict.RECOVERED, RunDescription.Limits.NONE)));
   }

@@ -1,0 +1,99 @@
+package dev.marisol.controls.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.ManualClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FailureDetectorTest implements FailureDetector.Target {
+  private final ManualClock clock = new ManualClock();
+  private final FailureDetector detector =
+      new FailureDetector(Duration.ofMillis(650), Duration.ofSeconds(1), clock, this);
+  private final List<Health> changes = new ArrayList<>();
+  private long latencyMillis = 1;
+  private boolean isDropping;
+  private int probeCount;
+  private int lossCount;
+
+  @Override
+  public void sendProbe(long timeoutNanos, Runnable onReply) {
+    probeCount++;
+    if (!isDropping) {
+      clock.schedule(MILLISECONDS.toNanos(latencyMillis), onReply);
+    }
+  }
+
+  @Override
+  public boolean hasPendingCalls() {
+    return false;
+  }
+
+  @Override
+  public void onHealthChanged(Health previous, Health current) {
+    changes.add(current);
+  }
+
+  @Override
+  public void onProbeLost() {
+    lossCount++;
+  }
+
+  @Test
+  void suspectsSilenceHoldsAndThenReportsTheLostProbes() {
+    detector.keepAlive();
+    clock.advance(Duration.ofMillis(100));
+    isDropping = true;
+    detector.recordCall();
+
+    clock.advance(Duration.ofMillis(30));
+    assertThat(changes).containsExactly(Health.SUSPECT);
+    clock.advance(Duration.ofMillis(600));
+    assertThat(changes).containsExactly(Health.SUSPECT);
+    clock.advance(Duration.ofMillis(50));
+    isDropping = false;
+    clock.advance(Duration.ofMillis(60));
+
+    assertThat(changes).containsExactly(Health.SUSPECT, Health.DOWN, Health.HEALTHY);
+    assertThat(lossCount).isEqualTo(1);
+  }
+
+  @Test
+  void learnsLatencyInsteadOfFailingTheEndpoint() {
+    detector.keepAlive();
+    clock.advance(Duration.ofMillis(100));
+    latencyMillis = 400;
+    clock.advance(Duration.ofSeconds(10));
+
+    assertThat(changes).containsExactly(Health.SUSPECT, Health.HEALTHY);
+    assertThat(detector.getRoundTripNanos()).isEqualTo(MILLISECONDS.toNanos(400));
+    assertThat(lossCount).isZero();
+  }
+
+  @Test
+  void doesNotHoldForEndpointThatWasNeverHeard() {
+    isDropping = true;
+    detector.keepAlive();
+    clock.advance(Duration.ofMillis(30));
+
+    assertThat(changes).containsExactly(Health.DOWN);
+  }
+
+  @Test
+  void probesBusyEndpointRarelyAndStoppedOneNever() {
+    detector.keepAlive();
+    for (int step = 0; step < 1000; step++) {
+      detector.recordCall();
+      detector.recordReply();
+      clock.advance(Duration.ofMillis(1));
+    }
+    detector.stop();
+    clock.advance(Duration.ofSeconds(10));
+
+    assertThat(probeCount).isEqualTo(4);
+    assertThat(changes).isEmpty();
+  }
+}
