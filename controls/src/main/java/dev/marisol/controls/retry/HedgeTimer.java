@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * linked in start order and one timer serves them. Thread-safe.
  */
 final class HedgeTimer {
-  private static final double QUANTILE = 0.99;
+  private static final double QUANTILE = 0.999;
   private static final double QUANTILE_FACTOR = 1.5;
 
   /** A call in the list. The timer's lock guards the fields. */

@@ -154,7 +154,7 @@ public final class RetryExecutor {
     }
 
     /**
-     * Hedges an attempt that has been open for 1.5 times the 99th percentile of recent successful
+     * Hedges an attempt that has been open for 1.5 times the 99.9th percentile of recent successful
      * attempts, and for at least {@code minDelay}. A further hedge waits twice as long. By default
      * nothing is hedged on a timer.
      */

@@ -20,6 +20,11 @@ public interface Destination extends Caller {
    */
   Health getHealth();
 
+  /** Returns whether a second attempt would only join the queue in which the first waits. */
+  default boolean hasBacklog() {
+    return false;
+  }
+
   @Override
   default void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {

@@ -28,4 +28,9 @@ record FilteredDestination(CallFilter filter, Destination next) implements Desti
   public Health getHealth() {
     return next.getHealth();
   }
+
+  @Override
+  public boolean hasBacklog() {
+    return next.hasBacklog();
+  }
 }

@@ -71,6 +71,7 @@ record RetryFilter(
     private final Call call;
     private final ReplyHandler handler;
     private final Destination next;
+    private boolean mayBeLost;
     private boolean mayHaveExecuted;
     private boolean mayHaveReachedStore;
 
@@ -86,6 +87,7 @@ record RetryFilter(
         next.sendCall(call, new AttemptHandler(attempt));
         return;
       }
+      mayBeLost = false;
       metrics.increment(Metric.RETRIES);
       Runnable sender =
           () -> next.sendCall(call.withContext(attempt.getContext()), new AttemptHandler(attempt));
@@ -107,7 +109,8 @@ record RetryFilter(
     @Override
     public boolean canHedge() {
       return !deadlines.isExpired(call.context(), loop.nanoTime())
-          && next.getHealth() == Health.HEALTHY;
+          && next.getHealth() == Health.HEALTHY
+          && (mayBeLost || !next.hasBacklog());
     }
 
     @Override
@@ -145,6 +148,7 @@ record RetryFilter(
 
       @Override
       public void onEndpointSilent() {
+        mayBeLost = true;
         attempt.requestHedge();
         handler.onEndpointSilent();
       }

@@ -122,6 +122,12 @@ public final class ShardClient extends HoldingDestination {
         : Health.DOWN;
   }
 
+  @Override
+  public boolean hasBacklog() {
+    Endpoint leader = findLeader();
+    return leader != null && leader.hasBacklog();
+  }
+
   /**
    * Confirms the leader regularly from now on, so that a loss is known before a request needs it.
    */
