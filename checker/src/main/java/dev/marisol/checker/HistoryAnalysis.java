@@ -132,6 +132,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     generators.addAttempt(attempt);
     faultCoverage.addAttempt(attempt, booking);
     shedLatency.addAttempt(attempt, booking, earlyAnswer != null && isAnswerInTime(earlyAnswer));
+    if (attempt.attemptIndex() == 0 && earlyAnswer == null && !attempt.outcome().isAnswer()) {
+      lossTimeline.addFailure(attempt, booking);
+    }
     if (attempt.last()) {
       addRequest(earlyAnswer == null ? attempt : earlyAnswers.remove(attempt.requestId()), booking);
     } else if (earlyAnswer == null && attempt.outcome().isAnswer()) {
@@ -147,7 +150,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     loss.addRequest(deciding, booking, answered);
     keys.addRequest(deciding, answered);
     if (!answered) {
-      lossTimeline.addLoss(deciding, booking);
+      lossTimeline.addLoss(deciding);
     }
   }
 

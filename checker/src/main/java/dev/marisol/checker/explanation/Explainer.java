@@ -7,7 +7,6 @@ import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Explanation;
 import dev.marisol.checker.result.OverloadCause;
-import dev.marisol.checker.traffic.BinnedCounter;
 import dev.marisol.checker.traffic.LossTimeline;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
@@ -187,12 +186,11 @@ public final class Explainer {
     Stream<Explanation.Step> named =
         triggers.size() <= MAX_FAULTS_NAMED
             ? triggers.stream()
-            // Losses are timed by their arrival, which can be before the fault that caused them.
             : findings.stream()
                 .flatMap(
                     finding ->
                         triggers.stream()
-                            .filter(trigger -> trigger.timeSeconds() <= finding.timeSeconds() + 1)
+                            .filter(trigger -> trigger.timeSeconds() <= finding.timeSeconds())
                             .max(byTime)
                             .stream())
                 .distinct();
@@ -203,12 +201,12 @@ public final class Explainer {
   }
 
   private static Explanation.Step describeTrigger(String label, long startNanos, long endNanos) {
-    long binStartNanos = BinnedCounter.toBin(startNanos) * BinnedCounter.BIN_NANOS;
+
     long durationNanos = endNanos - startNanos;
     return durationNanos == 0
-        ? createStep(binStartNanos, "Trigger: %s.", label)
+        ? createStep(startNanos, "Trigger: %s.", label)
         : createStep(
-            binStartNanos,
+            startNanos,
             durationNanos < Nanos.SECOND ? "Trigger: %s, for %.3f s." : "Trigger: %s, for %.1f s.",
             label,
             Nanos.toSeconds((double) durationNanos));

@@ -2,6 +2,7 @@ package dev.marisol.checker.explanation;
 
 import static dev.marisol.checker.result.Explanation.createStep;
 
+import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.history.Nanos;
@@ -32,7 +33,7 @@ record LossEpisodes(
   /** Losses that are closer together than this belong to one episode. */
   private static final long MAX_GAP_NANOS = 2 * Nanos.SECOND;
 
-  /** One node or shard is named if it has this share of at least so many lost requests. */
+  /** One node or shard is named if it has this share of at least so many failures. */
   private static final double CONCENTRATED_SHARE = 0.8;
 
   private static final int MIN_CONCENTRATED_COUNT = 10;
@@ -70,17 +71,36 @@ record LossEpisodes(
 
   private Explanation.Step describeEpisode(Interval episode) {
     long lostCount = traffic.getRequests().countLost(episode);
-    List<String> findings = new ArrayList<>(findLocations(episode, lostCount));
+    List<String> findings = new ArrayList<>(findLocations(episode));
     findRefusingTier(episode, lostCount).ifPresent(findings::add);
     findings.addAll(findShortage(episode));
     return createStep(
-        episode.startNanos(),
+        findOnsetNanos(episode),
         "Lost %,d in %.1f s (bookings: %,d): %s.%s",
         lostCount,
         episode.getLengthSeconds(),
         traffic.getBookings().countLost(episode),
         describeCauses(episode),
         findings.stream().map(finding -> " " + finding).collect(Collectors.joining()));
+  }
+
+  /** Losses are timed by their arrival, which can be before the fault that they met in flight. */
+  private long findOnsetNanos(Interval episode) {
+    long startNanos = episode.startNanos();
+    Interval inFlight =
+        new Interval(
+            startNanos, startNanos + events.run().riderTimeoutNanos() + BinnedCounter.BIN_NANOS);
+    boolean hasEarlierCause =
+        events.run().scheduledTrigger() != null
+            || events.faults().stream()
+                .anyMatch(fault -> fault.overlaps(startNanos - MAX_GAP_NANOS, startNanos));
+    return hasEarlierCause
+        ? startNanos
+        : events.faults().stream()
+            .mapToLong(Fault::startNanos)
+            .filter(inFlight::contains)
+            .findFirst()
+            .orElse(startNanos);
   }
 
   private String describeCauses(Interval episode) {
@@ -98,19 +118,20 @@ record LossEpisodes(
         .collect(Collectors.joining(", "));
   }
 
-  private List<String> findLocations(Interval episode, long lostCount) {
+  private List<String> findLocations(Interval episode) {
+    long failureCount = losses.getFailures().sumInterval(episode);
     List<String> locations = new ArrayList<>();
     for (Resource resource : resources) {
       double share =
           (double) losses.getCounter(resource.tier(), resource.group()).sumInterval(episode)
-              / lostCount;
+              / failureCount;
       if (share >= CONCENTRATED_SHARE
-          && lostCount >= MIN_CONCENTRATED_COUNT
+          && failureCount >= MIN_CONCENTRATED_COUNT
           && events.run().countGroups(resource.tier()) > 1) {
         locations.add(
             String.format(
                 Locale.ROOT,
-                "%.0f%% were %s %s.",
+                "%.0f%% of the failed first attempts were %s %s.",
                 Math.floor(100 * share),
                 resource.tier() == Tier.GATEWAY ? "sent to" : "for keys of",
                 resource.name()));

@@ -8,25 +8,34 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
-/** The lost requests over time, by cause and by the nodes that their attempts were for. */
+/**
+ * Over time, the lost requests by cause, and the failed first attempts by the nodes on their path.
+ */
 public final class LossTimeline {
 
+  private final BinnedCounter failures = new BinnedCounter();
   private final Map<LossCause, BinnedCounter> countsByCause = new EnumMap<>(LossCause.class);
   private final Map<RunDescription.Tier, List<BinnedCounter>> countsByTier =
       new EnumMap<>(RunDescription.Tier.class);
 
   /** Counts the lost request that {@code deciding} decided. */
-  public void addLoss(Attempt deciding, boolean booking) {
-    long timeNanos = deciding.arrivalNanos();
-    getCounter(LossTally.getCause(deciding.outcome())).increment(timeNanos);
-    getCounter(RunDescription.Tier.GATEWAY, deciding.gateway()).increment(timeNanos);
-    getCounter(RunDescription.Tier.STORE, deciding.shard()).increment(timeNanos);
-    if (!booking && deciding.cache() != Attempt.UNKNOWN_CACHE) {
-      getCounter(RunDescription.Tier.CACHE, deciding.cache()).increment(timeNanos);
+  public void addLoss(Attempt deciding) {
+    getCounter(LossTally.getCause(deciding.outcome())).increment(deciding.arrivalNanos());
+  }
+
+  /** Counts a failed first attempt. A resend says less, since it turns to another gateway. */
+  public void addFailure(Attempt first, boolean booking) {
+    long timeNanos = first.arrivalNanos();
+    failures.increment(timeNanos);
+    getCounter(RunDescription.Tier.GATEWAY, first.gateway()).increment(timeNanos);
+    getCounter(RunDescription.Tier.STORE, first.shard()).increment(timeNanos);
+    if (!booking && first.cache() != Attempt.UNKNOWN_CACHE) {
+      getCounter(RunDescription.Tier.CACHE, first.cache()).increment(timeNanos);
     }
   }
 
   public void addAll(LossTimeline other) {
+    failures.addAll(other.failures);
     other.countsByCause.forEach((cause, counts) -> getCounter(cause).addAll(counts));
     other.countsByTier.forEach(
         (tier, groups) -> {
@@ -40,7 +49,12 @@ public final class LossTimeline {
     return countsByCause.computeIfAbsent(cause, unused -> new BinnedCounter());
   }
 
-  /** Returns the losses of one gateway, cache node or shard. */
+  /** Returns all failed first attempts. */
+  public BinnedCounter getFailures() {
+    return failures;
+  }
+
+  /** Returns the failed first attempts of one gateway, cache node or shard. */
   public BinnedCounter getCounter(RunDescription.Tier tier, int group) {
     List<BinnedCounter> groups = countsByTier.computeIfAbsent(tier, unused -> new ArrayList<>());
     while (groups.size() <= group) {

@@ -13,9 +13,10 @@ public record RunRecord(
     boolean simulated,
     String verdict,
     @Nullable Double recoverySeconds,
-    long lostRequests,
-    long lostBookings,
-    long lateFailures,
+    @Nullable Double lostRequests,
+    @Nullable Double lostBookings,
+    @Nullable Double lateFailures,
+    @Nullable Double exemptLateFailures,
     @Nullable Double maxShedLatencyMs,
     PreTrigger preTrigger,
     Map<String, String> promises) {

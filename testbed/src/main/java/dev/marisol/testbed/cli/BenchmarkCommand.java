@@ -17,6 +17,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,17 +91,17 @@ final class BenchmarkCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf("%d runs, %d at a time. Output: %s%n", runs.size(), jobCount, directory);
-    List<BenchmarkRun.Finished> outcomes;
+    List<BenchmarkRun.Finished> finishedRuns;
     try (JobPool jobs = new JobPool(jobCount)) {
-      outcomes =
+      finishedRuns =
           jobs.awaitResult(
               JobPool.collectAll(
                   runs.stream()
                       .map(run -> jobs.submitJob(() -> executeRun(run, directory)))
                       .toList()));
     }
-    printTable(outcomes.stream().map(BenchmarkRun.Finished::directory).toList());
-    return outcomes.stream()
+    printTable(finishedRuns.stream().map(BenchmarkRun.Finished::directory).toList());
+    return finishedRuns.stream()
         .map(BenchmarkRun.Finished::exitStatus)
         .reduce(ExitStatus.EXPECTED, ExitStatus::combine);
   }
@@ -126,18 +127,20 @@ final class BenchmarkCommand implements Callable<Integer> {
   private BenchmarkRun.Finished executeRun(BenchmarkRun run, Path parent)
       throws IOException, InterruptedException {
     ChainRunner runner = simulated ? new SimulatedRunner() : new ProcessRunner();
-    BenchmarkRun.Finished outcome = run.execute(runner, parent, keepsHistories);
-    RunRecord result = ResultReader.readRuns(List.of(outcome.directory())).get(0);
+    BenchmarkRun.Finished finished = run.execute(runner, parent, keepsHistories);
+    RunRecord result = ResultReader.readRuns(List.of(finished.directory())).get(0);
     spec.commandLine()
         .getOut()
         .printf(
-            "  %s, controls %s, seed %d: %s, %,d lost%n",
+            "  %s, controls %s, seed %d: %s%s%n",
             result.scenario(),
             result.controls(),
             result.seed(),
             result.verdict(),
-            result.lostRequests());
-    return outcome;
+            result.lostRequests() == null
+                ? ""
+                : String.format(Locale.ROOT, ", %,.0f lost", result.lostRequests()));
+    return finished;
   }
 
   private void printTable(List<Path> directories) throws IOException {

@@ -24,9 +24,10 @@ class BenchmarkTableTest {
         simulated,
         recovered ? "recovered" : "collapsed",
         recoverySeconds,
-        lostRequests,
-        lostBookings,
-        0,
+        (double) lostRequests,
+        (double) lostBookings,
+        0.0,
+        35.0,
         12.0,
         new RunRecord.PreTrigger(9.0, null),
         Map.of("durability", "pass", "recovery", recovered ? "pass" : "fail"));
@@ -44,8 +45,8 @@ class BenchmarkTableTest {
 
     assertThat(table.replaceAll(" +", " ").lines().skip(2))
         .containsExactly(
-            "| surge | real, 43 nodes, scale 1.0 | on | 1,2 | 2 recovered | 4,000 | 7 | 0.5 | 0 | 12.0 | 9.0 | - | |",
-            "| surge | simulated, 43 nodes, scale 1.0 | on | 1,2 | 1 collapsed, 1 recovered | 900,000 | 9,000 | - | 0 | 12.0 | 9.0 | - | recovery |");
+            "| surge | real, 43 nodes, scale 1.0 | on | 1,2 | 2 recovered | 4,000 | 7 | 0.5 | 0 | 35 | 12.0 | 9.0 | - | |",
+            "| surge | simulated, 43 nodes, scale 1.0 | on | 1,2 | 1 collapsed, 1 recovered | 900,000 | 9,000 | - | 0 | 35 | 12.0 | 9.0 | - | recovery |");
   }
 
   @Test

@@ -97,7 +97,7 @@ class ExplanationCounterfactualTest {
     assertThat(String.join("\n", simulate(document, "on").explanation().formatLines()))
         .contains(
             "5.0 s: Trigger: slowdown store-3",
-            "100% were for keys of store-3",
+            "100% of the failed first attempts were for keys of store-3",
             "store-3 was saturated",
             "times slower");
   }
