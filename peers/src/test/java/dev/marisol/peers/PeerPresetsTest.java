@@ -11,6 +11,7 @@ import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.AdmissionPolicy;
@@ -202,7 +203,7 @@ class PeerPresetsTest {
             stage,
             stage,
             stage,
-            new ChainSettings.Cache(SECOND, SECOND, true, 10),
+            new ChainSettings.Cache(SECOND, SECOND, true, 10, Eviction.LRU, SECOND),
             ControlSet.parse(name),
             parameters);
     return PeerPresets.create(name, settings, TOPOLOGY.getStoreIndex(0, 0), world.getLoop());

@@ -26,6 +26,8 @@ public enum Figure {
   /** Refusals for overload that the nodes of all tiers counted. */
   NODE_SHED_RATE,
   HIT_RATIO,
+  CACHE_ENTRIES,
+  NEAR_CACHE_ENTRIES,
   GATEWAY_UTILIZATION,
   BOOKING_UTILIZATION,
   CACHE_UTILIZATION,

@@ -101,9 +101,11 @@ public final class ClusterSamples {
     return sumIncreases(getNodes(tier), counter, interval) / interval.getLengthSeconds();
   }
 
-  /** Returns the share of reads that the booking tier answered from a cache. */
+  /** Returns the share of reads that were answered from a cache. */
   public double getHitRatio(Interval interval) {
-    double hits = getRate(Tier.BOOKING, SampledMetric.READ_HITS, interval);
+    double hits =
+        getRate(Tier.GATEWAY, SampledMetric.READ_HITS, interval)
+            + getRate(Tier.BOOKING, SampledMetric.READ_HITS, interval);
     return hits / (hits + getRate(Tier.BOOKING, SampledMetric.READ_MISSES, interval));
   }
 

@@ -77,8 +77,20 @@ public final class NodeFigures {
     figures.put(Figure.GATEWAY_FAILURE_LATENCY_MS, Nanos.toMillis(failureNanos) / failures);
   }
 
+  private double sumFinalLevels(SampledMetric gauge, Interval interval, Tier... tiers) {
+    return Arrays.stream(tiers)
+        .mapToDouble(
+            tier -> (double) samples.sumLevels(samples.getNodes(tier), gauge, interval.endNanos()))
+        .sum();
+  }
+
   private void addCacheFigures(Figures figures, Interval interval) {
     figures.put(Figure.HIT_RATIO, samples.getHitRatio(interval));
+    figures.put(
+        Figure.CACHE_ENTRIES, sumFinalLevels(SampledMetric.CACHE_ENTRIES, interval, Tier.CACHE));
+    figures.put(
+        Figure.NEAR_CACHE_ENTRIES,
+        sumFinalLevels(SampledMetric.NEAR_CACHE_ENTRIES, interval, Tier.GATEWAY, Tier.BOOKING));
     figures.put(Figure.FILL_RATE, samples.getRate(Tier.CACHE, SampledMetric.CACHE_FILLS, interval));
     figures.put(
         Figure.FEED_POLL_RATE,

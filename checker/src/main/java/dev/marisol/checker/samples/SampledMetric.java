@@ -25,6 +25,7 @@ public enum SampledMetric {
   CACHE_MISSES(true),
   CACHE_FILLS(true),
   CACHE_ENTRIES(false),
+  NEAR_CACHE_ENTRIES(false),
   FEED_POLLS(true),
   STORE_ARRIVALS(true),
   STORE_FIRST_ARRIVALS(true),

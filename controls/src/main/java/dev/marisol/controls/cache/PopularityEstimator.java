@@ -1,6 +1,7 @@
 package dev.marisol.controls.cache;
 
 import dev.marisol.controls.Priority;
+import java.util.Arrays;
 
 /**
  * Ranks keys by how often they were requested recently, so that scarce fills go to the keys that
@@ -8,21 +9,26 @@ import dev.marisol.controls.Priority;
  * bear.
  *
  * <p>A count-min sketch (Cormode and Muthukrishnan, 2005) with conservative update. A key's two
- * counters share a cache line, and all counters are halved periodically, as in TinyLFU.
+ * counters are at most 64 bytes apart. As in TinyLFU, all counts are halved whenever their sum
+ * reaches the sample size.
  */
 public final class PopularityEstimator {
-  private static final int MAX_COUNT = 127;
-  private static final int LINE_MASK = 63;
+  private static final int MAX_COUNT = Character.MAX_VALUE;
+  private static final int LINE_MASK = 31;
   private static final int COUNTERS_PER_KEY = 8;
-  private static final int MAX_KEY_COUNT = 1 << 21;
-  private static final int REQUESTS_PER_COUNTER = 8;
+  private static final int MAX_KEY_COUNT = 1 << 19;
+  private static final int REQUESTS_PER_KEY = 128;
 
-  private final byte[] counters;
-  private int requestCount;
+  /** Keys this popular are asked for again so soon that their order does not matter. */
+  private static final double LOG_TOP_RANK_COUNT = StrictMath.log(1024);
+
+  private final char[] counters;
+  private final int sampleSize;
+  private int totalCount;
 
   /**
-   * Creates an estimator that takes 8 to 16 bytes for each of {@code expectedKeyCount} keys, up to
-   * 16 MiB.
+   * Creates an estimator that takes 16 to 32 bytes for each of {@code expectedKeyCount} keys, up to
+   * 8 MiB.
    */
   public PopularityEstimator(int expectedKeyCount) {
     if (expectedKeyCount < 1) {
@@ -31,24 +37,56 @@ public final class PopularityEstimator {
     }
     int minLength =
         Math.max(LINE_MASK + 1, COUNTERS_PER_KEY * Math.min(expectedKeyCount, MAX_KEY_COUNT));
-    counters = new byte[Integer.highestOneBit(2 * minLength - 1)];
+    counters = new char[Integer.highestOneBit(2 * minLength - 1)];
+    sampleSize = getSampleSize(expectedKeyCount);
   }
 
-  /** Counts one request for the key with {@code keyHash}, and returns its count, from 1 to 127. */
+  /**
+   * Returns the sum of all counts at which an estimator for {@code expectedKeyCount} halves them.
+   */
+  public static int getSampleSize(int expectedKeyCount) {
+    return REQUESTS_PER_KEY * Math.min(expectedKeyCount, MAX_KEY_COUNT);
+  }
+
+  /**
+   * Counts one request for the key with {@code keyHash}, and returns its count, from 1 to 65,535.
+   */
   public int recordRequest(int keyHash) {
-    long hash = mixBits(keyHash);
-    int firstIndex = (int) (hash >>> 32) & (counters.length - 1);
-    int secondIndex = firstIndex ^ (((int) (hash >>> 26) & LINE_MASK) | 1);
-    int count = Math.min(MAX_COUNT, Math.min(counters[firstIndex], counters[secondIndex]) + 1);
-    counters[firstIndex] = (byte) Math.max(counters[firstIndex], count);
-    counters[secondIndex] = (byte) Math.max(counters[secondIndex], count);
-    if (++requestCount >= REQUESTS_PER_COUNTER * counters.length) {
-      requestCount = 0;
+    int count = addCount(keyHash, 1);
+    if (totalCount >= sampleSize) {
+      totalCount = sampleSize / 2;
       for (int index = 0; index < counters.length; index++) {
-        counters[index] = (byte) (counters[index] >> 1);
+        counters[index] = (char) (counters[index] >> 1);
       }
     }
     return count;
+  }
+
+  /** Adds {@code count} earlier requests, such as those that a previous process counted. */
+  public void restoreCount(int keyHash, int count) {
+    if (count < 0) {
+      throw new IllegalArgumentException("count must not be negative, got " + count);
+    }
+    addCount(keyHash, Math.min(count, sampleSize));
+  }
+
+  /** Returns the count of the key with {@code keyHash}. */
+  public int getCount(int keyHash) {
+    long hash = mixBits(keyHash);
+    return Math.min(counters[getFirstIndex(hash)], counters[getSecondIndex(hash)]);
+  }
+
+  /** Forgets every request. */
+  public void clear() {
+    Arrays.fill(counters, (char) 0);
+    totalCount = 0;
+  }
+
+  /**
+   * Returns the priority of a fill for a key with {@code count} requests, on a logarithmic scale.
+   */
+  public static Priority toPriority(int count) {
+    return Priority.ofRank(Math.min(1, StrictMath.log(Math.max(1, count)) / LOG_TOP_RANK_COUNT));
   }
 
   static long mixBits(long value) {
@@ -56,10 +94,23 @@ public final class PopularityEstimator {
     return (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
   }
 
-  /**
-   * Returns the priority of a fill for a key with {@code count} requests, on a logarithmic scale.
-   */
-  public static Priority toPriority(int count) {
-    return Priority.ofRank(Math.log(count) / Math.log(MAX_COUNT));
+  private int addCount(int keyHash, int addedCount) {
+    long hash = mixBits(keyHash);
+    int firstIndex = getFirstIndex(hash);
+    int secondIndex = getSecondIndex(hash);
+    int count =
+        Math.min(MAX_COUNT, Math.min(counters[firstIndex], counters[secondIndex]) + addedCount);
+    counters[firstIndex] = (char) Math.max(counters[firstIndex], count);
+    counters[secondIndex] = (char) Math.max(counters[secondIndex], count);
+    totalCount = Math.min(sampleSize, totalCount + addedCount);
+    return count;
+  }
+
+  private int getFirstIndex(long hash) {
+    return (int) (hash >>> 32) & (counters.length - 1);
+  }
+
+  private int getSecondIndex(long hash) {
+    return getFirstIndex(hash) ^ ((int) (hash >>> 59) | 1);
   }
 }

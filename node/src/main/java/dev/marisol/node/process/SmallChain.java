@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.controls.retry.Backoff;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import java.util.Map;
@@ -28,7 +29,8 @@ final class SmallChain {
         stage,
         stage,
         new ChainSettings.Stage(1000, MILLISECONDS.toNanos(5), 512, SECONDS.toNanos(10)),
-        new ChainSettings.Cache(SECONDS.toNanos(30), SECONDS.toNanos(2), true, 1000),
+        new ChainSettings.Cache(
+            SECONDS.toNanos(30), SECONDS.toNanos(2), true, 1000, Eviction.LRU, SECONDS.toNanos(60)),
         controls,
         Map.of());
   }

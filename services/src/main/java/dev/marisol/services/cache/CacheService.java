@@ -1,19 +1,23 @@
 package dev.marisol.services.cache;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.cache.PopularityEstimator;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.AvailabilityCache;
 import dev.marisol.services.availability.AvailabilityTable;
+import dev.marisol.services.availability.EvictionPolicy;
 import dev.marisol.services.availability.FeedPoller;
+import dev.marisol.services.availability.FrequencyEviction;
 import dev.marisol.services.availability.LruEviction;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
@@ -33,12 +37,14 @@ public final class CacheService implements Service {
       ServiceStage stage,
       Metrics metrics) {
     poller = new FeedPoller(settings, nodeIndex, environment, metrics);
-    table =
-        new AvailabilityTable(
-            settings,
-            environment.loop(),
-            poller.getFeeds(),
-            new LruEviction(settings.cache().maxEntries()));
+    int maxEntries = settings.cache().maxEntries();
+    boolean countsReads = settings.cache().eviction() == Eviction.FREQUENCY;
+    PopularityEstimator popularity = new PopularityEstimator(countsReads ? maxEntries : 1);
+    EvictionPolicy eviction =
+        countsReads
+            ? new FrequencyEviction(() -> maxEntries, popularity)
+            : new LruEviction(maxEntries);
+    table = new AvailabilityTable(settings, environment.loop(), poller.getFeeds(), eviction);
     cache = new AvailabilityCache(table, environment, metrics);
 
     lookupHandler =

@@ -45,8 +45,20 @@ public record ChainSettings(
     }
   }
 
-  /** {@code maxEntries} is per node. */
-  public record Cache(long ttlNanos, long maxStalenessNanos, boolean changeFeed, int maxEntries) {}
+  /**
+   * The cache tier.
+   *
+   * @param maxEntries of one node
+   * @param recoveryWindowNanos the time in which an emptied tier is promised to be refilled; only
+   *     the advertised capacity depends on it
+   */
+  public record Cache(
+      long ttlNanos,
+      long maxStalenessNanos,
+      boolean changeFeed,
+      int maxEntries,
+      Eviction eviction,
+      long recoveryWindowNanos) {}
 
   public Stage getStage(Tier tier) {
     return switch (tier) {

@@ -15,6 +15,7 @@ import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metrics;
@@ -147,7 +148,7 @@ class AvailabilityCacheTest {
             stage,
             stage,
             stage,
-            new ChainSettings.Cache(TTL_NANOS, 2 * SECOND, true, 2),
+            new ChainSettings.Cache(TTL_NANOS, 2 * SECOND, true, 2, Eviction.LRU, 60 * SECOND),
             ControlSet.ON,
             Map.of());
     return new AvailabilityCache(

@@ -17,7 +17,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class ChangeFeedsTest {
-  private static final int NODE_COUNT = 4;
+  private static final int SUBSCRIBER_COUNT = 4;
 
   /** Time is the step number. Replies are reordered and lost, and nodes restart. */
   @Property(seed = "1", tries = 200)
@@ -25,11 +25,11 @@ class ChangeFeedsTest {
     SplittableRandom random = new SplittableRandom(seed);
     List<Sale> ledger = new ArrayList<>();
     List<Runnable> replies = new ArrayList<>();
-    ChangeFeeds[] nodes = new ChangeFeeds[NODE_COUNT];
+    ChangeFeeds[] nodes = new ChangeFeeds[SUBSCRIBER_COUNT];
     Arrays.setAll(nodes, index -> createCheckedFeeds(ledger));
     for (int step = 0; step < 500; step++) {
       long nowNanos = step;
-      ChangeFeeds node = nodes[random.nextInt(NODE_COUNT)];
+      ChangeFeeds node = nodes[random.nextInt(SUBSCRIBER_COUNT)];
       int action = random.nextInt(40);
       if (action < 10) {
         ledger.add(new Sale(step, 0));
@@ -41,10 +41,10 @@ class ChangeFeedsTest {
         replies.add(() -> node.getFeed(0).applyChanges(changes, nowNanos));
       } else if (action < 23) {
         RelayedChanges reply =
-            nodes[random.nextInt(NODE_COUNT)].answerPoll(node.createPoll(), nowNanos);
+            nodes[random.nextInt(SUBSCRIBER_COUNT)].answerPoll(node.createPoll(), nowNanos);
         replies.add(() -> node.applyReply(reply, nowNanos));
       } else if (action == 23) {
-        nodes[random.nextInt(NODE_COUNT)] = createCheckedFeeds(ledger);
+        nodes[random.nextInt(SUBSCRIBER_COUNT)] = createCheckedFeeds(ledger);
       } else if (action < 36 && !replies.isEmpty()) {
         replies.remove(random.nextInt(replies.size())).run();
       }

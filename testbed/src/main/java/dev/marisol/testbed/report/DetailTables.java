@@ -66,6 +66,12 @@ final class DetailTables {
             new PeriodRow(
                 "Cache hit latency, p99", Figure.CACHE_HIT_P99_LATENCY_MS, Formats::formatMillis),
             new PeriodRow("Hit ratio", Figure.HIT_RATIO, Formats::formatPercent),
+            new PeriodRow(
+                "Cache entries", Figure.CACHE_ENTRIES, value -> Formats.formatNumber(value, 0, "")),
+            new PeriodRow(
+                "Near cache entries",
+                Figure.NEAR_CACHE_ENTRIES,
+                value -> Formats.formatNumber(value, 0, "")),
             new PeriodRow("Store utilization", Figure.STORE_UTILIZATION, Formats::formatPercent),
             new PeriodRow(
                 "Busiest shard", Figure.BUSIEST_SHARD_UTILIZATION, Formats::formatPercent),

@@ -4,6 +4,7 @@ import dev.marisol.controls.retry.Backoff;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.CostModel;
+import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -88,6 +89,7 @@ public record Scenario(
       Duration maxStaleness,
       boolean changeFeed,
       int maxEntries,
+      Eviction eviction,
       Duration queueTimeout,
       double capacity) {
 
@@ -175,7 +177,9 @@ public record Scenario(
             cache.ttl().toNanos(),
             cache.maxStaleness().toNanos(),
             cache.changeFeed(),
-            cache.maxEntries()),
+            cache.maxEntries(),
+            cache.eviction(),
+            recoveryWindow.toNanos()),
         controls,
         controlParameters);
   }

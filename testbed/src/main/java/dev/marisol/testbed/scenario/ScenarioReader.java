@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -182,6 +183,7 @@ final class ScenarioReader {
         section.get("max_staleness").readDuration(MIN_TIMEOUT),
         section.get("change_feed").readBoolean(),
         readScaledCount(section.get("max_entries")),
+        section.get("eviction").readEnum(Eviction.class),
         section.get("queue_timeout").readDuration(MIN_TIMEOUT),
         readOptionalCapacity(section));
   }

@@ -1,0 +1,77 @@
+package dev.marisol.services.availability;
+
+import dev.marisol.controls.cache.PopularityEstimator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.function.IntSupplier;
+
+/**
+ * Keeps the most frequently read keys, after W-TinyLFU (Einziger, Friedman and Manes, 2017). A new
+ * key waits in a small LRU window, where it can collect reads. It then replaces a rarely read key
+ * only if it has been read more often.
+ */
+public final class FrequencyEviction implements EvictionPolicy {
+  private static final int WINDOW_DIVISOR = 50;
+
+  /** How many further keys are compared with the current victim for each candidate. */
+  private static final int SAMPLE_COUNT = 4;
+
+  private final IntSupplier maxKeyCount;
+  private final PopularityEstimator popularity;
+  private final IntLinkedOpenHashSet window = new IntLinkedOpenHashSet();
+  private final IntArrayList residents = new IntArrayList();
+  private int sampleIndex;
+  private int victimIndex;
+
+  /** {@code maxKeyCount} may grow, but must not shrink except at a {@link #clear}. */
+  public FrequencyEviction(IntSupplier maxKeyCount, PopularityEstimator popularity) {
+    this.maxKeyCount = maxKeyCount;
+    this.popularity = popularity;
+  }
+
+  @Override
+  public void recordRead(int key) {
+    popularity.recordRequest(key);
+    if (window.contains(key)) {
+      window.addAndMoveToLast(key);
+    }
+  }
+
+  @Override
+  public int addKey(int key) {
+    int capacity = maxKeyCount.getAsInt();
+    window.add(key);
+    if (window.size() + residents.size() <= capacity) {
+      if (window.size() > capacity / WINDOW_DIVISOR) {
+        residents.add(window.removeFirstInt());
+      }
+      return NO_KEY;
+    }
+    int candidate = window.removeFirstInt();
+    return !residents.isEmpty() && popularity.getCount(candidate) > sampleVictim()
+        ? residents.set(victimIndex, candidate)
+        : candidate;
+  }
+
+  @Override
+  public void clear() {
+    window.clear();
+    residents.clear();
+    popularity.clear();
+    victimIndex = 0;
+  }
+
+  /** Moves {@code victimIndex} to a less read key if the sample has one, and returns its count. */
+  private int sampleVictim() {
+    int victimCount = popularity.getCount(residents.getInt(victimIndex));
+    for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+      sampleIndex = (sampleIndex + 1) % residents.size();
+      int count = popularity.getCount(residents.getInt(sampleIndex));
+      if (count < victimCount) {
+        victimCount = count;
+        victimIndex = sampleIndex;
+      }
+    }
+    return victimCount;
+  }
+}
