@@ -63,6 +63,11 @@ public final class ScopedEnvironment {
     }
 
     @Override
+    public void executeAfterPoll(Runnable task) {
+      parent.executeAfterPoll(task);
+    }
+
+    @Override
     public long getLagNanos() {
       return parent.getLagNanos();
     }

@@ -1,7 +1,9 @@
 package dev.marisol.node.assembly;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.ScopedEnvironment;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.cache.CacheService;
@@ -9,31 +11,38 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.LoadMeter;
 import dev.marisol.services.tier.Metrics;
-import dev.marisol.services.tier.NodeStage;
 import dev.marisol.services.tier.Service;
+import dev.marisol.services.tier.StaticPool;
 
 /** A started node, as its process or the simulation controls it. Confined to its event loop. */
 public final class RunningNode implements RequestHandler {
-  private final Service service;
-  private final NodeStage stage;
+  private final int nodeIndex;
+  private final Tier tier;
+  private final Environment environment;
+  private final Metrics metrics = new Metrics();
+  private final StaticPool staticPool;
+  private final ControlledStage stage;
   private final LoadMeter loadMeter;
-  private final Metrics metrics;
   private final InjectedRefusals refusals;
+  private ChainSettings settings;
+  private Service service;
+  private RequestHandler handler;
   private NodeConditions conditions = NodeConditions.HEALTHY;
 
-  RunningNode(
-      Service service,
-      NodeStage stage,
-      LoadMeter loadMeter,
-      Metrics metrics,
-      InjectedRefusals refusals) {
-    this.refusals = refusals;
-    this.service = service;
-    this.stage = stage;
-    this.loadMeter = loadMeter;
-    this.metrics = metrics;
+  RunningNode(ChainSettings settings, int nodeIndex, Environment environment) {
+    this.settings = settings;
+    this.nodeIndex = nodeIndex;
+    this.environment = environment;
+    tier = settings.topology().getTier(nodeIndex);
+    staticPool = new StaticPool(settings.getStage(tier), environment.loop(), metrics);
+    stage = ControlledStage.create(settings, tier, environment, metrics);
+    refusals = new InjectedRefusals(tier, environment.random(), metrics);
+    loadMeter = new LoadMeter(environment.loop(), metrics);
+    loadMeter.start();
+    startService();
   }
 
   @Override
@@ -46,13 +55,26 @@ public final class RunningNode implements RequestHandler {
     } else if (request instanceof ReadLoad) {
       responder.reply(loadMeter.getReport());
     } else {
-      service.handle(request, context, responder);
+      handler.handle(request, context, responder);
     }
   }
 
-  @SuppressWarnings("DoNotCallSuggester")
+  /**
+   * Switches to the controls, timeouts, retries and TTL of {@code newSettings}. No queue is
+   * emptied. A gateway or booking node finishes the requests that it holds with their old timeouts
+   * and retries.
+   */
   public void setControls(ChainSettings newSettings) {
-    throw new UnsupportedOperationException("a running node cannot switch its controls");
+    if (newSettings.equals(settings)) {
+      return;
+    }
+    settings = newSettings;
+    if (handler instanceof ReplaceableService previous) {
+      previous.retire();
+      startService();
+    } else {
+      createAssembly(environment).applyControls(stage);
+    }
   }
 
   public Metrics getMetrics() {
@@ -64,7 +86,7 @@ public final class RunningNode implements RequestHandler {
    */
   public void setConditions(NodeConditions newConditions) {
     conditions = newConditions;
-    stage.setSlowdown(conditions.slowdownFactor());
+    stage.getStage().setSlowdown(conditions.slowdownFactor());
   }
 
   /** Empties a cache node. Has no effect on other tiers. */
@@ -79,5 +101,23 @@ public final class RunningNode implements RequestHandler {
     if (service instanceof CacheService cacheService) {
       cacheService.getCache().preload(keys, remainingTtlNanos);
     }
+  }
+
+  long getBacklogNanos() {
+    return stage.getBacklogNanos();
+  }
+
+  private void startService() {
+    ScopedEnvironment scope =
+        tier == Tier.GATEWAY || tier == Tier.BOOKING ? new ScopedEnvironment(environment) : null;
+    NodeAssembly assembly = createAssembly(scope == null ? environment : scope.getEnvironment());
+    assembly.applyControls(stage);
+    service = assembly.createService(stage.getStage());
+    handler = scope == null ? service : new ReplaceableService(service, scope);
+    service.start();
+  }
+
+  private NodeAssembly createAssembly(Environment serviceEnvironment) {
+    return new NodeAssembly(settings, nodeIndex, serviceEnvironment, metrics, staticPool);
   }
 }

@@ -10,7 +10,7 @@ import dev.marisol.services.protocol.Refusal;
 public final class DirectStage implements NodeStage {
   private final EventLoop loop;
   private final SaturationDetector detector;
-  private final DeadlinePolicy deadlines;
+  private DeadlinePolicy deadlines;
   private final Metrics metrics;
 
   public DirectStage(EventLoop loop, DeadlinePolicy deadlines, Metrics metrics) {
@@ -24,6 +24,10 @@ public final class DirectStage implements NodeStage {
   /** Has no effect: there is no service time to multiply. */
   @Override
   public void setSlowdown(double factor) {}
+
+  public void setDeadlines(DeadlinePolicy newDeadlines) {
+    deadlines = newDeadlines;
+  }
 
   @Override
   public void submit(Message request, RequestContext context, Work work) {

@@ -38,6 +38,10 @@ public final class MeasuredAdmission implements AdmissionPolicy {
     controller.setMode(mode);
   }
 
+  public void setMode(Mode mode) {
+    controller.setMode(mode);
+  }
+
   public long getBacklogNanos() {
     return controller.getBacklogNanos();
   }

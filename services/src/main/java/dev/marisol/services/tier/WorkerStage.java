@@ -50,8 +50,8 @@ public final class WorkerStage implements NodeStage {
   private final EventLoop loop;
   private final WorkerClock clock;
   private final RandomGenerator random;
-  private final AdmissionPolicy admission;
-  private final DeadlinePolicy deadlines;
+  private AdmissionPolicy admission;
+  private DeadlinePolicy deadlines;
   private final Metrics metrics;
   private final int workerCount;
   private final double meanServiceNanos;
@@ -92,6 +92,14 @@ public final class WorkerStage implements NodeStage {
   @Override
   public void setSlowdown(double factor) {
     slowdownFactor = factor;
+  }
+
+  /**
+   * Replaces the policies. Queued work keeps its position, and expires under {@code newDeadlines}.
+   */
+  public void setPolicies(AdmissionPolicy newAdmission, DeadlinePolicy newDeadlines) {
+    admission = newAdmission;
+    deadlines = newDeadlines;
   }
 
   @Override

@@ -165,7 +165,7 @@ final class YamlCodec {
   /** Leaves numbers and booleans unquoted, and quotes text that would be read as another type. */
   private static Node toScalarNode(String text) {
     Tag tag = RESOLVER.resolve(NodeId.scalar, text, true);
-    boolean isPlain = List.of(Tag.INT, Tag.FLOAT, Tag.BOOL).contains(tag);
+    boolean isPlain = List.of(Tag.INT, Tag.FLOAT).contains(tag) || text.matches("true|false");
     boolean needsEscapes = !text.chars().allMatch(character -> character >= ' ' && character < 127);
     ScalarStyle style = needsEscapes ? ScalarStyle.DOUBLE_QUOTED : ScalarStyle.PLAIN;
     return new ScalarNode(isPlain ? tag : Tag.STR, text, null, null, style);
