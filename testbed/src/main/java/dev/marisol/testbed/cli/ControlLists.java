@@ -3,6 +3,7 @@ package dev.marisol.testbed.cli;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -26,6 +27,11 @@ final class ControlLists {
 
   static void validateSets(
       CommandLine command, List<ControlSet> sets, Scenario scenario, boolean simulated) {
+    if (scenario.service() != null && !sets.equals(List.of(ServiceSpec.CONTROLS))) {
+      throw new ParameterException(
+          command,
+          "a scenario with a service takes no controls, and works only with run and validate");
+    }
     if (sets.isEmpty() || sets.stream().distinct().count() < sets.size()) {
       throw new ParameterException(
           command, "--controls must list one or more distinct entries, got " + sets);

@@ -114,7 +114,11 @@ public final class MarisolCommand {
       return ExitStatus.BAD_INPUT;
     }
     if (cause instanceof IOException) {
-      command.getErr().println("marisol: " + cause);
+      // A subclass's message may be only a file name.
+      command
+          .getErr()
+          .println(
+              "marisol: " + (cause.getClass() == IOException.class ? cause.getMessage() : cause));
     } else {
       failure.printStackTrace(command.getErr());
     }

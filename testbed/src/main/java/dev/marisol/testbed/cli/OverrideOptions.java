@@ -54,6 +54,9 @@ final class OverrideOptions {
    * that is too large is shrunk, and one line on {@code out} says so.
    */
   ScenarioDocument sizeForMachine(ScenarioDocument document, PrintWriter out) {
+    if (document.hasService()) {
+      return document;
+    }
     Machine machine = Machine.detectLocal();
     Optional<ScenarioDocument> shrunk =
         hasScale() ? Optional.empty() : MachineSizing.shrinkToFit(document, machine);

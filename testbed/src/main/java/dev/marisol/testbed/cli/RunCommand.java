@@ -13,6 +13,7 @@ import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Variant;
 import dev.marisol.testbed.simulation.SimulatedRunner;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -58,6 +60,8 @@ final class RunCommand implements Callable<Integer> {
   private boolean simulated;
 
   @Mixin private OutputOption output = new OutputOption();
+
+  @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
 
   @ArgGroup(exclusive = false, heading = "%nSeveral machines:%n")
   private @Nullable HostOptions hostOptions;
@@ -96,7 +100,9 @@ final class RunCommand implements Callable<Integer> {
 
   /** Refuses any run that cannot be made, before the first one starts. */
   private List<PlannedRun> planRuns(ScenarioDocument document) {
-    ControlLists.validateSets(spec.commandLine(), controlSets, document.resolve(), simulated);
+    if (!document.hasService()) {
+      ControlLists.validateSets(spec.commandLine(), controlSets, document.resolve(), simulated);
+    }
     List<Variant> variants = Variant.readVariants(document);
     if (spec.commandLine().getParseResult().hasMatchedOption("--controls")
         && !variants.isEmpty()
@@ -107,6 +113,7 @@ final class RunCommand implements Callable<Integer> {
     }
     List<PlannedRun> runs = PlannedRun.planRuns(document, controlSets);
     for (PlannedRun run : runs) {
+      serviceOptions.checkScenario(run.scenario());
       ControlLists.validateSets(
           spec.commandLine(), List.of(run.controls()), run.scenario(), simulated);
       var unused = createRunner(run.scenario());
@@ -115,16 +122,19 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private void printSetup(Scenario scenario, Path directory, PrintWriter out) {
+    ServiceSpec service = scenario.service();
     out.printf(
-        "%s: %,.0f requests/s on %d %s, scale %s, seed %d. Output: %s%n",
+        "%s: %,.0f requests/s on %s, scale %s, seed %d. Output: %s%n",
         scenario.name(),
         scenario.workload().rateProfile().getMaxRate(),
-        scenario.topology().countNodes(),
-        simulated ? "simulated nodes" : "node processes",
+        service != null
+            ? StringUtils.join(service.urls(), ", ")
+            : scenario.topology().countNodes()
+                + (simulated ? " simulated nodes" : " node processes"),
         scenario.scale(),
         scenario.seed(),
         directory);
-    if (!simulated && hostOptions == null) {
+    if (!simulated && hostOptions == null && service == null) {
       MachineSizing.describeShortage(scenario, Machine.detectLocal()).ifPresent(out::println);
     }
   }

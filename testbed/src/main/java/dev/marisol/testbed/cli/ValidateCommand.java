@@ -7,10 +7,12 @@ import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioShrinker;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Trigger;
 import dev.marisol.testbed.scenario.Variant;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import org.apache.commons.lang3.StringUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -50,6 +52,15 @@ final class ValidateCommand implements Callable<Integer> {
     // This reports the size that a run would have here, or refuses the scenario as a run would.
     scenarioOptions.resolveForMachine(out);
     Scenario scenario = document.resolve();
+    ServiceSpec service = scenario.service();
+    if (service != null) {
+      out.printf(
+          "%s is valid. It sends requests to %s:%n",
+          scenario.name(), StringUtils.join(service.urls(), ", "));
+      out.printf("  request rate       %,.0f/s%n", scenario.workload().rateProfile().getMaxRate());
+      printSchedule(scenario, out);
+      return ExitStatus.EXPECTED;
+    }
     Prediction prediction = Prediction.of(scenario);
     printPrediction(scenario, prediction, out);
     printPeak(scenario, prediction, out);
@@ -66,6 +77,10 @@ final class ValidateCommand implements Callable<Integer> {
     out.printf("  node processes     %d%n", scenario.topology().countNodes());
     out.printf("  memory             %s%n", ResourceEstimate.formatMemory(resources.memoryBytes()));
     out.printf("  cores              %.1f%n", resources.cores());
+    printSchedule(scenario, out);
+  }
+
+  private static void printSchedule(Scenario scenario, PrintWriter out) {
     out.printf(
         "  measured period    %s%n",
         Durations.format(scenario.getMeasuredDuration(scenario.getTriggerEnd())));

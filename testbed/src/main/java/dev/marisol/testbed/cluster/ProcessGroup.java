@@ -62,6 +62,10 @@ public final class ProcessGroup implements AutoCloseable {
     return loop;
   }
 
+  public Path resolveLogFile(String name) {
+    return logDirectory.resolve(name + ".log");
+  }
+
   public RunRecorder getRecorder() {
     return recorder;
   }
@@ -152,7 +156,7 @@ public final class ProcessGroup implements AutoCloseable {
     if (isClosing) {
       throw new IOException("the cluster is stopping");
     }
-    Path logFile = logDirectory.resolve(name + ".log");
+    Path logFile = resolveLogFile(name);
     Process process =
         new ProcessBuilder(command).redirectError(Redirect.appendTo(logFile.toFile())).start();
     processes.add(process);

@@ -7,16 +7,23 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.hosts.NetworkHostGroup;
+import dev.marisol.testbed.phase.ChainUnderTest;
 import dev.marisol.testbed.phase.RunContext;
 import dev.marisol.testbed.phase.RunDescriptions;
 import dev.marisol.testbed.phase.RunSequence;
+import dev.marisol.testbed.phase.SystemUnderTest;
+import dev.marisol.testbed.phase.WarmUpStep;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.service.ServiceUnderTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a scenario on real processes: all of them, or this host's share of several hosts. */
@@ -57,8 +64,10 @@ public final class ProcessRunner implements ChainRunner {
       try (EventLogWriter log = new EventLogWriter(runDirectory, layout.hostIndex(), description);
           ProcessGroup group = new ProcessGroup(runDirectory, log::writeEvent)) {
         Run run = new Run(scenario, controls, runDirectory, listener, layout, group);
-        if (hostList == null) {
-          run.runPhases(HostGroup.SINGLE_HOST);
+        if (scenario.service() != null) {
+          run.runService();
+        } else if (hostList == null) {
+          run.runChain(HostGroup.SINGLE_HOST);
         } else {
           run.runWithHosts(hostList);
         }
@@ -79,31 +88,47 @@ public final class ProcessRunner implements ChainRunner {
       NetworkHostGroup hosts =
           new NetworkHostGroup(group.getLoop(), hostList, layout.token(), group::reportDeath);
       group.runOnLoop(hosts::joinHosts);
-      runPhases(hosts);
+      runChain(hosts);
       group.runOnLoop(hosts::leaveHosts);
     }
 
-    void runPhases(HostGroup hosts) throws IOException, InterruptedException {
+    void runChain(HostGroup hosts) throws IOException, InterruptedException {
       ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, directory);
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
       Duration startupTime = startProcesses(cluster, load);
-      RunContext context =
-          new RunContext(group.getLoop(), cluster, load, hosts, group.getRecorder());
-      if (ProcFiles.isAvailable()) {
-        ResourceSampler sampler = new ResourceSampler(group, cluster);
-        context.recorder().runAtStart(() -> group.runBlocking(sampler::runSampling, () -> {}));
-      }
-      group.runOnLoop(
-          () ->
-              hosts
-                  .waitForHosts("started")
-                  .thenCompose(
-                      started ->
-                          new RunSequence(scenario, controls, context, listener)
-                              .run(new WarmUpPlan(group::sumCpuNanos).listSteps())));
+      RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
+      List<WarmUpStep> warmUpSteps = new WarmUpPlan(group::sumCpuNanos).listSteps();
+      runSequence(
+          context,
+          new ChainUnderTest(scenario, controls, context, cluster, warmUpSteps),
+          cluster::getPids);
       JsonFiles.replaceFile(
           directory.resolve("footprint-" + layout.hostIndex() + ".json"),
           Footprint.measureFootprint(cluster.getPids().values(), startupTime));
+    }
+
+    void runService() throws IOException, InterruptedException {
+      ProcessLoad load = new ProcessLoad(group, scenario, layout);
+      RunContext context =
+          new RunContext(group.getLoop(), load, HostGroup.SINGLE_HOST, group.getRecorder());
+      try (ServiceUnderTest service =
+          new ServiceUnderTest(
+              scenario, context, group, () -> load.startGenerators(controls, directory))) {
+        runSequence(context, service, Map::of);
+      }
+    }
+
+    private void runSequence(
+        RunContext context, SystemUnderTest system, Supplier<Map<Integer, Long>> pidsByNode)
+        throws IOException, InterruptedException {
+      if (ProcFiles.isAvailable()) {
+        ResourceSampler sampler = new ResourceSampler(group, pidsByNode);
+        context.recorder().runAtStart(() -> group.runBlocking(sampler::runSampling, () -> {}));
+      }
+      RunSequence sequence = new RunSequence(scenario, controls, context, listener);
+      group.runOnLoop(
+          () ->
+              context.hosts().waitForHosts("started").thenCompose(started -> sequence.run(system)));
     }
 
     private Duration startProcesses(ProcessCluster cluster, ProcessLoad load)

@@ -2,25 +2,27 @@ package dev.marisol.testbed.cluster;
 
 import dev.marisol.checker.events.Event;
 import java.io.IOException;
+import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** Records the CPU and memory of each node and of the host, once a second. */
 final class ResourceSampler {
   private static final long INTERVAL_MILLIS = 1000;
 
   private final ProcessGroup group;
-  private final ProcessCluster cluster;
+  private final Supplier<Map<Integer, Long>> pidsByNode;
 
-  ResourceSampler(ProcessGroup group, ProcessCluster cluster) {
+  ResourceSampler(ProcessGroup group, Supplier<Map<Integer, Long>> pidsByNode) {
     this.group = group;
-    this.cluster = cluster;
+    this.pidsByNode = pidsByNode;
   }
 
   /** Samples until the thread is interrupted. */
   void runSampling() throws IOException, InterruptedException {
     ProcFiles.CpuTimes previous = ProcFiles.readCpuTimes();
     while (true) {
-      cluster.getPids().forEach(this::sampleProcess);
+      pidsByNode.get().forEach(this::sampleProcess);
       Thread.sleep(INTERVAL_MILLIS);
       ProcFiles.CpuTimes current = ProcFiles.readCpuTimes();
       double utilization =

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes finished attempts to a history. */
 final class AttemptRecorder {
+  /** The answer of a user's service has no seats. */
+  private static final byte[] SERVICE_BITMAP = {};
+
   private final RiderHistoryWriter history;
 
   AttemptRecorder(RiderHistoryWriter history) {
@@ -30,6 +33,8 @@ final class AttemptRecorder {
     } else if (outcome.hasBitmap() && reply instanceof Availability availability) {
       history.writeRead(
           attempt, ReplyClassifier.getAgeMillis(availability), availability.sold().getBytes());
+    } else if (outcome.hasBitmap()) {
+      history.writeRead(attempt, 0, SERVICE_BITMAP);
     } else {
       history.writeFailedRead(attempt);
     }

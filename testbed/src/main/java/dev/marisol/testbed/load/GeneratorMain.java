@@ -12,6 +12,7 @@ import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import java.io.BufferedReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -42,10 +43,15 @@ public final class GeneratorMain {
 
   private GeneratorMain(GeneratorLaunch launch) throws IOException {
     Scenario scenario = ScenarioDocument.parse(launch.scenarioYaml(), "scenarioYaml").resolve();
+    ServiceSpec service = scenario.service();
     List<Caller> gateways =
-        launch.gateways().stream()
-            .map(gateway -> createClient(gateway.resolveTierAddress(), scenario))
-            .toList();
+        service != null
+            ? service.urls().stream()
+                .map(url -> ServiceClients.createClient(loop, url, scenario.rider().protocol()))
+                .toList()
+            : launch.gateways().stream()
+                .map(gateway -> createClient(gateway.resolveTierAddress(), scenario))
+                .toList();
     Path historyFile =
         RiderHistoryFormat.resolveFile(
             Path.of(launch.runDirectory()), launch.partition().generatorIndex());

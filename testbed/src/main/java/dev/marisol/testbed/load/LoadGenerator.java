@@ -5,15 +5,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +84,8 @@ public final class LoadGenerator {
     RequestFactory requests =
         new RequestFactory(scenario.inventory().countKeys(), "w" + warmUpCount + "-");
     long originNanos = loop.nanoTime();
-    LoadPeriod period = new LoadPeriod(context, stream, requests, openNullHistory(), originNanos);
+    LoadPeriod period =
+        new LoadPeriod(context, stream, selectRequests(requests), openNullHistory(), originNanos);
     period.start(WARM_UP_CAPACITY_POLL_NANOS);
     period.stopAt(
         originNanos + durationNanos,
@@ -96,7 +100,9 @@ public final class LoadGenerator {
     ArrivalStream stream =
         new ArrivalStream(
             scenario, OfferedLoad.fromScenario(scenario), LoadSeeds.getArrivalSeed(scenario));
-    measuredPeriod = new LoadPeriod(context, stream, RequestFactory.MEASURED, history, originNanos);
+    measuredPeriod =
+        new LoadPeriod(
+            context, stream, selectRequests(RequestFactory.MEASURED), history, originNanos);
     measuredPeriod.start(CAPACITY_POLL_NANOS);
   }
 
@@ -122,6 +128,13 @@ public final class LoadGenerator {
     return measuredPeriod == null
         ? new LoadCounts(0, 0, 0)
         : measuredPeriod.getRiders().getCounts();
+  }
+
+  private Function<Arrival, Message> selectRequests(RequestFactory chainRequests) {
+    ServiceSpec service = scenario.service();
+    return service == null
+        ? chainRequests::createRequest
+        : new ServiceRequestFactory(service, context.partition())::createRequest;
   }
 
   private LoadPeriod getMeasuredPeriod() {

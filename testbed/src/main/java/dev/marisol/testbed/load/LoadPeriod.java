@@ -2,9 +2,11 @@ package dev.marisol.testbed.load;
 
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * One arrival stream with its riders and history: a warm-up step or the measured period. Both run
@@ -22,17 +24,18 @@ final class LoadPeriod {
       RiderRetries retries) {}
 
   private final long originNanos;
-  private final RequestFactory requests;
+  private final Function<Arrival, Message> requests;
   private final RiderClient riders;
   private final ReadBackPhase readBack;
   private final OpenLoopSender sender;
   private final CapacityPoller poller;
+  private final boolean isChain;
   private final boolean pollsCapacity;
 
   LoadPeriod(
       Context context,
       ArrivalStream stream,
-      RequestFactory requests,
+      Function<Arrival, Message> requests,
       RiderHistoryWriter history,
       long originNanos) {
     this.originNanos = originNanos;
@@ -43,7 +46,8 @@ final class LoadPeriod {
         new OpenLoopSender(
             context.loop(), stream, context.partition(), originNanos, this::sendRequest);
     poller = new CapacityPoller(context.loop(), context.gateways(), history, originNanos);
-    pollsCapacity = context.partition().generatorIndex() == 0;
+    isChain = context.scenario().service() == null;
+    pollsCapacity = isChain && context.partition().generatorIndex() == 0;
   }
 
   void start(long capacityPollIntervalNanos) {
@@ -72,7 +76,9 @@ final class LoadPeriod {
   }
 
   private void sendRequest(Arrival arrival) {
-    riders.sendRequest(arrival, requests.createRequest(arrival));
-    readBack.onArrival(arrival);
+    riders.sendRequest(arrival, requests.apply(arrival));
+    if (isChain) {
+      readBack.onArrival(arrival);
+    }
   }
 }

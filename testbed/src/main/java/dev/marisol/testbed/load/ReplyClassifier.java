@@ -45,7 +45,9 @@ record ReplyClassifier(int seatCount, long maxStalenessNanos) {
         case OUTCOME_UNKNOWN -> Outcome.OUTCOME_UNKNOWN;
       };
     }
-    return Outcome.WRONG_REPLY;
+    return reply instanceof ServiceReply response
+        ? response.getOutcome(arrival.booking())
+        : Outcome.WRONG_REPLY;
   }
 
   Outcome classifyAvailability(Availability availability, long roundTripNanos) {

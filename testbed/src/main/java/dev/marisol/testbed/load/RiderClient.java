@@ -14,7 +14,6 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
-import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.testbed.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ final class RiderClient {
     classifier = ReplyClassifier.fromScenario(scenario);
   }
 
-  void sendRequest(Arrival arrival, RiderRequest message) {
+  void sendRequest(Arrival arrival, Message message) {
     requestCount++;
     openRequestCount++;
     if (policy.failover() != null) {
@@ -78,7 +77,7 @@ final class RiderClient {
    */
   private final class OpenRequest implements RetryableCall<Outcome> {
     private final Arrival arrival;
-    private final RiderRequest message;
+    private final Message message;
     private final Route route = new Route();
     private int nextGateway;
     private int attemptCount;
@@ -86,7 +85,7 @@ final class RiderClient {
     private boolean finished;
     private boolean counted;
 
-    OpenRequest(Arrival arrival, RiderRequest message) {
+    OpenRequest(Arrival arrival, Message message) {
       this.arrival = arrival;
       this.message = message;
       nextGateway = arrival.gateway();
@@ -228,7 +227,9 @@ final class RiderClient {
                 scenario.inventory().getTrain(arrival.key()),
                 scenario.inventory().getDay(arrival.key()),
                 Placement.getShard(arrival.key(), scenario.topology()),
-                Placement.getCacheNode(arrival.key(), scenario.topology()),
+                scenario.service() == null
+                    ? Placement.getCacheNode(arrival.key(), scenario.topology())
+                    : Attempt.UNKNOWN_CACHE,
                 gateway,
                 outcome);
         recorder.recordAttempt(arrival, ended, reply);

@@ -1,8 +1,6 @@
 package dev.marisol.testbed.phase;
 
 import dev.marisol.services.settings.ControlSet;
-import dev.marisol.testbed.fault.ActionExecutor;
-import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Action;
@@ -27,9 +25,9 @@ final class MeasuredPeriod {
 
   private final Scenario scenario;
   private final ControlSet controls;
-  private final ActionExecutor actions;
+
   private final RunContext context;
-  private final FaultInjector injector;
+  private final SystemUnderTest system;
   private final long originNanos;
   private final ProgressReporter progress;
   private CompletableFuture<?> lastActionStart = Futures.getCompleted();
@@ -38,15 +36,15 @@ final class MeasuredPeriod {
       Scenario scenario,
       ControlSet controls,
       RunContext context,
-      FaultInjector injector,
+      SystemUnderTest system,
       ProgressListener listener) {
     this.scenario = scenario;
     this.context = context;
-    this.injector = injector;
+    this.system = system;
     this.controls = controls;
-    actions = new ActionExecutor(scenario, controls, injector, context.recorder()::recordEvent);
+
     originNanos = context.loop().nanoTime() + START_DELAY_NANOS;
-    progress = new ProgressReporter(scenario, context, injector, listener);
+    progress = new ProgressReporter(scenario, context, system, listener);
   }
 
   /** Completes with the end of the period on the loop's clock, once that time has come. */
@@ -117,15 +115,13 @@ final class MeasuredPeriod {
   private CompletableFuture<Void> runAction(int index, Action action) {
     CompletableFuture<CompletableFuture<Void>> started =
         sleepUntil(action.at())
-            .thenCombine(lastActionStart, (due, previous) -> actions.executeAction(index, action));
+            .thenCombine(lastActionStart, (due, previous) -> system.runAction(index, action));
     lastActionStart = started;
     return started.thenCompose(ended -> ended);
   }
 
   private CompletableFuture<Void> runFault(int index, Fault fault) {
-    return sleepUntil(fault.at())
-        .thenCompose(due -> injector.injectFault(index, fault))
-        .thenCompose(FaultInjector.ActiveFault::removed);
+    return sleepUntil(fault.at()).thenCompose(due -> system.runFault(index, fault));
   }
 
   private CompletableFuture<Void> sleepUntil(Duration time) {

@@ -4,7 +4,6 @@ import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.samples.ClusterSamples;
 import dev.marisol.services.settings.ControlSet;
-import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
@@ -19,7 +18,7 @@ final class ProgressReporter {
   private static final long SAMPLE_DELAY_NANOS = 550_000_000L;
 
   private final RunContext context;
-  private final FaultInjector injector;
+  private final SystemUnderTest system;
   private final ProgressListener listener;
   private final ClusterSamples samples;
   private LoadCounts previousCounts = new LoadCounts(0, 0, 0);
@@ -27,9 +26,9 @@ final class ProgressReporter {
   private long endNanos = Long.MAX_VALUE;
 
   ProgressReporter(
-      Scenario scenario, RunContext context, FaultInjector injector, ProgressListener listener) {
+      Scenario scenario, RunContext context, SystemUnderTest system, ProgressListener listener) {
     this.context = context;
-    this.injector = injector;
+    this.system = system;
     this.listener = listener;
     samples =
         new ClusterSamples(RunDescriptions.describeRun(scenario, ControlSet.OFF, false, 1, 1));
@@ -68,7 +67,7 @@ final class ProgressReporter {
             samples.getHitRatio(sampled),
             samples.getUtilization(Tier.STORE, sampled),
             counts.lostCount(),
-            injector.listActiveFaults()));
+            system.listActiveFaults()));
     previousCounts = counts;
     samples.discardBefore(sampled.startNanos());
     scheduleReport();

@@ -12,6 +12,7 @@ import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.Trigger;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Translates a scenario into the checker's terms. */
@@ -32,6 +33,8 @@ public final class RunDescriptions {
     boolean isRescue = controls.equals(ControlSet.RESCUE);
     boolean switchesControls = isRescue || scenario.streamSwitchedControls().findAny().isPresent();
     ChainSettings settings = scenario.toChainSettings(controls);
+    // A service has only its URLs, which stand where the gateways do.
+    boolean isChain = scenario.service() == null;
     return new RunDescription(
         scenario.name(),
         controls.name(),
@@ -55,13 +58,15 @@ public final class RunDescriptions {
         settings.cache().maxStalenessNanos(),
         scenario.recoveryWindow().toNanos(),
         predictFinalQueryRatio(scenario),
-        IntStream.range(0, topology.countNodes())
+        IntStream.range(0, isChain ? topology.countNodes() : topology.gateways())
             .mapToObj(node -> describeNode(topology, node))
             .toList(),
-        Arrays.stream(Tier.values())
-            .map(tier -> describeTier(settings, tier, scenario.getCapacity(tier)))
-            .toList(),
-        Arrays.stream(Metric.values()).map(Metric::name).toList());
+        isChain
+            ? Arrays.stream(Tier.values())
+                .map(tier -> describeTier(settings, tier, scenario.getCapacity(tier)))
+                .toList()
+            : List.of(),
+        isChain ? Arrays.stream(Metric.values()).map(Metric::name).toList() : List.of());
   }
 
   /** The result is rounded, since the descriptions of all hosts must be equal. */

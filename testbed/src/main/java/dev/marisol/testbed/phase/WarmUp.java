@@ -1,12 +1,13 @@
 package dev.marisol.testbed.phase;
 
 import dev.marisol.services.settings.Tier;
+import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends traffic to the shadow trains, and leaves the chain idle and at its normal speed. */
-record WarmUp(RunContext context, NodeBroadcast nodes, QueueDrain drain) {
+record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, QueueDrain drain) {
   CompletableFuture<Void> runSteps(List<WarmUpStep> steps) {
     CompletableFuture<Void> sequence = enableShadowTrains(true);
     for (int index = 0; index < steps.size(); index++) {
@@ -50,6 +51,6 @@ record WarmUp(RunContext context, NodeBroadcast nodes, QueueDrain drain) {
 
   private CompletableFuture<Void> enableShadowTrains(boolean enabled) {
     return nodes.commandTier(
-        Tier.GATEWAY, (node, onDone) -> context.cluster().setWarmUp(node, enabled, onDone));
+        Tier.GATEWAY, (node, onDone) -> cluster.setWarmUp(node, enabled, onDone));
   }
 }

@@ -44,6 +44,11 @@ final class DetailTables {
     return new Table.Builder(runs, result -> result.loss().complete());
   }
 
+  private Table.Builder createChainBuilder() {
+    return new Table.Builder(
+        runs, result -> result.loss().complete() && !result.run().isExternalService());
+  }
+
   private Table createPeriodTable(String title, Function<RunResult.Periods, Figures> selector) {
     Function<RunResult, Figures> period = selector.compose(RunResult::periods);
     Table.Builder table = createBuilder();
@@ -99,14 +104,14 @@ final class DetailTables {
   }
 
   private Table createShardTable() {
-    Table.Builder table = createBuilder();
+    Table.Builder table = createChainBuilder();
     addShardRows(table, result -> result.loss().shards(), DetailTables::formatShare);
     table.addRow("Least popular keys", result -> formatShare(result.loss().leastPopularKeys()));
     return table.build("Lost requests by shard and popularity");
   }
 
   private Table createGapTable() {
-    Table.Builder table = createBuilder();
+    Table.Builder table = createChainBuilder();
     addShardRows(table, result -> result.chain().longestBookingGapMs(), Formats::formatMillis);
     table.addRow("Elections, all shards", result -> formatCount(result.chain().elections()));
     return table.build("Longest time without an answered booking");
@@ -145,7 +150,7 @@ final class DetailTables {
   }
 
   private Table createStoreTable() {
-    Table.Builder table = createBuilder();
+    Table.Builder table = createChainBuilder();
     table.addRow(
         "Attempts per request, worst 10 s",
         result -> formatNumber(result.amplification().perRequest(), 2, ""));

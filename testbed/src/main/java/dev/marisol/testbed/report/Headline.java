@@ -18,6 +18,13 @@ final class Headline {
   private Headline() {}
 
   static String describeVerdicts(List<LabelledRun> runs) {
+    List<Ranking.Row> ranking = Ranking.createRows(runs);
+    if (runs.size() > MAX_RUNS_NAMED && !ranking.isEmpty()) {
+      return countVerdicts(runs)
+          + " Best: "
+          + describeRun(runs.get(ranking.get(1).runIndex()))
+          + ".";
+    }
     if (runs.size() > MAX_RUNS_NAMED) {
       return countVerdicts(runs);
     }
@@ -127,8 +134,7 @@ final class Headline {
             run ->
                 Stream.of(
                     run.simulated() ? "simulated" : "real processes",
-                    run.nodes().size()
-                        + " nodes"
+                    (run.isExternalService() ? "own service" : run.nodes().size() + " nodes")
                         + (run.hostCount() > 1 ? " on " + run.hostCount() + " hosts" : ""),
                     "scale " + Formats.roundValue(run.scale()).toPlainString(),
                     "seed " + run.seed()))

@@ -69,6 +69,8 @@ record LiveStatus(
             new Page.KeyFigure(
                 "nodes running",
                 (run.nodes().size() - silentNodes.size()) + " of " + run.nodes().size())),
+        List.of(),
+        List.of(),
         List.of());
   }
 

@@ -43,7 +43,9 @@ record Page(
       String state,
       List<String> overrides,
       List<KeyFigure> figures,
-      List<String> problems) {}
+      List<String> problems,
+      List<String> warnings,
+      List<String> explanation) {}
 
   record KeyFigure(String label, String value) {}
 

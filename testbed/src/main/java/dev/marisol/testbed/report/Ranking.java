@@ -17,7 +17,6 @@ final class Ranking {
       List.of(
           "rank",
           "variant",
-          "controls",
           "verdict",
           "lost requests",
           "lost bookings",
@@ -60,12 +59,15 @@ final class Ranking {
         .toList();
   }
 
+  static boolean isFigureColumn(int column) {
+    return column > HEADINGS.indexOf("verdict") && column < HEADINGS.size() - 1;
+  }
+
   private static List<String> formatCells(LabelledRun run, List<LabelledRun> runs) {
     RunResult result = run.result();
     return List.of(
         Integer.toString(getRank(run, runs)),
         run.label(),
-        result.run().controls(),
         Formats.formatName(result.verdict()),
         Formats.formatLoss(result, result.loss().lostRequests()),
         Formats.formatLoss(result, result.loss().lostBookings()),

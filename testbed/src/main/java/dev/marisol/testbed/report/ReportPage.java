@@ -70,8 +70,11 @@ final class ReportPage {
         run.label(),
         colorIndex,
         Formats.formatName(result.verdict()),
-        run.notes().overrides().stream()
-            .filter(override -> !sharedOverrides.contains(override))
+        Stream.concat(
+                Stream.ofNullable(run.notes().variant())
+                    .map(variant -> "controls " + result.run().controls()),
+                run.notes().overrides().stream()
+                    .filter(override -> !sharedOverrides.contains(override)))
             .toList(),
         List.of(
             new Page.KeyFigure(
@@ -82,7 +85,9 @@ final class ReportPage {
             new Page.KeyFigure(
                 "final goodput",
                 Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)))),
-        problems);
+        problems,
+        result.warnings(),
+        result.explanation().formatLines());
   }
 
   private static String formatRecoveryTime(RunResult result) {

@@ -29,7 +29,8 @@ final class ResultFile {
     root.put("format_version", FORMAT_VERSION);
     putDescription(root, runs.get(0).result().run());
     root.put("exit_status", Assertion.getExitStatus(runs));
-    root.put("runs", runs.stream().map(ResultFile::describeRun).toList());
+    root.put(
+        "runs", runs.stream().map(run -> describeRun(run, Ranking.getRank(run, runs))).toList());
     ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), root);
   }
 
@@ -41,7 +42,7 @@ final class ResultFile {
     entry.put("simulated", run.simulated());
   }
 
-  private static Map<String, @Nullable Object> describeRun(LabelledRun run) {
+  private static Map<String, @Nullable Object> describeRun(LabelledRun run, int rank) {
     RunResult result = run.result();
     Map<Promise, PromiseStatus> statuses = new EnumMap<>(Promise.class);
     result.promises().forEach((promise, checked) -> statuses.put(promise, checked.status()));
@@ -71,6 +72,8 @@ final class ResultFile {
     entry.put("warnings", result.warnings());
     entry.put("explanation", result.explanation());
     entry.put("label", run.label());
+    entry.put("variant", run.notes().variant());
+    entry.put("rank", rank);
     putDescription(entry, result.run());
     entry.put(
         "trigger",

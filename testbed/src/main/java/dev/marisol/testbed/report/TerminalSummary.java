@@ -13,6 +13,11 @@ import dev.marisol.checker.result.Verdict;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * Prints the runs side by side, the verdict, each reason for a nonzero exit status, and the
@@ -25,9 +30,7 @@ final class TerminalSummary {
 
   static void printSummary(List<LabelledRun> runs, PrintWriter out) {
     List<RunDescription> descriptions = runs.stream().map(run -> run.result().run()).toList();
-    List<Table.Row> rows = new ArrayList<>();
-    rows.add(new Table.Row("controls", runs.stream().map(LabelledRun::label).toList()));
-    rows.addAll(createTable(runs).rows());
+    List<Ranking.Row> ranking = Ranking.createRows(runs);
 
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -36,7 +39,11 @@ final class TerminalSummary {
             + String.join(", ", Headline.describeSettings(descriptions))
             + ")");
     lines.add("");
-    rows.forEach(row -> lines.add(alignRow(row, rows)));
+    lines.addAll(
+        ranking.isEmpty()
+            ? alignColumns(listRows(runs), column -> column > 0)
+            : alignColumns(
+                ranking.stream().map(Ranking.Row::cells).toList(), Ranking::isFigureColumn));
     lines.add("");
     lines.add(Headline.describeVerdicts(runs));
     for (LabelledRun run : runs) {
@@ -51,7 +58,8 @@ final class TerminalSummary {
         .flatMap(run -> run.result().warnings().stream())
         .distinct()
         .forEach(warning -> lines.add("Warning: " + warning));
-    for (LabelledRun run : runs) {
+    // The report explains every variant. The first is usually the baseline.
+    for (LabelledRun run : ranking.isEmpty() ? runs : runs.subList(0, 1)) {
       List<String> steps = run.result().explanation().formatLines();
       if (!steps.isEmpty()) {
         lines.add("");
@@ -129,17 +137,31 @@ final class TerminalSummary {
     return table.build("Summary");
   }
 
-  private static String alignRow(Table.Row row, List<Table.Row> rows) {
-    int labelWidth = rows.stream().mapToInt(each -> each.label().length()).max().orElseThrow();
-    StringBuilder line =
-        new StringBuilder(row.label() + " ".repeat(labelWidth - row.label().length()));
-    for (int index = 0; index < row.cells().size(); index++) {
-      int column = index;
-      int width =
-          rows.stream().mapToInt(each -> each.cells().get(column).length()).max().orElseThrow();
-      String cell = row.cells().get(column);
-      line.append(" ".repeat(COLUMN_GAP + width - cell.length())).append(cell);
-    }
-    return line.toString();
+  private static List<List<String>> listRows(List<LabelledRun> runs) {
+    Table.Row headings = new Table.Row("controls", runs.stream().map(LabelledRun::label).toList());
+    return Stream.concat(Stream.of(headings), createTable(runs).rows().stream())
+        .map(row -> Stream.concat(Stream.of(row.label()), row.cells().stream()).toList())
+        .toList();
+  }
+
+  private static List<String> alignColumns(List<List<String>> rows, IntPredicate isRightAligned) {
+    return rows.stream()
+        .map(
+            cells ->
+                IntStream.range(0, cells.size())
+                    .mapToObj(
+                        column -> {
+                          int width =
+                              rows.stream()
+                                  .mapToInt(row -> row.get(column).length())
+                                  .max()
+                                  .orElseThrow();
+                          return isRightAligned.test(column)
+                              ? StringUtils.leftPad(cells.get(column), width)
+                              : StringUtils.rightPad(cells.get(column), width);
+                        })
+                    .collect(Collectors.joining(" ".repeat(COLUMN_GAP)))
+                    .stripTrailing())
+        .toList();
   }
 }

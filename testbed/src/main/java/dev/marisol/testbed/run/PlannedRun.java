@@ -3,6 +3,7 @@ package dev.marisol.testbed.run;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Variant;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +23,7 @@ public record PlannedRun(
     if (variants.isEmpty()) {
       Scenario scenario = document.resolve();
       RunNotes notes = new RunNotes(null, scenario.description(), document.listOverrides());
-      return controlSets.stream()
+      return selectSets(scenario, controlSets).stream()
           .map(controls -> new PlannedRun(controls.name(), scenario, controls, notes))
           .toList();
     }
@@ -30,7 +31,9 @@ public record PlannedRun(
     for (Variant variant : variants) {
       Scenario scenario = variant.document().resolve();
       List<ControlSet> sets =
-          variant.controls() == null ? controlSets : List.of(variant.controls());
+          variant.controls() == null
+              ? selectSets(scenario, controlSets)
+              : List.of(variant.controls());
       for (ControlSet controls : sets) {
         String name = variant.name() + (sets.size() > 1 ? ", controls " + controls.name() : "");
         // The number keeps the names distinct, and the order of the file for a later check.
@@ -44,9 +47,16 @@ public record PlannedRun(
     return runs;
   }
 
+  private static List<ControlSet> selectSets(Scenario scenario, List<ControlSet> chainSets) {
+    return scenario.service() == null ? chainSets : List.of(ServiceSpec.CONTROLS);
+  }
+
   /** Returns a heading such as {@code Controls off}. */
   public String getTitle() {
-    return notes.variant() == null ? "Controls " + controls.name() : "Variant " + notes.variant();
+    if (notes.variant() != null) {
+      return "Variant " + notes.variant();
+    }
+    return scenario.service() == null ? "Controls " + controls.name() : "Service";
   }
 
   /** Runs into a new subdirectory of {@code outputDirectory}, and returns it. */

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of a scenario's fault schedule. Times count from the start of the measured period. */
@@ -49,7 +50,12 @@ public sealed interface Fault {
 
   /** Returns a short label, such as {@code restart cache-3}. */
   default String getLabel() {
-    return (formatType(type()) + " " + Target.joinNames(targets())).strip();
+    return (formatType(type()) + " " + describeTarget()).strip();
+  }
+
+  /** Returns the part of the label that follows the type. */
+  default String describeTarget() {
+    return Target.joinNames(targets());
   }
 
   /** Returns the value of the {@code type} key. */
@@ -192,6 +198,23 @@ public sealed interface Fault {
     @Override
     public FaultType type() {
       return FaultType.SURGE;
+    }
+  }
+
+  /** Runs the user's programs, given as argument lists. {@code stop} may be empty. */
+  record Command(Duration at, Duration duration, List<String> start, List<String> stop)
+      implements Fault {
+    private static final int MAX_LABEL_LENGTH = 40;
+
+    @Override
+    public FaultType type() {
+      return FaultType.COMMAND;
+    }
+
+    @Override
+    public String describeTarget() {
+      String line = String.join(" ", start).substring(start.get(0).lastIndexOf('/') + 1);
+      return StringUtils.abbreviate(line.replaceAll("\\p{Cc}", " "), MAX_LABEL_LENGTH);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.marisol.testbed.scenario;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.Tier;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -11,8 +10,7 @@ import java.util.stream.Stream;
 /** Reads one fault and checks it against the chain that it applies to. */
 final class FaultReader {
 
-  static final List<FaultType> TYPES =
-      List.copyOf(EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)));
+  static final List<FaultType> TYPES = List.of(FaultType.values());
   static final Duration MIN_DURATION = Duration.ofMillis(1);
 
   private static final double MIN_FACTOR = 0.001;
@@ -49,6 +47,9 @@ final class FaultReader {
           TYPES.stream().flatMap(type -> listKeys(type).stream()).distinct().toList());
     }
     FaultType type = entry.get("type").readEnum(FaultType.class);
+    if (chain.service() != null && type != FaultType.COMMAND && type != FaultType.SURGE) {
+      throw entry.get("type").createError("must be command or surge for a service");
+    }
     entry.rejectUnknownKeys(listKeys(type));
     Duration at = entry.get("at").readDuration(Duration.ZERO);
     Field target = entry.get("target");
@@ -86,8 +87,28 @@ final class FaultReader {
               readLatency(entry));
       case SURGE -> readSurge(entry, at);
       case RELEASE -> readRelease(entry, at);
-      case COMMAND -> throw entry.get("type").createError("must not be command without a service");
+      case COMMAND -> readCommand(entry, at);
     };
+  }
+
+  private Fault readCommand(Field entry, Duration at) {
+    if (chain.service() == null) {
+      throw entry.get("type").createError("must not be command without a service");
+    }
+    Field stop = entry.get("stop");
+    return new Fault.Command(
+        at,
+        readDuration(entry),
+        readArguments(entry.get("start")),
+        stop.isAbsent() ? List.of() : readArguments(stop));
+  }
+
+  private static List<String> readArguments(Field list) {
+    List<String> arguments = list.readList().stream().map(Field::readText).toList();
+    if (arguments.isEmpty() || arguments.stream().anyMatch(argument -> argument.contains("\0"))) {
+      throw list.createError("must list a program and its arguments");
+    }
+    return arguments;
   }
 
   private Fault readRestart(Field entry, Duration at) {

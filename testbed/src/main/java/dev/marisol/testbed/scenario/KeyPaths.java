@@ -1,7 +1,9 @@
 package dev.marisol.testbed.scenario;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Reads and replaces values by dotted path, such as {@code faults.0.duration}. */
 final class KeyPaths {
@@ -20,6 +22,17 @@ final class KeyPaths {
   /** Returns a copy of {@code root}, with any missing parent of {@code path} created. */
   static Value replaceValue(Value root, String path, Value replacement) {
     return replaceValue(new Field("", root), splitPath(path), replacement);
+  }
+
+  /**
+   * Returns a copy of {@code root} without the entry at {@code path}, whose parents are mappings.
+   */
+  static Value removeValue(Value root, String path) {
+    String[] keys = path.split("\\.", 2);
+    Map<String, Value> entries = new LinkedHashMap<>(new Field("", root).readMapping().entries());
+    entries.computeIfPresent(
+        keys[0], (key, child) -> keys.length == 1 ? null : removeValue(child, keys[1]));
+    return new Value.Mapping(root.origin(), entries);
   }
 
   private static List<String> splitPath(String path) {

@@ -26,7 +26,9 @@ final class RandomFaults {
   private static final int MAX_DRAWS_PER_FAULT = 100_000;
   private static final List<String> TYPES =
       FaultReader.TYPES.stream()
-          .filter(type -> type != FaultType.KILL && type != FaultType.RELEASE)
+          .filter(
+              type ->
+                  type != FaultType.KILL && type != FaultType.RELEASE && type != FaultType.COMMAND)
           .map(Fault::formatType)
           .toList();
 

@@ -15,14 +15,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces {@code workload.rate_csv} by its points, so that the document is self-contained. */
 final class RateCsvImport {
-  private RateCsvImport() {}
+  private final Path directory;
+
+  /** Sizing and sweeps resolve one document many times, and all must see the same rows. */
+  private final Map<Field, List<RateCsv.Row>> rowsBySection = new ConcurrentHashMap<>();
+
+  private final Map<Field, Value> profilesBySection = new ConcurrentHashMap<>();
+
+  /** Relative paths in the document resolve against {@code directory}. */
+  RateCsvImport(Path directory) {
+    this.directory = directory;
+  }
 
   /** Also extends a default {@code duration} to the last row. */
-  static Field inlineProfile(Field document, Path directory) {
+  Field inlineProfile(Field document) {
     Field section = document.get("workload").get("rate_csv");
     Field file = section.get("file");
     double speedup = section.get("speedup").readDouble(0.001, 100_000);
@@ -32,11 +43,8 @@ final class RateCsvImport {
     if (!document.get("workload").get("rate_profile").readList().isEmpty()) {
       throw file.createError("must not be combined with workload.rate_profile");
     }
-    List<RateProfile.Point> points =
-        readRows(section, directory).stream()
-            .map(row -> new RateProfile.Point(divideDuration(row.elapsed(), speedup), row.rate()))
-            .toList();
-    Duration span = points.get(points.size() - 1).at();
+    List<RateCsv.Row> rows = rowsBySection.computeIfAbsent(section, this::readRows);
+    Duration span = divideDuration(rows.get(rows.size() - 1).elapsed(), speedup);
     if (span.compareTo(Field.MAX_DURATION) > 0) {
       throw section
           .get("speedup")
@@ -44,7 +52,11 @@ final class RateCsvImport {
     }
     String origin = file.readText();
     Value profile =
-        new Value.Sequence(origin, points.stream().map(point -> toValue(point, origin)).toList());
+        profilesBySection.computeIfAbsent(
+            section,
+            absent ->
+                new Value.Sequence(
+                    origin, rows.stream().map(row -> toValue(row, speedup, origin)).toList()));
     Value root = KeyPaths.replaceValue(document.value(), "workload.rate_profile", profile);
     root = KeyPaths.replaceValue(root, file.path(), new Value.Absent(origin));
     Field duration = document.get("duration");
@@ -57,12 +69,12 @@ final class RateCsvImport {
   }
 
   /** States what was read, so that a wrong column or unit is noticed; empty without a file. */
-  static Optional<String> describeFile(Field document, Path directory) {
+  Optional<String> describeFile(Field document) {
     Field section = document.get("workload").get("rate_csv");
     if (section.get("file").isAbsent()) {
       return Optional.empty();
     }
-    List<RateCsv.Row> rows = readRows(section, directory);
+    List<RateCsv.Row> rows = rowsBySection.computeIfAbsent(section, this::readRows);
     RateCsv.Row peak = Collections.max(rows, Comparator.comparingDouble(RateCsv.Row::rate));
     NumberFormat format = NumberFormat.getNumberInstance(Locale.ROOT);
     return Optional.of(
@@ -75,7 +87,7 @@ final class RateCsvImport {
                 format.format(peak.elapsed().toMillis() / 1000.0)));
   }
 
-  private static List<RateCsv.Row> readRows(Field section, Path directory) {
+  private List<RateCsv.Row> readRows(Field section) {
     Field unit = section.get("rate_unit");
     Field separator = section.get("decimal_separator");
     RateCsv.Options options =
@@ -103,10 +115,10 @@ final class RateCsvImport {
     return Duration.ofNanos(Math.round(nanos / divisor));
   }
 
-  private static Value toValue(RateProfile.Point point, String origin) {
+  private static Value toValue(RateCsv.Row row, double speedup, String origin) {
     Map<String, String> keys = new LinkedHashMap<>();
-    keys.put("at", Durations.format(point.at()));
-    keys.put("rate", Field.formatNumber(point.rate()));
+    keys.put("at", Durations.format(divideDuration(row.elapsed(), speedup)));
+    keys.put("rate", Field.formatNumber(row.rate()));
     return Value.Mapping.fromTexts(origin, keys);
   }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param faults in ascending order of start time
  * @param actions in ascending order of start time
  * @param expectations by control set name, such as {@code off}
- * @param yaml the text of a self-contained scenario file that loads to an equal scenario
+ * @param service the user's service that takes the chain's place, if any
  */
 public record Scenario(
     String name,
@@ -48,7 +48,8 @@ public record Scenario(
     List<Action> actions,
     Map<String, String> controlParameters,
     Map<String, Expectation> expectations,
-    String yaml) {
+    @Nullable ServiceSpec service,
+    ScenarioText text) {
 
   /** The start and end of the trigger in a steady scenario without faults. */
   private static final Duration IMPLICIT_TRIGGER_TIME = Duration.ofSeconds(10);
@@ -102,6 +103,11 @@ public record Scenario(
   /** {@code capacity} is the queries/s of all shards together. */
   public record Store(
       double capacity, Duration serviceTime, Duration queueTimeout, CostModel costs) {}
+
+  /** Returns the text of a self-contained scenario file that loads to an equal scenario. */
+  public String yaml() {
+    return text.toString();
+  }
 
   /** Returns the popularity of the keys before any day is released. */
   public KeyDistribution createKeyDistribution() {

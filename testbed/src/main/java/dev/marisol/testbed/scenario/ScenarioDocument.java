@@ -25,22 +25,21 @@ public final class ScenarioDocument {
   private final Value.Mapping root;
   private final String defaultName;
 
-  /** The directory against which the document's relative paths resolve. */
-  private final Path directory;
+  private final RateCsvImport csvImport;
 
   /** The YAML text of each value that was set after loading, by path. */
   private final Map<String, String> overrides;
 
-  private ScenarioDocument(Value root, String defaultName, Path directory) {
-    this(root, defaultName, directory, Map.of());
+  private ScenarioDocument(Value root, String defaultName, RateCsvImport csvImport) {
+    this(root, defaultName, csvImport, Map.of());
   }
 
   private ScenarioDocument(
-      Value root, String defaultName, Path directory, Map<String, String> overrides) {
+      Value root, String defaultName, RateCsvImport csvImport, Map<String, String> overrides) {
     this.overrides = overrides;
     this.root = new Field("", root).readMapping();
     this.defaultName = defaultName;
-    this.directory = directory;
+    this.csvImport = csvImport;
   }
 
   /** Loads the file {@code pathOrName} if there is one, else the shipped scenario of that name. */
@@ -51,7 +50,7 @@ public final class ScenarioDocument {
         isFile ? Files.newInputStream(file) : ShippedScenarios.openScenario(pathOrName)) {
       Value root = YamlCodec.parse(new UnicodeReader(input), line -> pathOrName + ":" + line);
       String name = file.getFileName().toString().replaceFirst("(?<=.)\\.(ya?ml|json)$", "");
-      return new ScenarioDocument(root, name, file.resolveSibling(""));
+      return new ScenarioDocument(root, name, new RateCsvImport(file.resolveSibling("")));
     } catch (IOException e) {
       throw new ScenarioException(pathOrName + ": cannot be read: " + e, e);
     }
@@ -60,7 +59,7 @@ public final class ScenarioDocument {
   /** Parses {@code yaml} as if it were a file called {@code name} in the working directory. */
   public static ScenarioDocument parse(String yaml, String name) {
     Value root = YamlCodec.parse(new StringReader(yaml), line -> name + ":" + line);
-    return new ScenarioDocument(root, name, Path.of(""));
+    return new ScenarioDocument(root, name, new RateCsvImport(Path.of("")));
   }
 
   /** Parses one fault, given as the keys of a {@code faults} entry, for a running scenario. */
@@ -98,13 +97,17 @@ public final class ScenarioDocument {
     changedOverrides.remove(path);
     changedOverrides.put(path, YamlCodec.formatInline(value));
     return new ScenarioDocument(
-        KeyPaths.replaceValue(root, path, value), defaultName, directory, changedOverrides);
+        KeyPaths.replaceValue(root, path, value), defaultName, csvImport, changedOverrides);
   }
 
   ScenarioDocument withoutVariants() {
     Value none = new Value.Sequence(DEFAULTS_ORIGIN, List.of());
     return new ScenarioDocument(
-        root.withEntry("variants", none), defaultName, directory, overrides);
+        root.withEntry("variants", none), defaultName, csvImport, overrides);
+  }
+
+  public boolean hasService() {
+    return !getRootField().get("service").isAbsent();
   }
 
   /** Returns each change since loading as {@code KEY=VALUE}, in the order of the changes. */
@@ -116,7 +119,7 @@ public final class ScenarioDocument {
 
   /** States the rows, span and peak of {@code workload.rate_csv}; empty without one. */
   public Optional<String> describeRateCsv() {
-    return RateCsvImport.describeFile(getRootField(), directory);
+    return csvImport.describeFile(getRootField());
   }
 
   /** Returns the document without its listed and random faults, and without its actions. */
@@ -135,13 +138,16 @@ public final class ScenarioDocument {
 
   /** Validates the document and returns the effective scenario. */
   public Scenario resolve() {
-    Field document = RateCsvImport.inlineProfile(getRootField(), directory);
+    Field document = csvImport.inlineProfile(getRootField());
     Field rate = document.get("workload").get("rate");
     if (isAssigned(rate) && !document.get("workload").get("rate_profile").readList().isEmpty()) {
       throw rate.createError("has no effect with a rate profile; set workload.rate_factor instead");
     }
     Scenario withoutRandomFaults = ScenarioReader.readScenario(document);
-    return ScenarioReader.readScenario(RandomFaults.inlineFaults(document, withoutRandomFaults));
+    Field withRandomFaults = RandomFaults.inlineFaults(document, withoutRandomFaults);
+    return withRandomFaults.get("faults").readList().size() == withoutRandomFaults.faults().size()
+        ? withoutRandomFaults
+        : ScenarioReader.readScenario(withRandomFaults);
   }
 
   /** Returns the whole document with its defaults filled in. */

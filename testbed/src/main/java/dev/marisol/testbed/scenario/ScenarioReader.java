@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a document, with its defaults filled in, to a scaled {@link Scenario}. */
 final class ScenarioReader {
@@ -27,19 +28,26 @@ final class ScenarioReader {
 
   private final Field root;
   private final double scale;
+  private final @Nullable ServiceSpec service;
+  private final Workload workload;
 
   private ScenarioReader(Field root) {
     this.root = root;
     scale = root.get("scale").readDouble(MIN_SCALE, 1000);
+    service = ServiceReader.readService(root);
+    workload =
+        service == null
+            ? readWorkload(root.get("workload"))
+            : service.toWorkload(readRateProfile(root.get("workload")));
   }
 
   static Scenario readScenario(Field root) {
     root.get("format_version").readInt(FORMAT_VERSION, FORMAT_VERSION);
-    Scenario chain = readChain(root);
-    return new ScenarioReader(root)
-        .createScenario(
-            FaultScheduleReader.readFaults(root.get("faults"), chain),
-            new ActionReader(root, chain).readActions());
+    ScenarioReader reader = new ScenarioReader(root);
+    Scenario chain = reader.createScenario(List.of(), List.of());
+    return reader.createScenario(
+        FaultScheduleReader.readFaults(root.get("faults"), chain),
+        new ActionReader(root, chain).readActions());
   }
 
   /** Reads everything but the faults and the actions. */
@@ -49,7 +57,7 @@ final class ScenarioReader {
 
   private Scenario createScenario(List<Fault> faults, List<Action> actions) {
     Field rider = root.get("rider");
-    Workload workload = readWorkload(root.get("workload"));
+    Field protocol = service == null ? rider.get("protocol") : ServiceReader.getProtocol(root);
     Field description = root.get("description");
     return new Scenario(
         root.get("name").readLine(MAX_NAME_LENGTH),
@@ -58,13 +66,13 @@ final class ScenarioReader {
         root.get("duration").readDuration(Duration.ofSeconds(1)),
         root.get("recovery_window").readDuration(Duration.ofSeconds(1)),
         scale,
-        readTopology(root.get("topology")),
-        readInventory(root.get("inventory")),
+        service == null ? readTopology(root.get("topology")) : service.toTopology(),
+        service == null ? readInventory(root.get("inventory")) : service.toInventory(),
         workload,
         new Scenario.Rider(
             readCalls(rider),
             rider.get("cooperative").readBoolean(),
-            rider.get("protocol").readEnum(Scenario.Rider.Protocol.class)),
+            protocol.readEnum(Scenario.Rider.Protocol.class)),
         readCallingTier(root.get("gateway")),
         readCallingTier(root.get("booking")),
         readCache(root.get("cache")),
@@ -73,8 +81,12 @@ final class ScenarioReader {
         faults,
         actions,
         ControlKeysReader.readParameters(root.get("control_parameters")),
-        ControlKeysReader.readExpectations(root.get("expect")),
-        YamlCodec.format(root.value()));
+        service == null
+            ? ControlKeysReader.readExpectations(root.get("expect"))
+            : ServiceReader.readExpectations(root.get("expect")),
+        service,
+        new ScenarioText(
+            service == null ? root.value() : ServiceReader.createEffectiveDocument(root)));
   }
 
   private static Topology readTopology(Field section) {

@@ -8,6 +8,7 @@ import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.load.CachePreload;
+import dev.marisol.testbed.phase.ChainUnderTest;
 import dev.marisol.testbed.phase.RunContext;
 import dev.marisol.testbed.phase.RunDescriptions;
 import dev.marisol.testbed.phase.RunRecorder;
@@ -64,10 +65,14 @@ public final class SimulatedRunner implements ChainRunner {
               recorder::recordSample);
       cluster.startAllNodes();
       SimulatedLoad load = new SimulatedLoad(world, scenario, controls, history, hooks);
-      RunContext context =
-          new RunContext(world.getLoop(), cluster, load, HostGroup.SINGLE_HOST, recorder);
+      RunContext context = new RunContext(world.getLoop(), load, HostGroup.SINGLE_HOST, recorder);
       RunSequence sequence = new RunSequence(scenario, controls, context, listener);
-      runToCompletion(world, sequence.run(List.of(planWarmUp(scenario))), listener);
+      runToCompletion(
+          world,
+          sequence.run(
+              new ChainUnderTest(
+                  scenario, controls, context, cluster, List.of(planWarmUp(scenario)))),
+          listener);
     }
   }
 

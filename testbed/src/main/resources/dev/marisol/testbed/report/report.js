@@ -38,15 +38,23 @@ function createPromiseBadge({name, results}, runIndex) {
   return badge;
 }
 
-function createCard(run, runIndex, promises) {
+function createExplanation(lines, isOpen) {
+  const details = createElement('details', 'explanation', createElement('summary', '', 'Why'), createList(lines));
+  details.open = isOpen;
+  return details;
+}
+
+function createCard(run, runIndex, page) {
   const figures = run.figures.map(({label, value}) =>
     createElement('div', '', createElement('dt', 'muted', label), createElement('dd', '', value)));
   const card = createElement('section', 'panel card',
     createElement('header', '', createElement('h3', '', run.label), createBadge(run.state)),
     createElement('p', 'muted overrides', run.overrides.join(', ')),
     createElement('dl', '', ...figures),
-    createElement('div', 'statuses', ...promises.map(promise => createPromiseBadge(promise, runIndex))));
+    createElement('div', 'statuses', ...page.promises.map(promise => createPromiseBadge(promise, runIndex))));
   if (run.problems.length > 0) card.append(createList(run.problems));
+  card.append(...run.warnings.map(warning => createElement('p', 'warning', `Warning: ${warning}`)));
+  if (run.explanation.length > 0) card.append(createExplanation(run.explanation, page.runs.length <= 2));
   return setRunColor(card, run);
 }
 
@@ -132,7 +140,7 @@ async function pollPage(previous) {
 function renderPage(page) {
   renderHeader(page);
   renderRanking(page);
-  fillSection('cards', ...page.runs.map((run, index) => createCard(run, index, page.promises)));
+  fillSection('cards', ...page.runs.map((run, index) => createCard(run, index, page)));
   renderCharts(page);
   renderBandTable(page);
   if (page.live) {
@@ -142,4 +150,5 @@ function renderPage(page) {
   }
 }
 
+addEventListener('beforeprint', () => document.querySelectorAll('details').forEach(details => { details.open = true; }));
 renderPage(JSON.parse(document.getElementById('page').textContent));

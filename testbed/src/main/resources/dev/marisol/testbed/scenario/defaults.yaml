@@ -41,6 +41,7 @@ random_faults:
 actions: []
 
 variants: []
+service: null
 # The empty mappings take keys of their own.
 control_parameters: {}
 expect: {}

@@ -3,6 +3,7 @@ package dev.marisol.testbed.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.testbed.run.LockedDirectory;
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -79,6 +80,43 @@ class MarisolCommandTest {
       assertThat(second.err()).contains("is in use by another marisol command");
       assertThat(result).hasContent("first");
     }
+  }
+
+  @Test
+  void ranksVariantsInOneTableThatACheckReproduces() throws IOException {
+    Files.writeString(
+        directory.resolve("fixes.yaml"),
+        ScenarioDocument.load("bronson-retries")
+            .withAssignment("expect={}")
+            .withAssignment(
+                """
+                variants=
+                - {name: today, controls: "off"}
+                - {name: ../bigger store, controls: "off", set: {store: {capacity: 3000}}}
+                """)
+            .resolve()
+            .yaml());
+    String expectedTable = "(?m)^1 +\\.\\./bigger store +recovered .*\\R2 +today +collapsed";
+
+    Result run = runCommand("run @fixes.yaml --simulate --output @out");
+
+    assertThat(run.status()).as(run.toString()).isZero();
+    assertThat(run.out()).containsPattern(expectedTable);
+    assertThat(runCommand("check @out").out()).containsPattern(expectedTable);
+    assertThat(
+            ScenarioDocument.load(
+                    directory.resolve("out/02--bigger-store/scenario.yaml").toString())
+                .resolve()
+                .store())
+        .isEqualTo(
+            ScenarioDocument.load("bronson-retries")
+                .withAssignment("store.capacity=3000")
+                .resolve()
+                .store());
+    assertThat(runCommand("run @fixes.yaml --simulate --controls on").err())
+        .contains("--controls has no effect");
+    assertThat(runCommand("validate @fixes.yaml --set variants.0.set.sed=1").err())
+        .contains("did you mean seed?");
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.fault.ReplicaSamples;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.run.ProgressListener;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,15 +101,19 @@ class RunSequenceTest {
   private CompletableFuture<Void> runScenario(String yaml) {
     String topology =
         "topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}\n";
+    Scenario scenario = ScenarioDocument.parse(topology + yaml, "test").resolve();
+    RunContext context = new RunContext(loop, new FakeLoad(), HostGroup.SINGLE_HOST, recorder);
     RunSequence sequence =
-        new RunSequence(
-            ScenarioDocument.parse(topology + yaml, "test").resolve(),
-            ControlSet.ON,
-            new RunContext(loop, cluster, new FakeLoad(), HostGroup.SINGLE_HOST, recorder),
-            ProgressListener.SILENT);
+        new RunSequence(scenario, ControlSet.ON, context, ProgressListener.SILENT);
     reportSamples();
     CompletableFuture<Void> run =
-        sequence.run(List.of(new WarmUpStep(0.1, 1, Duration.ofSeconds(1))));
+        sequence.run(
+            new ChainUnderTest(
+                scenario,
+                ControlSet.ON,
+                context,
+                cluster,
+                List.of(new WarmUpStep(0.1, 1, Duration.ofSeconds(1)))));
     assertThat(world.runUntil(run::isDone, SECONDS.toNanos(1000))).isTrue();
     return run;
   }

@@ -1,0 +1,30 @@
+# Running a user's own service
+
+## Problem
+
+The verdict applied only to the chain. The library's example judged itself with a load tool and an awk script, which
+shared nothing with the checker.
+
+## Where to cut
+
+1. A second runner with its own sender. Least risk for the chain, but arrivals, resends, the fault schedule and the
+   checks of the host would exist twice. Not built.
+2. A proxy that speaks the rider API in front of the service. It adds a hop whose queues become part of the result. Not
+   built.
+3. One interface, `SystemUnderTest`, for the steps before and after the measured period and for faults. The runner, the
+   generator processes, the riders, the history and the checker are shared.
+
+Option 3 was built. To the riders a URL is a gateway, a key is a train with one day, and a critical request is a booking,
+so the history format needed nothing new.
+
+## Commands
+
+`stop` must not overtake `start`: with a toggle, that would leave the fault on. Waiting for `start` to exit would hang on
+a command that holds a lock until it is stopped. So a `start` that still runs is terminated first. Programs are looked up
+before any load, because a misspelled `stop` would otherwise show only once the fault is in effect.
+
+## Health
+
+One probe finds a service that is down, but not one that fails a tenth of its requests or cannot take the rate. The
+checker's rule, 99% over the 10 s before the trigger, finds those but only after the run. The gate applies that rule just
+before the first fault, and a looser one every second until then.

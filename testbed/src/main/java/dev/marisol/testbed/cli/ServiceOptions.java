@@ -1,0 +1,82 @@
+package dev.marisol.testbed.cli;
+
+import dev.marisol.testbed.load.RequestTemplate;
+import dev.marisol.testbed.scenario.Fault;
+import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ScenarioException;
+import dev.marisol.testbed.scenario.ServiceSpec;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The options and checks of a run against a user's own service. */
+final class ServiceOptions {
+  private static final List<String> CHAIN_OPTIONS = List.of("--controls", "--simulate", "--hosts");
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  @Option(
+      names = "--allow-commands",
+      description = "Lets the scenario's command faults run programs as you.")
+  private boolean allowsCommands;
+
+  /** Refuses what would otherwise fail after the service has had load or a fault. */
+  void checkScenario(Scenario scenario) {
+    ServiceSpec service = scenario.service();
+    if (service == null) {
+      return;
+    }
+    for (String option : CHAIN_OPTIONS) {
+      if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new ParameterException(
+            spec.commandLine(), option + " does not apply to a scenario with a service");
+      }
+    }
+    var unused = RequestTemplate.createAll(service);
+    checkCommands(
+        scenario.faults().stream()
+            .filter(Fault.Command.class::isInstance)
+            .map(Fault.Command.class::cast)
+            .flatMap(fault -> Stream.of(fault.start(), fault.stop()))
+            .filter(arguments -> !arguments.isEmpty())
+            .distinct()
+            .toList());
+  }
+
+  private void checkCommands(List<List<String>> commands) {
+    if (!commands.isEmpty() && !allowsCommands) {
+      throw new ParameterException(
+          spec.commandLine(),
+          commands.stream()
+              .map(arguments -> "\n  " + arguments.toString().replaceAll("\\p{Cc}", "?"))
+              .collect(
+                  Collectors.joining(
+                      "",
+                      "the scenario's faults run these commands; give --allow-commands to let them:",
+                      "")));
+    }
+    for (List<String> arguments : commands) {
+      if (!isProgram(arguments.get(0))) {
+        throw new ScenarioException(
+            "the program of a command fault must be an executable file or on PATH, got \"%s\""
+                .formatted(arguments.get(0)));
+      }
+    }
+  }
+
+  private static boolean isProgram(String name) {
+    String directories = name.contains("/") ? "" : System.getenv().getOrDefault("PATH", "");
+    return Arrays.stream(directories.split(File.pathSeparator, -1))
+        .map(directory -> Path.of(directory).resolve(name))
+        .anyMatch(file -> Files.isRegularFile(file) && Files.isExecutable(file));
+  }
+}

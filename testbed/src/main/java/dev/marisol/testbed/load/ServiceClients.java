@@ -1,0 +1,51 @@
+package dev.marisol.testbed.load;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.node.http.Http1Client;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.testbed.scenario.Scenario;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+
+/** Creates the clients that send a {@link ServiceRequest} and pass on a {@link ServiceReply}. */
+public final class ServiceClients {
+  private ServiceClients() {}
+
+  /** Each request's path is appended to that of {@code url}. */
+  public static Caller createClient(
+      NettyEventLoop loop, URI url, Scenario.Rider.Protocol protocol) {
+    return switch (protocol) {
+      case HTTP1 -> new Http1Caller(new Http1Client(loop, url, 0), url.getRawPath());
+      case H2C -> new ServiceHttp2Client(loop, url);
+    };
+  }
+
+  private record Http1Caller(Http1Client client, String basePath) implements Caller {
+    @Override
+    public void call(
+        Message message, RequestContext context, long timeoutNanos, ReplyHandler handler) {
+      ServiceRequest request = (ServiceRequest) message;
+      client.send(
+          request.method(),
+          basePath + request.path(),
+          request.headers(),
+          request.body().getBytes(StandardCharsets.UTF_8),
+          timeoutNanos,
+          new Http1Client.ResponseHandler() {
+            @Override
+            public void onResponse(int statusCode, byte[] body) {
+              handler.onReply(new ServiceReply(statusCode));
+            }
+
+            @Override
+            public void onFailure(CallFailure failure) {
+              handler.onFailure(failure);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package dev.marisol.testbed.load;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Timer;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.netty.Sockets;
+import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2DataFrame;
+import io.netty.handler.codec.http2.Http2FrameCodec;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
+import io.netty.handler.codec.http2.Http2StreamFrame;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One h2c connection, with prior knowledge, to a user's service. A timeout resets its stream. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the stream.
+final class ServiceHttp2Client implements Caller {
+  private static final int DEFAULT_PORT = 80;
+
+  private final NettyEventLoop loop;
+  private final URI url;
+  private final InetSocketAddress address;
+  private @Nullable CompletableFuture<Channel> connection;
+
+  ServiceHttp2Client(NettyEventLoop loop, URI url) {
+    this.loop = loop;
+    this.url = url;
+    address =
+        new InetSocketAddress(url.getHost(), url.getPort() < 0 ? DEFAULT_PORT : url.getPort());
+  }
+
+  @Override
+  public void call(
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
+    if (connection == null || !isUsable(connection)) {
+      connection = openConnection();
+    }
+    Exchange exchange = new Exchange((ServiceRequest) request, timeoutNanos, handler);
+    connection.whenCompleteAsync(
+        (channel, failure) -> {
+          if (failure == null) {
+            exchange.openStream(channel);
+          } else {
+            exchange.failExchange(CallFailure.NOT_SENT);
+          }
+        },
+        loop::execute);
+  }
+
+  private static boolean isUsable(CompletableFuture<Channel> connection) {
+    if (!connection.isDone()) {
+      return true;
+    }
+    return !connection.isCompletedExceptionally()
+        && connection.join().isActive()
+        && !connection.join().pipeline().get(Http2FrameCodec.class).connection().goAwayReceived();
+  }
+
+  private CompletableFuture<Channel> openConnection() {
+    CompletableFuture<Channel> opened = new CompletableFuture<>();
+    Http2FrameCodec codec =
+        Http2FrameCodecBuilder.forClient()
+            .initialSettings(Http2Settings.defaultSettings().pushEnabled(false))
+            .encoderEnforceMaxConcurrentStreams(true)
+            .build();
+    ChannelInboundHandlerAdapter lifecycle =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelActive(ChannelHandlerContext context) {
+            opened.complete(context.channel());
+          }
+
+          @Override
+          public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            Sockets.closeOnException(loop, context.channel(), cause);
+          }
+        };
+    Sockets.connect(
+        loop,
+        address,
+        channel ->
+            channel
+                .pipeline()
+                .addLast(
+                    codec,
+                    new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()),
+                    lifecycle),
+        cause -> opened.cancel(false));
+    return opened;
+  }
+
+  private final class Exchange extends SimpleChannelInboundHandler<Http2StreamFrame> {
+    private final ServiceRequest request;
+    private final ReplyHandler handler;
+    private final Timer timer;
+    private @Nullable Channel stream;
+    private int statusCode;
+    private boolean isFinished;
+
+    Exchange(ServiceRequest request, long timeoutNanos, ReplyHandler handler) {
+      this.request = request;
+      this.handler = handler;
+      timer = loop.schedule(timeoutNanos, () -> failExchange(CallFailure.TIMEOUT));
+    }
+
+    void openStream(Channel channel) {
+      var opening = new Http2StreamChannelBootstrap(channel).handler(this).open();
+      opening.addListener(
+          result -> {
+            stream = opening.getNow();
+            if (stream == null || isFinished) {
+              failExchange(CallFailure.NOT_SENT);
+            } else {
+              stream.closeFuture().addListener(closed -> failExchange(CallFailure.CONNECTION_LOST));
+              writeRequest(stream);
+            }
+          });
+    }
+
+    private void writeRequest(Channel channel) {
+      Http2Headers headers =
+          new DefaultHttp2Headers()
+              .method(request.method())
+              .scheme(url.getScheme())
+              .authority(request.headers().getOrDefault("host", url.getRawAuthority()))
+              .path(url.getRawPath() + request.path());
+      request.headers().forEach(headers::set);
+      byte[] body = request.body().getBytes(StandardCharsets.UTF_8);
+      channel.write(new DefaultHttp2HeadersFrame(headers, body.length == 0));
+      if (body.length > 0) {
+        channel.write(new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(body), true));
+      }
+      channel.flush();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame) {
+      boolean isLast = frame instanceof Http2DataFrame data && data.isEndStream();
+      if (frame instanceof Http2HeadersFrame head) {
+        loop.recordInput();
+        statusCode =
+            head.headers().getInt(Http2Headers.PseudoHeaderName.STATUS.value(), statusCode);
+        isLast = head.isEndStream();
+      }
+      if (isLast && statusCode >= HttpURLConnection.HTTP_OK) {
+        finishExchange(() -> handler.onReply(new ServiceReply(statusCode)));
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      failExchange(CallFailure.CONNECTION_LOST);
+    }
+
+    void failExchange(CallFailure failure) {
+      finishExchange(() -> handler.onFailure(failure));
+    }
+
+    private void finishExchange(Runnable notification) {
+      if (!isFinished) {
+        isFinished = true;
+        timer.cancel();
+        loop.execute(notification);
+      }
+      if (stream != null) {
+        Sockets.close(stream);
+      }
+    }
+  }
+}

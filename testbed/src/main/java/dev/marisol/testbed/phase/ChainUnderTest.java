@@ -1,0 +1,122 @@
+package dev.marisol.testbed.phase;
+
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.testbed.fault.ActionExecutor;
+import dev.marisol.testbed.fault.ClusterControl;
+import dev.marisol.testbed.fault.FaultInjector;
+import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.scenario.Action;
+import dev.marisol.testbed.scenario.Fault;
+import dev.marisol.testbed.scenario.Scenario;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The chain, on real processes or simulated, once its nodes and generators are ready. */
+public final class ChainUnderTest implements SystemUnderTest {
+
+  /** Read-back covers every attempted booking, so its timeout grows with the measured period. */
+  private static final int READ_BACK_TIMEOUT_FACTOR = 10;
+
+  private final Scenario scenario;
+  private final ClusterControl cluster;
+  private final RunContext context;
+  private final List<WarmUpStep> warmUpSteps;
+  private final ActionExecutor actions;
+  private final FaultInjector injector;
+  private final QueueDrain drain;
+  private final NodeBroadcast nodes;
+
+  public ChainUnderTest(
+      Scenario scenario,
+      ControlSet controls,
+      RunContext context,
+      ClusterControl cluster,
+      List<WarmUpStep> warmUpSteps) {
+    this.scenario = scenario;
+    this.cluster = cluster;
+    this.context = context;
+    this.warmUpSteps = warmUpSteps;
+    injector =
+        new FaultInjector(
+            scenario.topology(),
+            context.loop(),
+            cluster,
+            context.hosts(),
+            context.recorder().getLatestSamples(),
+            context.recorder()::recordEvent);
+    actions = new ActionExecutor(scenario, controls, injector, context.recorder()::recordEvent);
+    drain = new QueueDrain(context, injector::isRunning);
+    nodes = new NodeBroadcast(scenario.topology(), cluster, injector::isRunning);
+  }
+
+  @Override
+  public List<Step> listPreparationSteps() {
+    Duration timeout = RunSequence.getStepTimeout(scenario);
+    return List.of(
+        new Step("electing leaders", timeout, () -> injector.waitForLeaders("election")),
+        new Step(
+            "warming up",
+            timeout,
+            () -> new WarmUp(context, cluster, nodes, drain).runSteps(warmUpSteps)),
+        new Step("preloading the caches", timeout, this::prepareMeasurement));
+  }
+
+  @Override
+  public CompletableFuture<Void> runFault(int faultIndex, Fault fault) {
+    return injector.injectFault(faultIndex, fault).thenCompose(FaultInjector.ActiveFault::removed);
+  }
+
+  @Override
+  public CompletableFuture<Void> runAction(int actionIndex, Action action) {
+    return actions.executeAction(actionIndex, action);
+  }
+
+  @Override
+  public List<String> listActiveFaults() {
+    return injector.listActiveFaults();
+  }
+
+  @Override
+  public List<Step> listFinalSteps() {
+    return List.of(
+        new Step("draining the queues", RunSequence.getStepTimeout(scenario), this::drainQueues),
+        new Step(
+            "reading bookings back",
+            getReadBackTimeout(),
+            () -> Futures.call(context.load()::readBack)));
+  }
+
+  private Duration getReadBackTimeout() {
+    Duration measured = scenario.getMeasuredDuration(scenario.getTriggerEnd());
+    return RunSequence.getStepTimeout(scenario)
+        .plus(measured.multipliedBy(READ_BACK_TIMEOUT_FACTOR));
+  }
+
+  private CompletableFuture<?> prepareMeasurement() {
+    return nodes
+        .commandNodes(listNodesWithOldDisk(), cluster::saveDisk)
+        .thenCompose(done -> nodes.commandTier(Tier.CACHE, cluster::flushCache))
+        .thenCompose(done -> context.hosts().waitForHosts("preload"))
+        .thenCompose(done -> nodes.commandTier(Tier.CACHE, cluster::preloadCache))
+        .thenCompose(done -> context.hosts().waitForHosts("start"));
+  }
+
+  private CompletableFuture<?> drainQueues() {
+    return nodes
+        .setSlowdown(NodeBroadcast.DRAIN_SLOWDOWN_FACTOR)
+        .thenCompose(done -> drain.waitUntilIdle("drain"));
+  }
+
+  private IntStream listNodesWithOldDisk() {
+    return scenario.faults().stream()
+        .filter(fault -> fault instanceof Fault.Restart restart && restart.disk() == Fault.Disk.OLD)
+        .flatMap(fault -> fault.targets().stream())
+        .filter(target -> target.tier() == Tier.STORE)
+        .flatMap(target -> target.nodeIndexes().stream())
+        .mapToInt(Integer::intValue)
+        .distinct();
+  }
+}

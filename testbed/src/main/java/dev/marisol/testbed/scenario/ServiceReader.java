@@ -1,0 +1,202 @@
+package dev.marisol.testbed.scenario;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Reads {@code service}, and the keys whose meaning it changes. */
+final class ServiceReader {
+  /** The keys that describe the chain, and would have no effect. */
+  private static final List<String> CHAIN_KEYS =
+      List.of(
+          "topology",
+          "inventory",
+          "gateway",
+          "booking",
+          "cache",
+          "store",
+          "random_faults",
+          "actions",
+          "control_parameters",
+          "workload.riders",
+          "workload.booking_share",
+          "workload.train_skew",
+          "workload.day_skew");
+
+  private static final List<String> METHODS =
+      List.of("GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS");
+  private static final List<String> FRAMING_HEADERS =
+      List.of(
+          "content-length",
+          "transfer-encoding",
+          "connection",
+          "keep-alive",
+          "proxy-connection",
+          "te",
+          "upgrade");
+  private static final Pattern HEADER_NAME = Pattern.compile("[-!#$%&'*+.^_`|~0-9A-Za-z]+");
+  private static final Pattern PATH = Pattern.compile("/[!-~&&[^{}#]]*");
+  private static final int MAX_ENTRIES = 100;
+  private static final int MAX_NAME_LENGTH = 60;
+  private static final int MAX_KEYS = 5_000_000;
+  private static final int MAX_PORT = 65_535;
+  private static final int DEFAULT_KEY_COUNT = 100_000;
+  private static final double DEFAULT_KEY_SKEW = 0.9;
+  private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(4);
+  private static final double SHARE_TOLERANCE = 0.011;
+
+  private ServiceReader() {}
+
+  /** Returns null for a scenario of the chain. */
+  static @Nullable ServiceSpec readService(Field root) {
+    Field section = root.get("service");
+    if (section.isAbsent()) {
+      return null;
+    }
+    section.rejectUnknownKeys(List.of("url", "keys", "warm_up", "requests"));
+    checkOtherKeys(root);
+    Field keys = section.get("keys");
+    keys.rejectUnknownKeys(List.of("count", "skew"));
+    Field warmUp = section.get("warm_up");
+    return new ServiceSpec(
+        readEntries(section.get("url")).stream().map(ServiceReader::readUrl).toList(),
+        keys.get("count").isAbsent() ? DEFAULT_KEY_COUNT : keys.get("count").readInt(1, MAX_KEYS),
+        keys.get("skew").isAbsent() ? DEFAULT_KEY_SKEW : keys.get("skew").readDouble(0, 5),
+        warmUp.isAbsent() ? DEFAULT_WARM_UP : warmUp.readDuration(Duration.ZERO),
+        readRequests(section.get("requests")));
+  }
+
+  /** Returns the document without the keys of the chain, and with the protocol that applies. */
+  static Value createEffectiveDocument(Field root) {
+    Value document = root.value();
+    for (String path : CHAIN_KEYS) {
+      document = KeyPaths.removeValue(document, path);
+    }
+    return KeyPaths.replaceValue(document, "rider.protocol", getProtocol(root).value());
+  }
+
+  /** A service is reached over HTTP/1.1 unless the scenario says otherwise. */
+  static Field getProtocol(Field root) {
+    Field protocol = root.get("rider").get("protocol");
+    return ScenarioDocument.isDefault(protocol)
+        ? new Field(protocol.path(), new Value.Scalar(protocol.value().origin(), "http1"))
+        : protocol;
+  }
+
+  /** There is one run, so its expectation needs no key; it is judged as one with controls on. */
+  static Map<String, Expectation> readExpectations(Field section) {
+    boolean hasKey =
+        section.value() instanceof Value.Mapping
+            && section.listKeys().equals(List.of("controls_on"));
+    return Map.of(
+        ServiceSpec.CONTROLS.name(),
+        Expectation.readExpectation(hasKey ? section.get("controls_on") : section));
+  }
+
+  private static void checkOtherKeys(Field root) {
+    for (String path : CHAIN_KEYS) {
+      Field field = KeyPaths.findField(root, path);
+      if (!field.isAbsent() && !ScenarioDocument.isDefault(field)) {
+        throw field.createError("describes the chain, and must not be set together with service");
+      }
+    }
+    Field protocol = getProtocol(root);
+    if (protocol.readText().equals("h2c")
+        && root.get("service").get("url").readOneOrMore().stream()
+            .anyMatch(url -> url.readText().startsWith("https"))) {
+      throw protocol.createError("must be http1 for an https URL");
+    }
+    Field workload = root.get("workload");
+    if (ScenarioDocument.isDefault(workload.get("rate"))
+        && workload.get("rate_profile").readList().isEmpty()) {
+      throw new ScenarioException(
+          root.get("service").value().origin()
+              + ": service needs workload.rate, rate_profile or rate_csv");
+    }
+  }
+
+  private static List<Field> readEntries(Field list) {
+    if (list.readOneOrMore().size() > MAX_ENTRIES) {
+      throw list.createError("must have at most " + MAX_ENTRIES + " entries");
+    }
+    return list.readOneOrMore();
+  }
+
+  private static URI readUrl(Field field) {
+    String requirement = "must be an http or https URL with no user, query or fragment";
+    try {
+      URI url = new URI(StringUtils.stripEnd(field.readText(), "/"));
+      if (url.getHost() == null
+          || !String.valueOf(url.getScheme()).matches("https?")
+          || url.getPort() > MAX_PORT
+          || Stream.of(url.getUserInfo(), url.getQuery(), url.getFragment())
+              .anyMatch(Objects::nonNull)) {
+        throw field.createError(requirement);
+      }
+      return URI.create(url.toASCIIString());
+    } catch (URISyntaxException e) {
+      throw field.createError(requirement);
+    }
+  }
+
+  private static List<ServiceSpec.RequestSpec> readRequests(Field list) {
+    List<Field> entries = readEntries(list);
+    List<ServiceSpec.RequestSpec> requests =
+        entries.stream().map(entry -> readRequest(entry, 1.0 / entries.size())).toList();
+    double sum = requests.stream().mapToDouble(ServiceSpec.RequestSpec::share).sum();
+    if (Math.abs(sum - 1) > SHARE_TOLERANCE) {
+      throw list.createError(
+          "must have shares that add up to 1 (their sum is " + (float) sum + ")");
+    }
+    return requests.stream().filter(request -> request.share() > 0).toList();
+  }
+
+  private static ServiceSpec.RequestSpec readRequest(Field entry, double defaultShare) {
+    entry.rejectUnknownKeys(
+        List.of("name", "method", "path", "headers", "body", "share", "critical"));
+    String path = entry.get("path").readText();
+    if (!PATH.matcher(path.replace("{key}", "0").replace("{id}", "0")).matches()) {
+      throw entry
+          .get("path")
+          .createError(
+              "must start with /, be URL-encoded, and have no placeholder but {key} and {id}");
+    }
+    return new ServiceSpec.RequestSpec(
+        entry.get("name").isAbsent() ? entry.path() : entry.get("name").readLine(MAX_NAME_LENGTH),
+        entry.get("method").isAbsent() ? "GET" : entry.get("method").readChoice(METHODS),
+        path,
+        readHeaders(entry.get("headers")),
+        entry.get("body").isAbsent() ? "" : entry.get("body").readText(),
+        entry.get("share").isAbsent() ? defaultShare : entry.get("share").readDouble(0, 1),
+        !entry.get("critical").isAbsent() && entry.get("critical").readBoolean());
+  }
+
+  private static Map<String, String> readHeaders(Field section) {
+    Map<String, String> headers = new TreeMap<>();
+    for (String key : section.listKeys()) {
+      Field value = section.get(key);
+      String name = key.toLowerCase(Locale.ROOT);
+      if (!HEADER_NAME.matcher(name).matches()
+          || FRAMING_HEADERS.contains(name)
+          || headers.containsKey(name)) {
+        throw value.createError(
+            "must be a valid header name, given once, and none of " + FRAMING_HEADERS);
+      }
+      if (!StringUtils.isAsciiPrintable(value.readText())) {
+        throw value.createError("must be one line of ASCII");
+      }
+      headers.put(name, value.readText().strip());
+    }
+    return Collections.unmodifiableMap(headers);
+  }
+}

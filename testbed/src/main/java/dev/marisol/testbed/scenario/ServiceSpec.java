@@ -1,0 +1,64 @@
+package dev.marisol.testbed.scenario;
+
+import dev.marisol.services.settings.Control;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Inventory;
+import dev.marisol.services.settings.Topology;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The {@code service} of a scenario: a user's own HTTP service, which takes the chain's place.
+ *
+ * @param urls base URLs, over which requests are spread
+ * @param warmUp the length of the unrecorded ramp before the measured period
+ */
+public record ServiceSpec(
+    List<URI> urls, int keyCount, double keySkew, Duration warmUp, List<RequestSpec> requests) {
+  /**
+   * The service brings its own controls. Its riders cooperate if {@code rider.cooperative} is set.
+   */
+  public static final ControlSet CONTROLS =
+      new ControlSet("service", Set.of(Control.RETRY_BUDGET), null);
+
+  /**
+   * One kind of request. Its texts still have their placeholders, and so hold no secret.
+   *
+   * @param critical whether its losses are counted separately, as those of bookings are
+   */
+  public record RequestSpec(
+      String name,
+      String method,
+      String path,
+      Map<String, String> headers,
+      String body,
+      double share,
+      boolean critical) {}
+
+  /** Returns the summed share of the requests that are critical, or of those that are not. */
+  public double sumShares(boolean critical) {
+    return requests.stream()
+        .filter(request -> request.critical() == critical)
+        .mapToDouble(RequestSpec::share)
+        .sum();
+  }
+
+  /** To the riders, each URL is a gateway. */
+  Topology toTopology() {
+    return new Topology(urls.size(), 1, 1, 1, 1);
+  }
+
+  /** To the riders, each key is a train that runs on one day. */
+  Inventory toInventory() {
+    return new Inventory(keyCount, 1, 1);
+  }
+
+  /** To the riders, a critical request is a booking. */
+  Workload toWorkload(RateProfile rateProfile) {
+    return new Workload(
+        1, rateProfile, sumShares(true) / (sumShares(true) + sumShares(false)), keySkew, 0);
+  }
+}

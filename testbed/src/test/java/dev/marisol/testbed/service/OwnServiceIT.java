@@ -1,0 +1,192 @@
+package dev.marisol.testbed.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.marisol.testbed.cli.MarisolCommand;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the command line against a service in this process, which fails while a file exists. */
+class OwnServiceIT {
+  private static final String SECRET = "s3cr3t-{key}-$1";
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  @TempDir Path directory;
+  private HttpServer server;
+  private Process process;
+  private final Set<String> orderPaths = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile int failureInterval = Integer.MAX_VALUE;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/api/", this::handleRequest);
+    server.start();
+  }
+
+  @AfterEach
+  void stopProcesses() {
+    process.destroyForcibly();
+    server.stop(0);
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      boolean fails =
+          requestCount.incrementAndGet() % failureInterval == 0
+              || Files.exists(directory.resolve("broken"));
+      if (exchange.getRequestMethod().equals("PUT")) {
+        orderPaths.add(exchange.getRequestURI().getPath());
+        String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        fails |=
+            !body.matches("\\{\"fare\": [0-9]{1,2}}")
+                || !("Bearer " + SECRET)
+                    .equals(exchange.getRequestHeaders().getFirst("Authorization"));
+      }
+      exchange.sendResponseHeaders(fails ? 500 : 204, -1);
+    }
+  }
+
+  private void startRun(String... options) throws IOException {
+    Files.writeString(
+        directory.resolve("fares.yaml"),
+        """
+        service:
+          url: http://127.0.0.1:%d/api/
+          keys: {count: 100}
+          warm_up: 1s
+          requests:
+            - {name: fare, path: "/fares/{key}", share: 0.8}
+            - {name: order, method: PUT, path: "/orders/{id}", body: '{"fare": {key}}', share: 0.2,
+               headers: {Authorization: "Bearer ${FARE_TOKEN}"}, critical: true}
+        workload: {rate: 100}
+        duration: 1s
+        recovery_window: 2s
+        faults:
+          - {at: 2s, type: command, duration: 1s,
+             start: [sh, -c, "printenv FARE_TOKEN; touch started broken"], stop: [rm, broken]}
+        """
+            .formatted(server.getAddress().getPort()));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                MarisolCommand.class.getName(),
+                "run",
+                "fares.yaml",
+                "--output=out"));
+    command.addAll(List.of(options));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("terminal").toFile());
+    builder.environment().put("FARE_TOKEN", SECRET);
+    process = builder.start();
+  }
+
+  private void assertExit(int expectedStatus, String expectedOutput) throws Exception {
+    assertThat(process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    String output = Files.readString(directory.resolve("terminal"));
+    assertThat(output).contains(expectedOutput).doesNotContain("Exception");
+    assertThat(process.exitValue()).as(output).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void judgesTheServiceAndWritesNoSecret() throws Exception {
+    startRun("--allow-commands", "--set=expect={verdict: recovered, max_lost_bookings: 0}");
+
+    assertExit(1, "The service recovered");
+    JsonNode run =
+        new ObjectMapper().readTree(directory.resolve("out/result.json").toFile()).at("/runs/0");
+    assertThat(run.get("lost_bookings").asLong())
+        .isPositive()
+        .isLessThan(run.get("lost_requests").asLong());
+    assertThat(run.at("/promises/durability").asText()).isEqualTo("not_applicable");
+    // The warm-up adds about 10 ids. A new id for each resend would add 3 for each lost order.
+    long orderCount = run.at("/loss/booking_count").asLong();
+    assertThat((long) orderPaths.size())
+        .isBetween(orderCount, orderCount + 2 * run.get("lost_bookings").asLong());
+    assertThat(directory.resolve("out/service/logs/fault-1.log")).hasContent("[redacted]");
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(files.filter(Files::isRegularFile))
+          .allSatisfy(
+              file ->
+                  assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain("s3cr3t"));
+    }
+  }
+
+  @Test
+  void signalRunsTheStopCommand() throws Exception {
+    startRun("--allow-commands", "--set=faults.0.duration=10m");
+    long startNanos = System.nanoTime();
+    while (!Files.exists(directory.resolve("broken"))
+        && process.isAlive()
+        && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+      Thread.sleep(20);
+    }
+    assertThat(directory.resolve("broken")).exists();
+
+    process.destroy();
+
+    assertExit(143, "warming up");
+    assertThat(directory.resolve("broken")).doesNotExist();
+  }
+
+  @Test
+  void failedStartCommandEndsTheRunAfterItsStop() throws Exception {
+    startRun("--allow-commands", "--set=faults.0.start=[sh, -c, 'touch broken; exit 7']");
+
+    assertExit(3, "exited with status 7");
+    assertThat(directory.resolve("broken")).doesNotExist();
+  }
+
+  @Test
+  void runsNoFaultOnAServiceThatIsDown() throws Exception {
+    server.stop(0);
+    startRun("--allow-commands");
+
+    assertExit(3, "is down");
+    assertThat(directory.resolve("started")).doesNotExist();
+  }
+
+  @Test
+  void runsNoFaultOnAServiceThatFailsSomeRequests() throws Exception {
+    failureInterval = 10;
+    startRun("--allow-commands", "--set=rider.retries=0");
+
+    assertExit(3, "unhealthy before the trigger");
+    assertThat(directory.resolve("started")).doesNotExist();
+  }
+
+  @Test
+  void sendsNothingWithoutPermissionToRunCommands() throws Exception {
+    startRun();
+
+    assertExit(2, "[rm, broken]");
+    assertThat(requestCount).hasValue(0);
+  }
+}
