@@ -4,6 +4,7 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.Inventory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ public final class RiderApi implements HttpHandler {
   private final RequestHandler gateway;
   private final RequestCodec requestCodec;
   private final ResponseCodec responseCodec;
-  private int trainCount;
+  private boolean isWarmingUp;
   private int unansweredCount;
 
   public RiderApi(Inventory inventory, RequestHandler gateway) {
@@ -29,12 +30,11 @@ public final class RiderApi implements HttpHandler {
     this.gateway = gateway;
     requestCodec = new RequestCodec(inventory);
     responseCodec = new ResponseCodec(inventory);
-    trainCount = inventory.trains();
   }
 
-  /** Sets whether the shadow trains of the warm-up exist. Initially they do not. */
-  public void setShadowTrainsEnabled(boolean enabled) {
-    trainCount = enabled ? 2 * inventory.trains() : inventory.trains();
+  /** During a warm-up the shadow trains exist, and requests for the real ones are refused. */
+  public void setWarmUp(boolean enabled) {
+    isWarmingUp = enabled;
   }
 
   @Override
@@ -46,7 +46,7 @@ public final class RiderApi implements HttpHandler {
         return;
       }
       forwardRequest(
-          requestCodec.decode(request, trainCount),
+          requestCodec.decode(request, isWarmingUp ? 2 * inventory.trains() : inventory.trains()),
           RequestCodec.decodeContext(request, startNanos),
           responder);
     } catch (ProblemException exception) {
@@ -56,6 +56,12 @@ public final class RiderApi implements HttpHandler {
 
   private void forwardRequest(
       Message request, RequestContext context, Consumer<Response> responder) {
+    if (isWarmingUp
+        && request instanceof RiderRequest rider
+        && rider.key() < inventory.countKeys()) {
+      responder.accept(responseCodec.encode(request, Refusal.NOT_FORWARDED));
+      return;
+    }
     if (unansweredCount == MAX_UNANSWERED_REQUESTS) {
       responder.accept(responseCodec.encode(request, Refusal.SHED));
       return;

@@ -14,10 +14,11 @@ enum JvmProfile {
   LIGHT("-XX:+UseSerialGC -Xms256m -Xmn4m -XX:MaxTenuringThreshold=2 -XX:TieredStopAtLevel=1"),
 
   /**
-   * A light store replica. Its log entries are promoted and die at each snapshot, and Serial could
-   * reclaim them only in a full collection.
+   * A light store replica. Its log entries live until the next snapshot, and must stay young for
+   * that long, since the old generation is not collected.
    */
-  REPLICA("-XX:+UseG1GC -Xms24m -Xmn4m -XX:MaxTenuringThreshold=2 -XX:TieredStopAtLevel=1"),
+  REPLICA(
+      "-XX:+UseSerialGC -Xms1g -Xmn24m -XX:SurvivorRatio=6 -XX:TargetSurvivorRatio=90 -XX:TieredStopAtLevel=1"),
 
   /** The old generation is large so that it is not collected; unused pages cost nothing. */
   BUSY("-XX:+UseSerialGC -Xms512m -Xmn16m -XX:MaxTenuringThreshold=2"),

@@ -96,7 +96,7 @@ final class NodeProcess implements NodeCommand.Handler {
 
   @Override
   public void setWarmUp(NodeCommand.SetWarmUp command) {
-    loop.runAndWait(() -> riderApi.setShadowTrainsEnabled(command.enabled()));
+    loop.runAndWait(() -> riderApi.setWarmUp(command.enabled()));
   }
 
   @Override

@@ -159,11 +159,12 @@ class RiderApiTest {
   @Test
   void acceptsShadowTrainsOnlyDuringWarmUp() throws Exception {
     String path = "/v1/trains/39/days/0/availability";
-    gateway.loop.runAndWait(() -> gateway.api.setShadowTrainsEnabled(true));
+    gateway.loop.runAndWait(() -> gateway.api.setWarmUp(true));
+    assertThat(send("GET", AVAILABILITY_PATH, "").join().statusCode()).isEqualTo(503);
     var response = send("GET", path, "");
     gateway.answerCall(Refusal.STALE);
     assertProblem(response.join(), 503, "stale");
-    gateway.loop.runAndWait(() -> gateway.api.setShadowTrainsEnabled(false));
+    gateway.loop.runAndWait(() -> gateway.api.setWarmUp(false));
     assertProblem(send("GET", path, "").join(), 404, "not_found");
   }
 

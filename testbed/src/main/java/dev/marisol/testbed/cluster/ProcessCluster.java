@@ -65,7 +65,8 @@ public final class ProcessCluster implements ClusterControl {
   }
 
   /**
-   * Starts every node, store first, with two starts per core at a time.
+   * Starts every node, store first, with two starts per core at a time. The gateways refuse riders
+   * until {@link #setWarmUp} ends their warm-up.
    *
    * @param selfWarmUp whether nodes warm up by themselves, for lack of warm-up traffic
    */
@@ -80,7 +81,7 @@ public final class ProcessCluster implements ClusterControl {
                 onReady ->
                     limiter.submitStart(
                         onStarted ->
-                            launchNode(node, selfWarmUp, NodeConditions.HEALTHY, onStarted),
+                            launchNode(node, selfWarmUp, true, NodeConditions.HEALTHY, onStarted),
                         onReady)));
   }
 
@@ -124,7 +125,8 @@ public final class ProcessCluster implements ClusterControl {
                 () -> disks.restoreDisk(topology.getNodeName(node), image),
                 () ->
                     restarts.submitStart(
-                        onStarted -> launchNode(node, true, conditions, onStarted), publish)));
+                        onStarted -> launchNode(node, true, false, conditions, onStarted),
+                        publish)));
   }
 
   @Override
@@ -178,7 +180,11 @@ public final class ProcessCluster implements ClusterControl {
   }
 
   private void launchNode(
-      int node, boolean selfWarmUp, NodeConditions conditions, Runnable onReady) {
+      int node,
+      boolean selfWarmUp,
+      boolean isChainWarmingUp,
+      NodeConditions conditions,
+      Runnable onReady) {
     String name = topology.getNodeName(node);
     ChildProcess process =
         group.startProcess(
@@ -195,7 +201,9 @@ public final class ProcessCluster implements ClusterControl {
             layout.token(),
             disks.getDataDirectory(name).toString(),
             selfWarmUp,
-            List.of(new NodeCommand.SetConditions(conditions)));
+            List.of(
+                new NodeCommand.SetConditions(conditions),
+                new NodeCommand.SetWarmUp(isChainWarmingUp)));
     process.sendLine(NodeProtocol.LAUNCH.encode(launch), onReady);
     process.readEvents(
         NodeProtocol.EVENTS::decode,

@@ -36,12 +36,12 @@ final class GatewayClient {
         .build();
   }
 
-  /** Waits until every gateway has answered a read of every shard. */
+  /** Waits until every gateway has answered a read of a shadow train on every shard. */
   void waitUntilServing(Scenario scenario) throws IOException, InterruptedException {
     Inventory inventory = scenario.inventory();
     Map<Integer, Integer> keysByShard = new HashMap<>();
-    for (int key = 0;
-        key < inventory.countKeys() && keysByShard.size() < scenario.topology().storeShards();
+    for (int key = inventory.countKeys();
+        key < 2 * inventory.countKeys() && keysByShard.size() < scenario.topology().storeShards();
         key++) {
       keysByShard.putIfAbsent(Placement.getShard(key, scenario.topology()), key);
     }

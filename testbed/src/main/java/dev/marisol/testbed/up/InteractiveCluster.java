@@ -81,6 +81,11 @@ public final class InteractiveCluster {
                 group.getLoop(), STARTUP_TIMEOUT, "the start-up", startNodes(cluster, injector)));
     List<String> gateways = layout.listGatewayUrls(scenario.topology());
     new GatewayClient(gateways).waitUntilServing(scenario);
+    group.runOnLoop(
+        () ->
+            Futures.runAll(
+                cluster.listLocalNodes(),
+                node -> Futures.call(done -> cluster.setWarmUp(node, false, done))));
 
     ConsoleHandler handler =
         new ConsoleHandler(
