@@ -74,3 +74,53 @@ another reason: shedding gave it idle time, which ended the overload for 250 ms.
 
 The gateway's remaining late failures start with those first 250 ms. A shorter wait was not tried: it would turn the
 host's brief stalls into lost requests in healthy traffic.
+
+## Short deadlines, long deadlines and two tiers
+
+Three incidents showed that one fraction of the timeout is not a queue limit. Simulated, full scale, seed 1; the
+steady-state preload arrived between the two columns, the near cache after both.
+
+| incident | before | after | cause and change |
+|---|--:|--:|---|
+| `short-timeout`, lost bookings | 1,687 | 17 | The deadline test bound first and was the same for every priority. The longest feasible wait is now divided by priority, like the limit |
+| `long-timeout`, late failures | 1,738 | 0 | A 1.4 s queue made its reads stale. A read's wait counts twice against `max_staleness`, so its deadline at a stage is half of what is left of that |
+| `two-overloaded-tiers`, late failures | 89,587 | 0 | A request waited 100 ms at the gateway and was then shed by the store. A stage now measures what follows it, and queues for under 20 ms while that sheds |
+
+DAGOR sends a threshold upstream. That was not needed: a shed already travels upstream as a reply, and so does latency.
+What remains is a store that becomes overloaded while an upper tier already holds a long queue. One of 200 searched
+incidents did that, with 14 to 29 late refusals among 144,000. Keeping upper tiers at 20 ms always would remove it, and
+would shed every burst that controls off absorbs. That variant was not built.
+
+## Bursts
+
+Controls off lose nothing to an overload that ends before its queue reaches a timeout, so a limit of a seventh of the
+timeout is worse than no control there. A queue may now grow as far as deadlines allow. When it overflows, the guess
+"burst" was wrong, and the limit falls to the old one at a quarter of a second per second.
+
+The first version let a flush fill the long queue in 10 ms, while a simultaneous fivefold slowdown had not yet produced
+one sample: 5,295 late refusals in one searched incident. The allowance now needs four service times since a worker was
+last idle, which removed them all. A slowdown that begins during a burst can still time out what was admitted.
+
+## Heavy tails
+
+The estimator restarted on three samples 2.5 times from the mean, which a lognormal store supplies constantly. One
+controller with five workers, 810 requests/s against a capacity of 1,000, a 1 s timeout, 20 healthy seconds and then a
+fivefold slowdown for 5 s. A cell is healthy sheds / bookings shed / timeouts, per five shards, mean of 20 sets of five.
+
+| estimator | exponential | lognormal, sigma 1.5 | 5% at 20 times |
+|---|---|---|---|
+| Runs of outliers (0.1.0) | 0.5 / 7.1 / 0 | 930 / 162 / 4.9 | 712 / 93 / 0 |
+| CUSUM on logarithms, scaled by the spread, with bursts; overload limit scaled by the variance | 0 / 0.6 / 0 | 19 / 5.7 / 13.6 | 45 / 36 / 2.6 |
+| Plain overload limit, a burst allowance of their own for bookings, confirmed bursts, one sample capped | 0 / 0.6 / 0 | 10 / 2.1 / 5.9 | 143 / 14 / 0.2 |
+| The same, and no burst while a slowdown is suspected (rejected) | 0 / 0.7 / 0 | 34 / 3.1 / 5.7 | 162 / 28 / 2.2 |
+| The same, with suspicion as a wider margin (rejected) | 0 / 0.8 / 0 | 11 / 2.2 / 5.8 | 144 / 17 / 0.2 |
+| **The third, and five slow samples in place of three where the variance is high** | 0 / 0.6 / 0 | 8.7 / 2.1 / 6.0 | 2.9 / 1.7 / 2.5 |
+
+With a 200 ms timeout and uniform service times, bookings shed fall from 1,208 to 6. Most of the lognormal timeouts are
+single queries that take longer than the timeout by themselves. Letting bookings overtake fills was considered and not
+built: when bookings alone exceed the capacity, the fills behind them would starve and time out.
+
+## Why the stage does not use `WorkerGate`
+
+A stage's workers are the modelled resource, not a control. A gate of that size would be told the worker count, which no
+control may see. The stage and the gate share `AdmissionController`, which makes every shedding decision of both.

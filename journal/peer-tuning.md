@@ -90,3 +90,25 @@ nobody has to size it. The large gain over the presets alone comes from the othe
   priority for bookings, and takes nothing from reads while there is room.
 - Sentinel writes to standard output and to `~/logs/csp` by default, and stops limiting without a
   warning past 6,000 resources. The preset supplies its own logger and slot chain, and fails at that count.
+
+## The `industry` preset
+
+The presets above have no cache controls, so most of the margin over them measured that absence. `industry` adds them.
+Simulated, full scale, seed 1, fault at 3 s. The limits are for reads, bookings and refreshes, in milliseconds. A cell is
+lost requests (bookings), and L counts late failures.
+
+| limits | store-slowdown | surge | cold-cache | store-slowdown-eviction | bookings-overload |
+|---|---|---|---|---|---|
+| 150, 120, 150 | 1,729 (1,729), 718 L | 1,716 (1,716) | 130,587 | 16,757 (1,487), 3,554 L | 11,926 |
+| 150, 120, 20 | 307 (307) | 0 | 130,587 | the same | 11,926 |
+| 150, 120, 0 | 0 | 0 | 130,281 | the same | 11,926 |
+| 300, 120, 0 | 0 | 0 | 123,372 | 17,303 (1,906), 12,204 L | 11,926 |
+| 100, 80, 0 | 0 | 0 | 132,200 | 14,812 (333), 1 L | 12,125 |
+| **60, 120**, 0 | 0 | 0 | 134,024 | 15,483 (115) | 11,926 |
+| 40, 140, 0 | | | 135,211 | 15,849 (120) | |
+| 30, 120, 0 | | | 135,745 | 15,937 (154) | |
+
+A bulkhead of their own for refreshes is the largest gain. With no queue at all it also drops refreshes in healthy
+traffic: the store is then 71.7% busy before the trigger against 80.7% for `on`, which is no fair comparison. At
+**5 ms** it is 80.0%. With a 100 ms timeout, limits of 40 and 120 ms lost 20,198 (2,254) in `short-timeout`, and limits of
+4 ms lost 18,276 (924), so the defaults follow the timeout.

@@ -52,3 +52,8 @@ The machine alone, three forks, mean and range.
 On equal terms, with no deadline, that is 3.3 and 5.5 times the faster Netflix limiter. With a deadline it is
 1.5 times on one thread. The timed path, which any request longer than 10 µs takes, is slower than Netflix:
 0.8 and 0.6 times. Its ceiling is 3 million requests/s for one controller.
+
+## Removed
+
+The slots helped only requests shorter than 10 µs, which is to say the benchmark. They and the packed counters were
+deleted with it; 65aa3aa has both. One lock now guards the counts and the estimator.

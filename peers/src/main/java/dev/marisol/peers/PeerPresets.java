@@ -19,6 +19,9 @@ public final class PeerPresets {
   /** The best queue beside the chain's other controls, which coalesce and pace the fills. */
   private static final double COMBINED_QUEUE_MILLIS = 150;
 
+  /** The best queue with coalescing but no pacing, where it must survive a slowdown by itself. */
+  private static final double INDUSTRY_QUEUE_MILLIS = 60;
+
   private static final SortedMap<String, BiFunction<PresetParameters, Double, PeerLibrary>>
       LIBRARIES =
           new TreeMap<>(
@@ -38,9 +41,14 @@ public final class PeerPresets {
   public static PeerPreset create(
       String name, ChainSettings settings, int nodeIndex, EventLoop loop) {
     double queueMillis =
-        settings.controls().has(Control.COALESCING) ? COMBINED_QUEUE_MILLIS : ALONE_QUEUE_MILLIS;
+        settings.controls().has(Control.STALE_WHILE_REVALIDATE)
+            ? INDUSTRY_QUEUE_MILLIS
+            : settings.controls().has(Control.COALESCING)
+                ? COMBINED_QUEUE_MILLIS
+                : ALONE_QUEUE_MILLIS;
+    double queueScale = Math.min(1, settings.riderTimeoutNanos() / 1e9);
     return new PlacedPreset(
-        configureLibrary(name, settings.controlParameters(), queueMillis),
+        configureLibrary(name, settings.controlParameters(), queueMillis, queueScale),
         settings,
         nodeIndex,
         loop);
@@ -52,7 +60,7 @@ public final class PeerPresets {
    * @throws IllegalArgumentException naming an unknown key or a bad value
    */
   public static void validateParameters(Map<String, String> parameters) {
-    LIBRARIES.keySet().forEach(name -> configureLibrary(name, parameters, ALONE_QUEUE_MILLIS));
+    LIBRARIES.keySet().forEach(name -> configureLibrary(name, parameters, ALONE_QUEUE_MILLIS, 1));
   }
 
   /**
@@ -63,18 +71,18 @@ public final class PeerPresets {
    */
   public static void validateSimulation(ControlSet controls, Map<String, String> parameters) {
     if (controls.peer() != null) {
-      configureLibrary(controls.peer().getName(), parameters, ALONE_QUEUE_MILLIS)
+      configureLibrary(controls.peer().getName(), parameters, ALONE_QUEUE_MILLIS, 1)
           .validateSimulation();
     }
   }
 
   private static PeerLibrary configureLibrary(
-      String name, Map<String, String> values, double defaultQueueMillis) {
+      String name, Map<String, String> values, double defaultQueueMillis, double queueScale) {
     BiFunction<PresetParameters, Double, PeerLibrary> constructor = LIBRARIES.get(name);
     if (constructor == null) {
       throw new IllegalArgumentException("preset must be one of " + getNames() + ", got " + name);
     }
-    PresetParameters parameters = new PresetParameters(name, values);
+    PresetParameters parameters = new PresetParameters(name, values, queueScale);
     PeerLibrary library = constructor.apply(parameters, defaultQueueMillis);
     parameters.rejectUnknownKeys();
     return library;

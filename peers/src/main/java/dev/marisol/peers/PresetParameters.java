@@ -13,12 +13,19 @@ final class PresetParameters {
   private static final double MAX_MILLIS = 60_000;
 
   private final String prefix;
+  private final double queueScale;
   private final Map<String, String> values;
   private final Set<String> knownKeys = new TreeSet<>();
 
-  PresetParameters(String presetName, Map<String, String> values) {
+  PresetParameters(String presetName, Map<String, String> values, double queueScale) {
+    this.queueScale = queueScale;
     this.prefix = presetName + ".";
     this.values = values;
+  }
+
+  /** Returns a default queue length or delay, shortened for riders that wait less than a second. */
+  double scaleQueue(double defaultValue) {
+    return queueScale * defaultValue;
   }
 
   double getNumber(String name, double defaultValue, double min, double max) {

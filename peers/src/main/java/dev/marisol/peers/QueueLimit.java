@@ -8,8 +8,8 @@ package dev.marisol.peers;
 record QueueLimit(double delayMillis, int minLength) {
   static QueueLimit parse(PresetParameters parameters, String name, double defaultMillis) {
     return new QueueLimit(
-        parameters.getMillis(name, defaultMillis, 0),
-        (int) parameters.getNumber("min_queue_length", 32, 0, 1_000_000));
+        parameters.getMillis(name, parameters.scaleQueue(defaultMillis), 0),
+        (int) parameters.getNumber("min_queue_length", parameters.scaleQueue(32), 0, 1_000_000));
   }
 
   int toConcurrency(Capacity capacity) {

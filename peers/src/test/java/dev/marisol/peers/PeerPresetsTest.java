@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.retry.Backoff;
 import dev.marisol.runtime.Message;
@@ -58,6 +59,17 @@ class PeerPresetsTest {
     tickets.get(2).onIgnore();
 
     assertThat(admitUntilShed(policy)).hasSize(3);
+  }
+
+  @Test
+  void refreshesDoNotDisplaceReads() {
+    AdmissionPolicy policy = createPreset("resilience4j", Map.of()).createStagePolicy();
+    RequestContext refresh = CONTEXT.withPriority(Priority.BACKGROUND);
+    for (int count = 0; count < 10; count++) {
+      assertThat(policy.tryAdmit(READ, refresh)).isNotNull();
+    }
+    assertThat(policy.tryAdmit(READ, refresh)).isNull();
+    assertThat(admitUntilShed(policy)).hasSize(45);
   }
 
   @Test

@@ -21,6 +21,8 @@ public final class ShippedScenarios {
           "cache-restart",
           "store-slowdown",
           "surge",
+          "store-slowdown-eviction",
+          "surge-eviction",
           "cold-cache",
           "leader-failover",
           "bookings-overload",

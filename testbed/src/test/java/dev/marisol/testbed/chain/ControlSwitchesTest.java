@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Figure;
 import dev.marisol.services.settings.Control;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,12 +28,14 @@ class ControlSwitchesTest {
   @TempDir Path outputDirectory;
 
   @Test
-  void removingAnyControlChangesTheLoadOnTheStore() throws Exception {
+  void switchingAnyControlChangesTheLoadOnTheStore() throws Exception {
     List<Double> ratesWithAllControls = measureStoreAttemptRates("on");
     assertThat(measureStoreAttemptRates("on")).isEqualTo(ratesWithAllControls);
 
     for (Control control : Control.values()) {
-      assertThat(measureStoreAttemptRates("on-without-" + control.getName()))
+      assertThat(
+              measureStoreAttemptRates(
+                  (ControlSet.ON.has(control) ? "on-without-" : "on-with-") + control.getName()))
           .as(control.getName())
           .isNotEqualTo(ratesWithAllControls);
     }
