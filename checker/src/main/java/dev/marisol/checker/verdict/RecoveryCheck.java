@@ -114,7 +114,8 @@ public final class RecoveryCheck {
       return 0;
     }
     long actionNanos = events.actions().get(0).startNanos();
-    return recoveryTime.isHealthyBefore(actionNanos)
+    // The action itself may answer the requests of the last rider timeout before it.
+    return recoveryTime.isHealthyBefore(actionNanos - events.run().riderTimeoutNanos())
         ? 0
         : findRecoveryFrom(actionNanos) + Nanos.SECOND;
   }
