@@ -92,6 +92,9 @@ public final class EndpointSelector {
             : cellStart + (int) (selectionCount.getAndIncrement() % cellSize);
     int bestIndex = firstIndex;
     int bestCost = getCost(firstIndex, context, route);
+    if (bestCost == EJECTED_COST && outliers != null && outliers.tryStartTrial(firstIndex)) {
+      bestCost = 0;
+    }
     int neighbourCount = cellSize - 1;
     for (int step = 0;
         step < candidates.length - 1 && bestCost >= (step < neighbourCount ? 1 : SUSPECT_COST);

@@ -1,6 +1,6 @@
 package dev.marisol.controls.routing;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.NanoClock;
 import java.time.Duration;
@@ -13,29 +13,33 @@ import java.util.Arrays;
  *
  * <ul>
  *   <li>Failures: an endpoint is ejected once its failure rate, over about 32 calls, exceeds twice
- *       the group's median plus 0.2. The ejection lasts 1 s, and doubles up to 8 s while it recurs.
+ *       the group's median plus 0.2. From 500 ms on it gets a trial call every 100 ms, and three
+ *       successes in a row restore it.
  *   <li>Latency: an endpoint is ejected while its latency exceeds both {@code minOutlierLatency}
  *       and twice the group's median.
  * </ul>
  */
 public final class OutlierDetector {
-  private static final double SMOOTHING_FACTOR = 1.0 / 32;
+
   private static final double MIN_EXCESS_FAILURE_RATE = 0.2;
-  private static final double NEGLIGIBLE_FAILURE_RATE = 0.001;
-  private static final long MIN_EJECTION_NANOS = SECONDS.toNanos(1);
-  private static final long MAX_EJECTION_NANOS = SECONDS.toNanos(8);
+
+  private static final long MIN_EJECTION_NANOS = MILLISECONDS.toNanos(500);
+  private static final long TRIAL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final int REQUIRED_SUCCESS_COUNT = 3;
   private static final long UNMEASURED = -1;
 
   private static final class EndpointState {
-    volatile double failureRate;
+
     volatile boolean isFailing;
     volatile boolean isSlow;
     long latencyNanos = UNMEASURED;
-    long ejectionNanos;
-    long ejectionEndNanos;
+    volatile long nextTrialNanos;
+    int trialCount;
+    int successCount;
   }
 
   private final EndpointState[] endpoints;
+  private final FailureRates failureRates;
   private final long minOutlierLatencyNanos;
   private final NanoClock clock;
   private long ejectionCount;
@@ -57,40 +61,37 @@ public final class OutlierDetector {
     this.endpoints = new EndpointState[endpointCount];
     Arrays.setAll(endpoints, index -> new EndpointState());
     this.minOutlierLatencyNanos = minOutlierLatency.toNanos();
+    this.failureRates = new FailureRates(endpointCount, MIN_EXCESS_FAILURE_RATE);
     this.clock = clock;
   }
 
   /** Notes a call that the endpoint at {@code index} answered. */
   public void recordSuccess(int index) {
     EndpointState endpoint = endpoints[index];
-    if (endpoint.failureRate == 0) {
+    if (!endpoint.isFailing) {
+      failureRates.recordSuccess(index);
       return;
     }
     synchronized (this) {
-      double failureRate = endpoint.failureRate * (1 - SMOOTHING_FACTOR);
-      endpoint.failureRate = failureRate < NEGLIGIBLE_FAILURE_RATE ? 0 : failureRate;
+      // Calls that were sent before the ejection prove nothing.
+      endpoint.successCount = Math.min(endpoint.successCount + 1, endpoint.trialCount);
+      if (endpoint.successCount >= REQUIRED_SUCCESS_COUNT) {
+        endpoint.isFailing = false;
+        failureRates.clearRate(index);
+      }
     }
   }
 
   /** Notes a call that the endpoint at {@code index} failed. */
   public synchronized void recordFailure(int index) {
+    EndpointState endpoint = endpoints[index];
+    endpoint.successCount = 0;
     if (isEjected(index)) {
       return;
     }
-    EndpointState endpoint = endpoints[index];
-    double failureRate = endpoint.failureRate + SMOOTHING_FACTOR * (1 - endpoint.failureRate);
-    endpoint.failureRate = failureRate;
-    if (failureRate > MIN_EXCESS_FAILURE_RATE
-        && failureRate > MIN_EXCESS_FAILURE_RATE + 2 * getMedianFailureRate()
-        && tryCountEjection()) {
-      long nowNanos = clock.nanoTime();
-      boolean isRecurring =
-          endpoint.ejectionNanos > 0 && nowNanos - endpoint.ejectionEndNanos < MAX_EJECTION_NANOS;
-      endpoint.ejectionNanos =
-          isRecurring
-              ? Math.min(2 * endpoint.ejectionNanos, MAX_EJECTION_NANOS)
-              : MIN_EJECTION_NANOS;
-      endpoint.ejectionEndNanos = nowNanos + endpoint.ejectionNanos;
+    if (failureRates.recordFailure(index) && tryCountEjection()) {
+      endpoint.nextTrialNanos = clock.nanoTime() + MIN_EJECTION_NANOS;
+      endpoint.trialCount = 0;
       endpoint.isFailing = true;
     }
   }
@@ -123,7 +124,7 @@ public final class OutlierDetector {
   /** Returns whether the endpoint at {@code index} is to be avoided. */
   public boolean isEjected(int index) {
     EndpointState endpoint = endpoints[index];
-    return (endpoint.isFailing && !tryEndEjection(endpoint)) || endpoint.isSlow;
+    return endpoint.isFailing || endpoint.isSlow;
   }
 
   /** Returns the number of ejections so far. */
@@ -131,12 +132,19 @@ public final class OutlierDetector {
     return ejectionCount;
   }
 
-  private synchronized boolean tryEndEjection(EndpointState endpoint) {
-    if (clock.nanoTime() - endpoint.ejectionEndNanos < 0) {
+  /**
+   * Returns whether one call is to be sent now to the ejected endpoint at {@code index}, to learn
+   * if it has recovered.
+   */
+  public boolean tryStartTrial(int index) {
+    EndpointState endpoint = endpoints[index];
+    if (!endpoint.isFailing || endpoint.isSlow || clock.nanoTime() - endpoint.nextTrialNanos < 0) {
       return false;
     }
-    endpoint.isFailing = false;
-    endpoint.failureRate = 0;
+    synchronized (this) {
+      endpoint.nextTrialNanos = clock.nanoTime() + TRIAL_INTERVAL_NANOS;
+      endpoint.trialCount++;
+    }
     return true;
   }
 
@@ -150,12 +158,5 @@ public final class OutlierDetector {
     }
     ejectionCount++;
     return true;
-  }
-
-  private double getMedianFailureRate() {
-    return Arrays.stream(endpoints)
-        .mapToDouble(endpoint -> endpoint.failureRate)
-        .sorted()
-        .toArray()[(endpoints.length - 1) / 2];
   }
 }

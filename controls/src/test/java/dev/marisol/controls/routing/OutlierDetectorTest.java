@@ -16,14 +16,23 @@ class OutlierDetectorTest {
   private final OutlierDetector detector = new OutlierDetector(4, Duration.ofMillis(100), clock);
 
   @Test
-  void ejectsFailingEndpointForLongerEachTime() {
-    for (int seconds : new int[] {1, 2, 4, 8, 8}) {
-      recordFailures(2);
-      clock.advance(Duration.ofSeconds(seconds).minusMillis(1));
+  void ejectsFailingEndpointUntilThreeTrialsInARowSucceed() {
+    recordFailures(2);
+    IntStream.range(0, 10).forEach(count -> detector.recordSuccess(2));
+    clock.advance(Duration.ofMillis(400));
+    for (boolean succeeds : new boolean[] {true, true, false, true, true, true}) {
       assertThat(listEjected()).containsExactly(2);
-      clock.advance(Duration.ofMillis(1));
-      assertThat(listEjected()).isEmpty();
+      assertThat(detector.tryStartTrial(2)).isFalse();
+      clock.advance(Duration.ofMillis(100));
+      assertThat(detector.tryStartTrial(2)).isTrue();
+      if (succeeds) {
+        detector.recordSuccess(2);
+      } else {
+        detector.recordFailure(2);
+      }
     }
+
+    assertThat(listEjected()).isEmpty();
   }
 
   @Test

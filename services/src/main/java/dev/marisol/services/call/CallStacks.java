@@ -33,6 +33,12 @@ public final class CallStacks {
   /** The futile retries and hedges that a layer above the store's callers may make per request. */
   public static final double FUTILE_RETRY_RATIO = 0.1;
 
+  /**
+   * A node that sheds this much more than its siblings is overloaded alone, so its sheds are
+   * rerouted.
+   */
+  public static final double MIN_EXCESS_SHED_RATE = 0.08;
+
   public static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
 
   /** Credit that is 2 s old lifts this to 9.6% of a 10 s window. */

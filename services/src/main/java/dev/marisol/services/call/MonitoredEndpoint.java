@@ -9,10 +9,12 @@ import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
+import java.util.Set;
 
 /** Connects an endpoint to the {@link FailureDetector} of the {@code failover} control. */
 final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target {
   private final Metrics metrics;
+  private final long holdNanos;
   private final Observer observer;
   private final FailureDetector detector;
   private long sentProbeCount;
@@ -22,6 +24,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
       EndpointFactory factory, FailoverTimes times, int nodeIndex, Observer observer) {
     super(factory.environment(), nodeIndex, factory.limit());
     this.metrics = factory.metrics();
+    this.holdNanos = times.getHoldTime().toNanos();
     this.observer = observer;
     this.detector = times.createFailureDetector(loop, this);
   }
@@ -111,6 +114,10 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
         .failMatching(
             handler -> handler instanceof Probe probe && probe.number < answeredProbeNumber,
             CallFailure.TIMEOUT);
+    Set<ReplyHandler> suspects = Set.copyOf(client.getPendingCalls().listHandlers());
+    loop.schedule(
+        holdNanos + 2 * getRoundTripNanos(),
+        () -> client.getPendingCalls().failMatching(suspects::contains, CallFailure.TIMEOUT));
     warnPendingCalls();
   }
 

@@ -17,6 +17,7 @@ import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.DeadlinePolicy;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a call on a {@link RetryExecutor}, and reduces its attempts to one reply: an answer, or a
@@ -71,7 +72,12 @@ record RetryFilter(
     private final Call call;
     private final ReplyHandler handler;
     private final Destination next;
+
+    /** The latest attempt whose server has gone silent or lost messages. */
+    private @Nullable AttemptHandler suspectAttempt;
+
     private boolean mayBeLost;
+    private int refusalCount;
     private boolean mayHaveExecuted;
     private boolean mayHaveReachedStore;
 
@@ -125,6 +131,7 @@ record RetryFilter(
 
     private final class AttemptHandler implements ReplyHandler {
       private final CallAttempt<Message> attempt;
+      private boolean hasFailed;
 
       AttemptHandler(CallAttempt<Message> attempt) {
         this.attempt = attempt;
@@ -133,30 +140,56 @@ record RetryFilter(
       @Override
       public void onReply(Message reply) {
         if (reply instanceof Refusal refusal) {
-          failAttempt(refusal);
+          abandonSuspectAttempt();
+          failAttempt(
+              refusal,
+              isTooLateForRetry(refusal) ? AttemptStatus.REJECTED : classifyRefusal(refusal));
         } else if (reply instanceof NotLeader) {
-          failAttempt(Refusal.UNAVAILABLE);
-        } else {
+          failAttempt(Refusal.UNAVAILABLE, AttemptStatus.FAILED);
+        } else if (!hasFailed) {
           attempt.complete(reply, AttemptStatus.SUCCEEDED);
         }
       }
 
       @Override
       public void onFailure(CallFailure failure) {
-        failAttempt(toRefusal(call.request(), failure));
+        Refusal refusal = toRefusal(call.request(), failure);
+        failAttempt(refusal, classifyRefusal(refusal));
       }
 
       @Override
       public void onEndpointSilent() {
+        suspectAttempt = this;
         mayBeLost = true;
         attempt.requestHedge();
         handler.onEndpointSilent();
       }
 
-      private void failAttempt(Refusal refusal) {
+      /** Waiting for an attempt that is probably lost would make its hedge's refusal late. */
+      private void abandonSuspectAttempt() {
+        if (scope != Scope.HEDGES_ONLY
+            && suspectAttempt != null
+            && suspectAttempt.attempt.getIndex() < attempt.getIndex()) {
+          suspectAttempt.onFailure(CallFailure.TIMEOUT);
+        }
+      }
+
+      /** After two refusals a third is likely, and it would no longer be prompt. */
+      private boolean isTooLateForRetry(Refusal refusal) {
+        return scope == Scope.FAILURES
+            && refusal != Refusal.OUTCOME_UNKNOWN
+            && ++refusalCount > 1
+            && call.context().deadline().getElapsedNanos() > MAX_PROMPT_LAG_NANOS;
+      }
+
+      private void failAttempt(Refusal refusal, AttemptStatus status) {
+        if (hasFailed) {
+          return;
+        }
+        hasFailed = true;
         mayHaveExecuted |= refusal == Refusal.OUTCOME_UNKNOWN;
         mayHaveReachedStore |= refusal != Refusal.NOT_FORWARDED;
-        attempt.complete(refusal, classifyRefusal(refusal));
+        attempt.complete(refusal, status);
       }
     }
   }

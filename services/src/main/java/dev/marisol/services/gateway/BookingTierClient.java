@@ -3,6 +3,7 @@ package dev.marisol.services.gateway;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SendWindow;
 import dev.marisol.controls.routing.EndpointSelector;
+import dev.marisol.controls.routing.FailureRates;
 import dev.marisol.controls.routing.Health;
 import dev.marisol.controls.routing.OutlierDetector;
 import dev.marisol.runtime.EventLoop;
@@ -10,6 +11,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.call.Call;
+import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.EndpointFactory;
@@ -59,6 +61,7 @@ final class BookingTierClient implements Destination {
   private final Metrics metrics;
   private final BookingNode[] nodes;
   private final EndpointSelector selector;
+  private final FailureRates shedRates;
 
   BookingTierClient(Topology topology, GatewayService.Controls controls) {
     EndpointFactory endpoints = controls.calls().getEndpoints();
@@ -76,6 +79,7 @@ final class BookingTierClient implements Destination {
               endpoint,
               controls.hasSendWindows() ? new SendWindow(loop, endpoint::getBacklogNanos) : null);
     }
+    this.shedRates = new FailureRates(nodes.length, CallStacks.MIN_EXCESS_SHED_RATE);
     this.selector = new EndpointSelector(List.of(nodes), controls.balancing(), outliers);
   }
 
@@ -133,8 +137,13 @@ final class BookingTierClient implements Destination {
                 }
                 if (!(reply instanceof Refusal)) {
                   selector.recordAnswer(index, call.route());
+                  shedRates.recordSuccess(index);
                 }
-                super.onReply(reply);
+                boolean isOverloadedAlone =
+                    reply == Refusal.SHED
+                        && nodes[index].endpoint().getBacklogNanos() > 0
+                        && shedRates.recordFailure(index);
+                super.onReply(isOverloadedAlone ? Refusal.UNAVAILABLE : reply);
               }
             });
   }

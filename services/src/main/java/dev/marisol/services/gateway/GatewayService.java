@@ -85,9 +85,7 @@ public final class GatewayService implements Service {
     RequestContext context =
         new RequestContext(
             received.deadline().withExpiry(deadlineNanos),
-            request instanceof RiderRequest.ReadAvailability
-                ? Priority.NORMAL
-                : controls.bookingPriority(),
+            classifyRequest(request, received.isRetry()),
             received.isRetry());
     riderHandler.handle(
         request,
@@ -98,6 +96,16 @@ public final class GatewayService implements Service {
           countReply(checked, startNanos);
           responder.reply(checked);
         });
+  }
+
+  /** With {@code priority}, bookings come first, and a resent read yields to original ones. */
+  private Priority classifyRequest(RiderRequest request, boolean isRetry) {
+    if (!(request instanceof RiderRequest.ReadAvailability)) {
+      return controls.bookingPriority();
+    }
+    return isRetry && controls.bookingPriority().isCritical()
+        ? Priority.ofRank(0)
+        : Priority.NORMAL;
   }
 
   private void countReply(Message reply, long startNanos) {

@@ -78,7 +78,7 @@ public final class MeasuredAdmission implements AdmissionPolicy {
   public Responder trackDownstream(Responder responder) {
     long servedNanos = clock.nanoTime();
     return reply -> {
-      controller.recordDownstreamCall(clock.nanoTime() - servedNanos, reply == Refusal.SHED);
+      controller.recordDownstreamCall(clock.nanoTime() - servedNanos, reply instanceof Refusal);
       responder.reply(reply);
     };
   }

@@ -3,9 +3,11 @@ package dev.marisol.testbed.load;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.EndpointSelector;
+import dev.marisol.controls.routing.FailureRates;
 import dev.marisol.controls.routing.OutlierDetector;
 import dev.marisol.controls.routing.Route;
 import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.FailoverTimes;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
@@ -19,9 +21,11 @@ final class GatewayRouter {
 
   private final List<? extends Caller> gateways;
   private final @Nullable EndpointSelector selector;
+  private final FailureRates shedRates;
 
   /** Creates a router that monitors the gateways if {@code failover} is not null. */
   GatewayRouter(List<Caller> clients, @Nullable FailoverTimes failover, Scheduler scheduler) {
+    shedRates = new FailureRates(clients.size(), CallStacks.MIN_EXCESS_SHED_RATE);
     if (failover == null) {
       gateways = clients;
       selector = null;
@@ -63,7 +67,16 @@ final class GatewayRouter {
   void recordAnswer(int index, Route route) {
     if (selector != null) {
       selector.recordAnswer(index, route);
+      shedRates.recordSuccess(index);
     }
+  }
+
+  /**
+   * Notes a shed, and returns whether its gateway is an outlier. All gateways get the same mix of
+   * keys, so overload further down makes none.
+   */
+  boolean recordShed(int index) {
+    return selector != null && shedRates.recordFailure(index);
   }
 
   /**

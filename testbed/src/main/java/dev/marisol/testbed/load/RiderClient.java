@@ -122,7 +122,7 @@ final class RiderClient {
           policy.failover() == null
               || outcome.isAnswer()
               || !hasResendLeft()
-              || getRemainingNanos() <= minDelayNanos;
+              || getRemainingNanos() <= minDelayNanos * 3 / 2;
       if (!finished) {
         deferResend(policy.retries() + 1 - attemptCount, minDelayNanos);
       }
@@ -210,7 +210,8 @@ final class RiderClient {
         if (outcome.isAnswer()) {
           router.recordAnswer(gateway, route);
           attempt.complete(outcome, AttemptStatus.SUCCEEDED);
-        } else if (policy.isRetryable(outcome, getRemainingNanos() > 0)) {
+        } else if (policy.isRetryable(outcome, getRemainingNanos() > 0)
+            || (outcome == Outcome.SHED && attemptIndex == 0 && router.recordShed(gateway))) {
           attempt.complete(outcome, forwarded ? AttemptStatus.FAILED : AttemptStatus.NOT_FORWARDED);
         } else {
           attempt.complete(outcome, AttemptStatus.REJECTED);
