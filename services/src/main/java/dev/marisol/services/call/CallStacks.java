@@ -37,7 +37,7 @@ public final class CallStacks {
    * A node that sheds this much more than its siblings is overloaded alone, so its sheds are
    * rerouted.
    */
-  public static final double MIN_EXCESS_SHED_RATE = 0.08;
+  public static final double MIN_EXCESS_SHED_RATE = 0.15;
 
   public static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
 

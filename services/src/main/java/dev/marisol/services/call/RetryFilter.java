@@ -12,6 +12,7 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.DeadlinePolicy;
@@ -165,9 +166,12 @@ record RetryFilter(
         handler.onEndpointSilent();
       }
 
-      /** Waiting for an attempt that is probably lost would make its hedge's refusal late. */
+      /**
+       * Waiting for an attempt that is probably lost would make its hedge's refusal late. A booking
+       * does wait, to learn its outcome.
+       */
       private void abandonSuspectAttempt() {
-        if (scope != Scope.HEDGES_ONLY
+        if (call.request() instanceof ReadAvailability
             && suspectAttempt != null
             && suspectAttempt.attempt.getIndex() < attempt.getIndex()) {
           suspectAttempt.onFailure(CallFailure.TIMEOUT);

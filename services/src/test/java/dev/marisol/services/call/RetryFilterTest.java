@@ -27,7 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class RetryingCallerTest {
+class RetryFilterTest {
   private static final Message BOOKING = new BookSeat(0, "a", 1, 2);
   private static final Message CREATED = new BookingResult(BookingResult.Status.CREATED, 2, 1);
 
@@ -64,6 +64,17 @@ class RetryingCallerTest {
     attempts.remove().onReply(CREATED);
 
     assertThat(replies).containsExactly(CREATED);
+  }
+
+  @Test
+  void refusesReadPromptlyAfterTheHedgeOfItsSilentAttemptIsShed() {
+    startCall(new ReadAvailability(0), Mode.OFF);
+    attempts.element().onEndpointSilent();
+    attempts.removeLast().onReply(Refusal.SHED);
+    assertThat(replies).containsExactly(Refusal.SHED);
+
+    attempts.remove().onFailure(CallFailure.TIMEOUT);
+    assertThat(replies).hasSize(1);
   }
 
   @Test
