@@ -29,6 +29,9 @@ public final class LimiterBenchmark implements Callable<Integer> {
   @Option(names = "--seeds", split = ",", description = "Each seed is one run of every pair.")
   private List<Long> seeds = List.of(1L, 2L, 3L);
 
+  @Option(names = "--server-cores", description = "The two cores of each server, for taskset.")
+  private String serverCores = "0,1";
+
   /** Runs the benchmark. */
   public static void main(String[] args) {
     System.exit(
@@ -62,7 +65,7 @@ public final class LimiterBenchmark implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  private static Process startServer(ServiceType service, LimiterType limiter, long iterationCount)
+  private Process startServer(ServiceType service, LimiterType limiter, long iterationCount)
       throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> command =
@@ -70,7 +73,7 @@ public final class LimiterBenchmark implements Callable<Integer> {
             List.of(
                 "taskset",
                 "-c",
-                "0,1",
+                serverCores,
                 java,
                 "-Xmx1g",
                 "-cp",

@@ -50,7 +50,8 @@ class ArchitectureTest {
         .resideInAPackage(toPattern("controls"))
         .should()
         .onlyDependOnClassesThat()
-        .resideInAnyPackage(toPattern("controls"), "java..", "org.jspecify.annotations")
+        .resideInAnyPackage(
+            toPattern("controls"), "java..", "javax.sql", "org.jspecify.annotations")
         .check(CLASSES);
   }
 

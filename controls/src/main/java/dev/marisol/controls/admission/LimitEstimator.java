@@ -54,6 +54,7 @@ final class LimitEstimator {
   private double step = FIRST_STEP;
   private boolean isIncreasing = true;
   private boolean isFirstTrial = true;
+  private boolean hasAcceptedTrial;
 
   /** Whether the latest trial found that throughput falls steeply as the limit rises. */
   private boolean isPastPeak;
@@ -87,8 +88,23 @@ final class LimitEstimator {
 
   /** Ends the experiment because demand no longer exceeds the limit. */
   void recordSpareCapacity() {
-    restartBaseline(limit);
+    boolean keepsTrial =
+        limit != baselineLimit
+            && (isSlow()
+                || (trial.completionCount() > 0
+                    && trial.computeGain(baseline) > computeStandardError(trial)));
+    restartBaseline(keepsTrial ? limit : Math.max(limit, baselineLimit));
     restartSearch();
+  }
+
+  /**
+   * Makes the first trial a halving, since throughput fell as concurrency reached the limit. Either
+   * the service is past its peak, or it became slower, which one batch at the lower limit shows.
+   */
+  void recordThroughputDrop() {
+    isPastPeak = true;
+    step = MAX_STEP;
+    requiredBaselineBatches = 1;
   }
 
   private void extendBaseline(ThroughputSample batch) {
@@ -147,6 +163,13 @@ final class LimitEstimator {
             : isSlow() && elasticity < UNDECIDED_ELASTICITY;
     if (isBetter || (isOver && isProbablyBetter)) {
       acceptTrial(elasticity);
+    } else if (!isIncreasing
+        && step == MAX_STEP
+        && !hasAcceptedTrial
+        && elasticity - margin / 2 > UNDECIDED_ELASTICITY) {
+      limit = baselineLimit;
+      isIncreasing = true;
+      startTrial();
     } else if (isWorse || isOver) {
       rejectTrial();
     }
@@ -164,6 +187,7 @@ final class LimitEstimator {
   private void acceptTrial(double elasticity) {
     baselineLimit = limit;
     baseline = trial;
+    hasAcceptedTrial = true;
     requiredBaselineBatches = MIN_BASELINE_BATCHES;
     boolean isNearPeak = isIncreasing && elasticity < UNCONTENDED_ELASTICITY;
     step = isNearPeak ? MIN_STEP : Math.min(MAX_STEP, step * step);
@@ -175,6 +199,7 @@ final class LimitEstimator {
       requiredBaselineBatches = Math.min(MAX_BASELINE_BATCHES, 3 * requiredBaselineBatches);
     }
     step = Math.max(MIN_STEP, Math.sqrt(step));
+    requiredBaselineBatches = Math.max(MIN_BASELINE_BATCHES, requiredBaselineBatches);
     isIncreasing = !isIncreasing;
     restartBaseline(baselineLimit);
   }
@@ -191,6 +216,7 @@ final class LimitEstimator {
     step = FIRST_STEP;
     isIncreasing = true;
     isFirstTrial = true;
+    hasAcceptedTrial = false;
   }
 
   /** Returns the latency at the baseline, by Little's law. */

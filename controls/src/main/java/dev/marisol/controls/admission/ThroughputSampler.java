@@ -23,6 +23,7 @@ final class ThroughputSampler {
 
   private final LimitEstimator estimator;
   private final PartitionTable partitions;
+  private final ThroughputDropDetector dropDetector = new ThroughputDropDetector();
 
   /** Empty while the gate is not saturated. */
   private Set<Partition> measuredPartitions = Set.of();
@@ -30,6 +31,7 @@ final class ThroughputSampler {
   /** Completions to skip, of requests that started under the previous limit. */
   private int warmUpCount;
 
+  private boolean isFirstBatch;
   private int uncheckedCount;
   private long batchStartNanos;
   private int completionCount;
@@ -48,12 +50,14 @@ final class ThroughputSampler {
     }
     shedCount++;
     if (measuredPartitions.isEmpty() && partitions.getWaitingCount() == 0) {
+      dropDetector.recordSaturation();
       startMeasurement(Set.of(partition));
     }
   }
 
   /** Records a completion, after its worker was released and before that is granted again. */
   void recordCompletion(Partition partition, long nowNanos) {
+    dropDetector.recordCompletion(nowNanos);
     boolean isContended = partitions.getWaitingCount() > 0;
     if (isContended && (measuredPartitions.isEmpty() || ++uncheckedCount >= estimator.getLimit())) {
       selectPartitions(nowNanos);
@@ -82,6 +86,9 @@ final class ThroughputSampler {
     Set<Partition> backlogged = partitions.findBacklogged(nowNanos);
     if (backlogged.size() >= 2 * measuredPartitions.size()
         || Collections.disjoint(backlogged, measuredPartitions)) {
+      if (measuredPartitions.isEmpty()) {
+        dropDetector.recordSaturation();
+      }
       stopMeasurement();
       startMeasurement(backlogged);
     }
@@ -108,6 +115,10 @@ final class ThroughputSampler {
       stopMeasurement();
       return;
     }
+    if (isFirstBatch && dropDetector.hasDropped()) {
+      estimator.recordThroughputDrop();
+    }
+    isFirstBatch = false;
     int previousLimit = estimator.getLimit();
     estimator.recordBatch(
         new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos)));
@@ -117,6 +128,7 @@ final class ThroughputSampler {
 
   private void startMeasurement(Set<Partition> backlogged) {
     measuredPartitions = backlogged;
+    isFirstBatch = true;
     warmUpCount = estimator.getLimit();
   }
 

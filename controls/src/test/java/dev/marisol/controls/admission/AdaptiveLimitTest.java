@@ -40,6 +40,13 @@ class AdaptiveLimitTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void leavesARetrogradeCollapseBelowCapacityQuickly(long seed) {
+    assertThat(new SimulatedService(Model.RETROGRADE, seed).offerLoad(0.7, 20).getShedShare())
+        .isLessThan(0.01);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 30})
   void findsThePeakOfARetrogradeService(int routeCount) {
     SimulatedService service = new SimulatedService(Model.RETROGRADE, 1);
