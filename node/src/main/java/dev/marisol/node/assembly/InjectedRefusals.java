@@ -37,6 +37,7 @@ final class InjectedRefusals {
     if (conditions.errorShare() > 0
         && canFail(request)
         && random.nextDouble() < conditions.errorShare()) {
+      metrics.increment(Metric.ERRORS);
       if (tier == Tier.STORE && request instanceof RiderRequest) {
         // A failed query still counts toward the bound on amplification.
         metrics.increment(Metric.STORE_ARRIVALS);
@@ -50,6 +51,7 @@ final class InjectedRefusals {
   private static boolean canFail(Message request) {
     return request instanceof RiderRequest
         || request instanceof CacheMessage
+|| request instanceof StoreMessage.MeasureReplica
         || request instanceof StoreMessage.PollChanges;
   }
 }

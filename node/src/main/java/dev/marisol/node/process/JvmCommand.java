@@ -1,5 +1,6 @@
 package dev.marisol.node.process;
 
+import dev.marisol.services.store.replication.AwaitedReplicas;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import java.io.File;
@@ -106,7 +107,8 @@ public final class JvmCommand {
             "-Dio.netty.leakDetection.level=disabled",
             "-Dio.netty.buffer.checkAccessible=false",
             "-Dio.netty.jfr.enabled=false",
-            "-Dorg.slf4j.simpleLogger.log.io.microraft=error"));
+            "-Dorg.slf4j.simpleLogger.log.io.microraft=error",
+"-Dorg.slf4j.simpleLogger.log." + AwaitedReplicas.class.getName() + "=warn"));
     if (Runtime.version().feature() >= 24) {
       command.add("--enable-native-access=ALL-UNNAMED");
       command.add("--sun-misc-unsafe-memory-access=allow");

@@ -12,11 +12,11 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
-import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
@@ -47,6 +47,10 @@ public final class ShardClient extends HoldingDestination {
   private final EventLoop loop;
   private final int shard;
   private final Endpoint[] replicas;
+
+  /** Each search renews these, whereas an endpoint's own estimate can outlast a delay. */
+  private final long[] statusRoundTripNanos;
+
   private final boolean hasFailover;
   private final long holdNanos;
   private final long searchNanos;
@@ -83,6 +87,7 @@ public final class ShardClient extends HoldingDestination {
         replicas,
         replica -> endpoints.createEndpoint(topology.getStoreIndex(shard, replica), observer));
     FailoverTimes failover = endpoints.failover();
+    this.statusRoundTripNanos = new long[replicas.length];
     this.hasFailover = failover != null;
     this.holdNanos = failover == null ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
     this.searchNanos =
@@ -237,11 +242,12 @@ public final class ShardClient extends HoldingDestination {
   }
 
   private void applyStatus(int replica, LeaderStatus status, long roundTripNanos) {
+ statusRoundTripNanos[replica] = roundTripNanos;
     if (status.leaderReplica() != replica) {
       forgetLeader(replica);
       if (hasFailover
           && status.leaderReplica() != StoreMessage.NO_LEADER
-          && isMuchWorse(replicas[status.leaderReplica()], roundTripNanos)) {
+          && isMuchWorse(status.leaderReplica(), roundTripNanos)) {
         hasComplained = true;
         replicas[replica].send(new LeaderComplaint(status.term()));
       }
@@ -250,9 +256,10 @@ public final class ShardClient extends HoldingDestination {
     }
   }
 
-  private static boolean isMuchWorse(Endpoint leader, long followerRoundTripNanos) {
+  private boolean isMuchWorse(int replica, long followerRoundTripNanos) {
+ Endpoint leader = replicas[replica];
     return leader.getHealth() != Health.HEALTHY
-        || leader.getRoundTripNanos()
+        || Math.min(leader.getRoundTripNanos(), statusRoundTripNanos[replica])
             > SLOW_LEADER_FACTOR * followerRoundTripNanos + SLOW_LEADER_MARGIN_NANOS;
   }
 

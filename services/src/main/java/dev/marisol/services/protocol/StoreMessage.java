@@ -14,7 +14,7 @@ public sealed interface StoreMessage extends Message {
   /** Answered at once by any replica, with {@link LeaderStatus}. It is not a query. */
   record ReadLeader() implements StoreMessage {}
 
-  /** A replica's view. A replica names itself only once it takes queries. */
+  /** A replica's view. A replica names itself only once it takes queries. A new leader also sends it to the other replicas. */
   record LeaderStatus(int leaderReplica, int term) implements StoreMessage {}
 
   /**
@@ -23,11 +23,26 @@ public sealed interface StoreMessage extends Message {
    */
   record LeaderComplaint(int term) implements StoreMessage {}
 
+  /** A leader's ReadIndex round. A replica that is in {@code term} echoes it. */
+  record ConfirmTerm(int term) implements StoreMessage {}
+
+  /** A {@link LeaderComplaint} that {@code follower} has received. It needs no reply. */
+  record RelayedComplaint(int follower, int term) implements StoreMessage {}
+
+  /**
+   * The reply to a booking that conflicts on a sold-out train.
+   *
+   * @param idHashes the {@link String#hashCode} of the id of each of the train's bookings
+   */
+  record SoldOutConflict(BookingResult result, List<Integer> idHashes) implements StoreMessage {}
+
   /**
    * A leader's request that a follower measure itself once, answered by {@link Measurement} or
    * {@link Refusal}. It reads and writes no key.
    */
   enum MeasureReplica implements StoreMessage {
+    /** Answered at once, unless the replica fails requests. */
+    NO_OPERATION,
     READ_SERVICE_TIME,
     BOOKING_SERVICE_TIME,
     /** One sync plus one round trip to a majority. */

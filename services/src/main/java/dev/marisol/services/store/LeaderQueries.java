@@ -1,5 +1,7 @@
 package dev.marisol.services.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -11,73 +13,113 @@ import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
+import dev.marisol.services.store.leadership.LeaderAssessment;
+import dev.marisol.services.store.leadership.ServiceTimes;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.tier.ServiceStage;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Executes queries on the query loop during one term of leadership. */
+/** Executes queries on the query loop during one period of leadership. */
 final class LeaderQueries {
   private final Leader leader;
   private final EventLoop queryLoop;
   private final EventLoop replicationLoop;
   private final ServiceStage stage;
+  private final LeaderAssessment assessment;
   private final ReadBarrier barrier;
-  private int pendingBookingCount;
+  private final Set<Query> queriesInService = new LinkedHashSet<>();
+  private final Set<Query> pendingBookings = new LinkedHashSet<>();
 
-  /** The reply to all remaining work once the term has ended. */
+  /** The reply to all remaining work once the period has ended. */
   private @Nullable NotLeader redirect;
 
-  LeaderQueries(Leader leader, EventLoop queryLoop, EventLoop replicationLoop, ServiceStage stage) {
+  LeaderQueries(
+      Leader leader,
+      EventLoop queryLoop,
+      EventLoop replicationLoop,
+      ServiceStage stage,
+      LeaderAssessment assessment, Consumer<Runnable> hedgeRoundStarter) {
     this.leader = leader;
     this.queryLoop = queryLoop;
     this.replicationLoop = replicationLoop;
     this.stage = stage;
-    this.barrier =
-        new ReadBarrier(
-            queryLoop,
-            onConfirmed ->
-                replicationLoop.execute(
-                    () -> leader.confirmLeadership(() -> queryLoop.execute(onConfirmed))));
+    this.assessment = assessment;
+    this.barrier = new ReadBarrier(queryLoop, this::confirmLeadership, hedgeRoundStarter);
+  }
+
+  LeaderAssessment getAssessment() {
+    return assessment;
   }
 
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
-
+    assessment.recordAcceptedRequest();
     stage.submit(request, context, new Query(request, responder));
   }
 
-  void pollChanges(PollChanges poll, Responder responder) {
-    barrier.awaitRound(new Query(poll, responder));
+  void pollChanges(PollChanges poll, RequestContext context, Responder responder) {
+    assessment.recordAcceptedRequest();
+    stage.submitPoll(context, new Query(poll, responder));
+  }
+
+  void transferLeadership(int successor) {
+    replicationLoop.execute(() -> leader.transferLeadership(successor));
   }
 
   /** Redirects all work that has not reached the log. Raft answers the bookings that have. */
   void close(NotLeader newRedirect) {
     redirect = newRedirect;
+    List.copyOf(queriesInService).forEach(query -> query.sendReply(newRedirect));
     stage.evictQueuedWork();
     barrier.refuseWaitingReads();
   }
 
-  private void replicateBooking(BookSeat request, Responder responder) {
-    pendingBookingCount++;
+  /** Answers the bookings that Raft has not, since a slow disk may be blocking it. */
+  void abandonBookings() {
+    List.copyOf(pendingBookings).forEach(query -> query.sendReply(Refusal.OUTCOME_UNKNOWN));
+  }
+
+  private void confirmLeadership(Runnable onConfirmed) {
+    long startNanos = queryLoop.nanoTime();
+    replicationLoop.execute(
+        () -> leader.confirmLeadership(() -> finishReplication(startNanos, onConfirmed)));
+  }
+
+  private void replicateBooking(BookSeat request, Query query) {
+    long startNanos = queryLoop.nanoTime();
+    pendingBookings.add(query);
     Consumer<Message> onResult =
         result ->
-            queryLoop.execute(
+            finishReplication(
+                startNanos,
                 () -> {
-                  pendingBookingCount--;
-                  responder.reply(result);
+                  pendingBookings.remove(query);
+                  query.sendReply(result);
                 });
     replicationLoop.execute(() -> leader.bookSeat(request, onResult));
+  }
+
+  private void finishReplication(long startNanos, Runnable continuation) {
+    queryLoop.execute(
+        () -> {
+          assessment.recordReplicationLatency(queryLoop.nanoTime() - startNanos);
+          continuation.run();
+        });
   }
 
   private final class Query implements ServiceStage.Work, ReadBarrier.Read {
     private final Message request;
     private final long round = barrier.getNextRound();
     private Responder responder;
+    private ServiceTimes.@Nullable Service service;
+    private boolean isAnswered;
 
     Query(Message request, Responder responder) {
       this.request = request;
-
       this.responder = responder;
     }
 
@@ -87,16 +129,33 @@ final class LeaderQueries {
     }
 
     @Override
+    public void onWorkerAcquired() {
+      if (request instanceof RiderRequest query) {
+        queriesInService.add(this);
+        service = assessment.startService(query);
+      }
+    }
+
+    @Override
+    public void onWorkerReleased(long serviceNanos) {
+      if (queriesInService.remove(this)) {
+        requireNonNull(service).finish(serviceNanos);
+      }
+    }
+
+    @Override
     public void onServed() {
-      responder = stage.trackDownstream(responder);
       if (redirect != null) {
-        responder.reply(redirect);
-      } else if (!(request instanceof BookSeat booking)) {
+        sendReply(redirect);
+        return;
+      }
+      responder = stage.trackDownstream(responder);
+      if (!(request instanceof BookSeat booking)) {
         barrier.awaitRound(this);
-      } else if (pendingBookingCount < Leader.MAX_PENDING_BOOKINGS) {
-        replicateBooking(booking, responder);
+      } else if (pendingBookings.size() < Leader.MAX_PENDING_BOOKINGS) {
+        replicateBooking(booking, this);
       } else {
-        responder.reply(Refusal.UNAVAILABLE);
+        sendReply(Refusal.UNAVAILABLE);
       }
     }
 
@@ -104,17 +163,24 @@ final class LeaderQueries {
     public void onConfirmed() {
       BookingLedger ledger = leader.getLedger();
       if (request instanceof ReadAvailability read) {
-        responder.reply(ledger.readAvailability(read.key()));
+        sendReply(ledger.readAvailability(read.key()));
       } else if (request instanceof ReadBooking read) {
-        responder.reply(ledger.readBooking(read.key(), read.bookingId()));
+        sendReply(ledger.readBooking(read.key(), read.bookingId()));
       } else {
-        responder.reply(ledger.readChanges(((PollChanges) request).version()));
+        sendReply(ledger.readChanges(((PollChanges) request).version()));
       }
     }
 
     @Override
     public void onRefused(Refusal refusal) {
-      responder.reply(redirect == null ? refusal : redirect);
+      sendReply(redirect == null ? refusal : redirect);
+    }
+
+    void sendReply(Message reply) {
+      if (!isAnswered) {
+        isAnswered = true;
+        responder.reply(reply);
+      }
     }
   }
 }

@@ -36,14 +36,16 @@ final class ReadBarrier {
 
   private final EventLoop loop;
   private final Consumer<Runnable> roundStarter;
+  private final Consumer<Runnable> hedgeStarter;
   private final Queue<Read> waitingReads = new ArrayDeque<>();
   private @Nullable Timer startTimer;
   private long startedRound;
   private long confirmedRound;
   private long lastStartNanos;
 
-  /** {@code roundStarter} starts a round and runs its argument on {@code loop} on success. */
-  ReadBarrier(EventLoop loop, Consumer<Runnable> roundStarter) {
+  /** {@code roundStarter} starts a round and runs its argument on {@code loop} on success. {@code hedgeStarter} does the same by another path, for a round that is slow. */
+  ReadBarrier(EventLoop loop, Consumer<Runnable> roundStarter, Consumer<Runnable> hedgeStarter) {
+ this.hedgeStarter = hedgeStarter;
     this.loop = loop;
     this.roundStarter = roundStarter;
     this.lastStartNanos = loop.nanoTime() - MIN_ROUND_INTERVAL_NANOS;
@@ -85,10 +87,22 @@ final class ReadBarrier {
   }
 
   private void startRound() {
+    boolean isPreviousPending = confirmedRound < startedRound;
     long round = ++startedRound;
     startTimer = null;
     lastStartNanos = loop.nanoTime();
     roundStarter.accept(() -> confirmRound(round));
+    if (isPreviousPending) {
+      hedgeRound(round);
+    } else {
+      loop.schedule(MAX_ROUND_INTERVAL_NANOS, () -> hedgeRound(round));
+    }
+  }
+
+  private void hedgeRound(long round) {
+    if (round > confirmedRound) {
+      hedgeStarter.accept(() -> confirmRound(round));
+    }
   }
 
   private void confirmRound(long round) {

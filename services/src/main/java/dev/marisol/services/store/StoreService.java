@@ -1,5 +1,18 @@
 package dev.marisol.services.store;
 
+import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
+import java.util.function.LongConsumer;
+import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.store.replication.Leader;
+import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
+import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
+import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
+import dev.marisol.services.protocol.StoreMessage.Measurement;
+import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
+import dev.marisol.services.store.leadership.LeaderAssessment;
+import dev.marisol.services.store.leadership.ReplicaClients;
+import dev.marisol.services.store.leadership.SuccessorSelector;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -42,8 +55,6 @@ public final class StoreService implements Service {
   /** Log entries between snapshots. A snapshot writes only the bookings since the previous one. */
   private static final int SNAPSHOT_INTERVAL = 8192;
 
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
-
   private final Topology topology;
   private final ReplicaIdentity identity;
   private final EventLoop queryLoop;
@@ -51,9 +62,16 @@ public final class StoreService implements Service {
   private final ServiceStage stage;
   private final Metrics metrics;
   private final Replica replica;
+  private final ReplicaClients otherReplicas;
+  private final TermConfirmation termConfirmation;
+  private final SuccessorSelector successors;
+  private volatile StoreControls controls;
   private int term;
   private NotLeader redirect = new NotLeader(StoreMessage.NO_LEADER);
   private @Nullable LeaderQueries leaderQueries;
+
+  /** The queries of the last period of leadership, whose bookings may still be in the log. */
+  private @Nullable LeaderQueries closedQueries;
 
   /**
    * Loads the replica's data directory.
@@ -87,6 +105,9 @@ public final class StoreService implements Service {
     this.replicationLoop = replication.loop();
     this.stage = stage;
     this.metrics = metrics;
+    this.controls = StoreControls.of(settings);
+    this.otherReplicas = new ReplicaClients(topology, nodeIndex, environment);
+    this.successors = new SuccessorSelector(topology.replicas(), queryLoop);
     try {
       this.replica =
           new Replica(
@@ -95,11 +116,12 @@ public final class StoreService implements Service {
               replication,
               new SplittableRandom(environment.random().nextLong()),
               snapshotInterval,
-              () -> TICK_NANOS,
+              this::getTickNanos,
               status -> queryLoop.execute(() -> applyStatus(status)));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    this.termConfirmation = new TermConfirmation(replica, otherReplicas, identity.getMajority());
     metrics.bind(Metric.STORE_LEADER, () -> leaderQueries == null ? 0 : 1);
     metrics.bind(Metric.STORE_TERM, () -> term);
     metrics.bind(Metric.STORE_RECOVERING, () -> replica.isRecovered() ? 0 : 1);
@@ -111,6 +133,12 @@ public final class StoreService implements Service {
   @Override
   public void start() {
     replicationLoop.execute(replica::start);
+    otherReplicas.openConnections();
+  }
+
+  /** Adopts the control set and the rider timeout of {@code settings}. */
+  public void setControls(ChainSettings settings) {
+    controls = StoreControls.of(settings);
   }
 
   @Override
@@ -119,17 +147,36 @@ public final class StoreService implements Service {
       handleQuery(query, context, responder);
     } else if (request instanceof ReadLeader) {
       responder.reply(new LeaderStatus(redirect.leaderReplica(), term));
+    } else if (request instanceof ConfirmTerm confirmation) {
+ responder.reply(termConfirmation.answerRequest(confirmation));
+    } else if (request instanceof LeaderStatus announcement) {
+      applyAnnouncement(announcement);
+    } else if (request instanceof LeaderComplaint complaint) {
+      otherReplicas.send(redirect.leaderReplica(), new RelayedComplaint(identity.replica(), complaint.term()));
+    } else if (request instanceof RelayedComplaint complaint) {
+      if (leaderQueries != null && complaint.term() == term && controls.transfersLeadership()) {
+        leaderQueries.getAssessment().recordComplaint(complaint.follower());
+      }
+    } else if (request instanceof MeasureReplica measurement) {
+      measureReplica(measurement, context, responder);
     } else if (!(request instanceof PollChanges poll)) {
       responder.reply(Refusal.UNAVAILABLE);
     } else if (leaderQueries == null) {
       responder.reply(redirect);
     } else {
-      leaderQueries.pollChanges(poll, responder);
+      leaderQueries.pollChanges(poll, context, responder);
     }
   }
 
   Replica getReplica() {
     return replica;
+  }
+
+  void transferLeadership(int successor) {
+    if (leaderQueries != null) {
+      metrics.increment(Metric.STORE_TRANSFERS);
+      leaderQueries.transferLeadership(successor);
+    }
   }
 
   private void handleQuery(RiderRequest query, RequestContext context, Responder responder) {
@@ -141,9 +188,36 @@ public final class StoreService implements Service {
       responder.reply(Refusal.UNAVAILABLE);
     } else if (leaderQueries == null) {
       responder.reply(redirect);
+    } else if (query instanceof BookSeat && controls.listsSoldOutBookings()) {
+      leaderQueries.submitQuery(query, context, reply -> responder.reply(attachSoldOutIds(query.key(), reply)));
     } else {
       leaderQueries.submitQuery(query, context, responder);
     }
+  }
+
+  private Message attachSoldOutIds(int key, Message reply) {
+    if (reply instanceof BookingResult result
+        && (result.outcome() == Outcome.SOLD_OUT || result.outcome() == Outcome.SEAT_TAKEN)) {
+      List<Integer> idHashes = replica.getDirectory().getLedger().listSoldOutIdHashes(key);
+      return idHashes.isEmpty() ? reply : new SoldOutConflict(result, idHashes);
+    }
+    return reply;
+  }
+
+  private void measureReplica(MeasureReplica request, RequestContext context, Responder responder) {
+    switch (request) {
+      case NO_OPERATION -> responder.reply(new Measurement(0));
+      case READ_SERVICE_TIME, BOOKING_SERVICE_TIME -> stage.submit(request, context, new ServiceProbe(responder));
+      case REPLICATION_LATENCY -> measureLatency(nanos -> responder.reply(new Measurement(nanos)));
+    }
+  }
+
+  private void measureLatency(LongConsumer onMeasured) {
+    replicationLoop.execute(() -> replica.measureLatency(nanos -> queryLoop.execute(() -> onMeasured.accept(nanos))));
+  }
+
+  private long getTickNanos() {
+    return controls.tickNanos();
   }
 
   /** Gateways validate requests; this keeps a faulty caller's request out of the log. */
@@ -160,16 +234,56 @@ public final class StoreService implements Service {
             && booking.bookingId().length() <= BookingFormat.MAX_ID_LENGTH);
   }
 
+  /** Learns of a successor without the replication loop, which a slow disk may be blocking. */
+  private void applyAnnouncement(LeaderStatus announcement) {
+    if (announcement.term() > term) {
+      applyStatus(new ReplicaStatus(announcement.term(), announcement.leaderReplica(), null));
+    }
+  }
+
   private void applyStatus(ReplicaStatus status) {
-    LeaderQueries previousQueries = leaderQueries;
-    leaderQueries = null;
+    if (status.term() < term) {
+      return;
+    }
+    boolean isNewTerm = status.term() > term;
     term = status.term();
     redirect = new NotLeader(status.leaderReplica());
-    if (previousQueries != null) {
-      previousQueries.close(redirect);
+    if (leaderQueries != null) {
+      closedQueries = leaderQueries;
+      leaderQueries = null;
+      closedQueries.close(redirect);
+    }
+    if (isNewTerm && closedQueries != null) {
+      closedQueries.abandonBookings();
+      closedQueries = null;
+    }
+    if (status.leaderReplica() != StoreMessage.NO_LEADER) {
+      successors.recordLeader(status.leaderReplica(), term);
     }
     if (status.leader() != null) {
-      leaderQueries = new LeaderQueries(status.leader(), queryLoop, replicationLoop, stage);
+      beginLeadership(status.leader());
+    }
+  }
+
+  private void beginLeadership(Leader leader) {
+    LeaderAssessment assessment =
+        new LeaderAssessment(otherReplicas, queryLoop, this::getTickNanos, () -> metrics.getValue(Metric.ERRORS), this::measureLatency);
+    int leaderTerm = term;
+    leaderQueries = new LeaderQueries(leader, queryLoop, replicationLoop, stage, assessment, onConfirmed -> termConfirmation.confirmTerm(leaderTerm, onConfirmed));
+    assessLeadership(leaderQueries);
+    otherReplicas.broadcast(new LeaderStatus(identity.replica(), term));
+  }
+
+  private void assessLeadership(LeaderQueries queries) {
+    if (!queries.equals(leaderQueries)) {
+      return;
+    }
+    queryLoop.schedule(getTickNanos(), () -> assessLeadership(queries));
+    if (controls.transfersLeadership()) {
+      queries.getAssessment().onTick();
+      successors
+          .selectSuccessor(queries.getAssessment().listBetterFollowers())
+          .ifPresent(this::transferLeadership);
     }
   }
 }

@@ -7,8 +7,18 @@ import dev.marisol.services.protocol.Refusal;
 
 /** A node's admission, FIFO queue and service-time workers. Confined to its event loop. */
 public interface ServiceStage {
-  /** A request in the stage. Exactly one method is called, possibly inside {@code submit}. */
+  /** A request in the stage. Exactly one of the abstract methods is called, possibly inside {@code submit}. */
   interface Work {
+    /** Returns whether the service time counts toward the tier's utilization. */
+    default boolean isMetered() {
+      return true;
+    }
+
+    default void onWorkerAcquired() {}
+
+    /** Precedes {@link #onServed} if the request has held a worker. */
+    default void onWorkerReleased(long serviceNanos) {}
+
     /** A worker has held the request for one service time. */
     void onServed();
 

@@ -6,6 +6,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.CostModel;
 import dev.marisol.services.tier.AdmissionPolicy.Ticket;
@@ -104,8 +105,12 @@ public final class WorkerStage implements NodeStage {
 
   @Override
   public void submit(Message request, RequestContext context, Work work) {
-    metrics.increment(Metric.REQUESTS);
     finishDueJobs();
+    if (request instanceof MeasureReplica) {
+      enqueueOverhead(work, context, request == MeasureReplica.BOOKING_SERVICE_TIME ? costs.bookingCost() : 1);
+      return;
+    }
+    metrics.increment(Metric.REQUESTS);
     if (deadlines.isExpired(context, loop.nanoTime())) {
       refuseWork(work, context, Metric.EXPIRED);
       return;
@@ -208,6 +213,7 @@ public final class WorkerStage implements NodeStage {
                 * job.cost()
                 * costs.distribution().drawMultiple(random));
     runningJobs.add(new RunningJob(job, isOverhead, ticket, startNanos, startNanos + serviceNanos));
+    job.work().onWorkerAcquired();
   }
 
   /** Completes the services that have ended, in order, and waits for the next. */
@@ -238,7 +244,7 @@ public final class WorkerStage implements NodeStage {
   private void finishJob(RunningJob running) {
     Job job = running.job();
     clock.stopAt(running.endNanos());
-    metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount);
+if (job.work().isMetered()) { metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount); }
     if (!running.isOverhead()) {
       metrics.increment(Metric.SERVED);
       metrics.add(Metric.QUEUE_DELAY_NANOS, running.startNanos() - job.arrivalNanos());
@@ -258,6 +264,7 @@ public final class WorkerStage implements NodeStage {
         }
       }
     }
+    job.work().onWorkerReleased(running.endNanos() - running.startNanos());
     job.work().onServed();
   }
 

@@ -1,5 +1,8 @@
 package dev.marisol.services.store;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.SplittableRandom;
 
 /** The kinds of seeded fault schedule for one shard. */
@@ -7,23 +10,42 @@ enum FaultSchedule {
   /** See {@link RandomShardFaults}. */
   MIXED,
   /** See {@link RecoveryFaults}. */
-  RECOVERY;
+  RECOVERY,
+  /** One of the others, with {@code failover} and a transfer about every 150 ms. */
+  TRANSFER;
 
   /** Runs {@code seed} under a checked workload, and returns the number of simulated events. */
   long runSeed(long seed, int replicaCount) {
     SplittableRandom random = new SplittableRandom(seed);
     SimulatedShard shard = new SimulatedShard(seed, replicaCount);
+    AtomicBoolean haveFaultsEnded = new AtomicBoolean();
+    if (this == TRANSFER) {
+      shard.enableFailover(random.nextInt(100, 1500));
+      requestTransfers(shard, random.split(), haveFaultsEnded::get);
+    }
     CheckedWorkload workload = new CheckedWorkload(shard, random.split());
     try {
-      switch (this) {
-        case MIXED -> new RandomShardFaults(shard, workload, random.split()).applyFaults(80);
-        case RECOVERY -> new RecoveryFaults(shard, random.split()).applyBursts(20);
+      if (this == MIXED || (this == TRANSFER && random.nextBoolean())) {
+        new RandomShardFaults(shard, workload, random.split()).applyFaults(80);
+      } else {
+        new RecoveryFaults(shard, random.split()).applyBursts(20);
       }
+      haveFaultsEnded.set(true);
       workload.verifyFinalState();
     } catch (RuntimeException | AssertionError failure) {
       throw new AssertionError(
           "%s seed %d with %d replicas: %s".formatted(this, seed, replicaCount, failure), failure);
     }
     return shard.world.getEventCount();
+  }
+
+  private static void requestTransfers(SimulatedShard shard, SplittableRandom random, BooleanSupplier isStopped) {
+    if (isStopped.getAsBoolean()) {
+      return;
+    }
+    for (int replica = 0; replica < shard.replicaCount; replica++) {
+      shard.transferLeadership(replica, (replica + random.nextInt(1, shard.replicaCount)) % shard.replicaCount);
+    }
+    shard.world.getLoop().schedule(random.nextLong(MILLISECONDS.toNanos(300)), () -> requestTransfers(shard, random, isStopped));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
+import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -14,8 +15,8 @@ import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
-import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
@@ -26,6 +27,7 @@ import dev.marisol.services.store.replication.ReplicationCodec;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,12 +49,15 @@ final class SimulatedShard {
   final RaftInvariants invariants;
   private final HeldLinks heldLinks = new HeldLinks();
   private final StoreService[] services;
+  private final EventLoop[] queryLoops;
   private final Topology topology;
   private final int shardIndex;
   private final int snapshotInterval;
   private final Metrics[] metrics;
   private final List<RpcClient> clients = new ArrayList<>();
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
+  private ControlSet controls = ControlSet.OFF;
+  private long riderTimeoutNanos;
   private long serviceTimeNanos = MILLISECONDS.toNanos(1);
 
   SimulatedShard(long seed, int replicaCount) {
@@ -67,6 +72,7 @@ final class SimulatedShard {
     this.snapshotInterval = snapshotInterval;
     this.metrics = new Metrics[replicaCount];
     this.services = new StoreService[replicaCount];
+    this.queryLoops = new EventLoop[replicaCount];
     this.invariants =
         new RaftInvariants(
             replicaCount,
@@ -102,25 +108,10 @@ final class SimulatedShard {
                         replica, replication.loop(), replication.transport()),
                     new ReplicationCodec()),
                 replication.storage()));
-    ChainSettings settings =
-        new ChainSettings(
-            0,
-            topology,
-            INVENTORY,
-            0,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            ControlSet.OFF,
-            Map.of());
     metrics[replica] = new Metrics();
     StoreService service =
         new StoreService(
-            settings,
+createSettings(),
             getNodeIndex(replica),
             environment,
             new DelayStage(process.loop(), () -> serviceTimeNanos),
@@ -128,6 +119,7 @@ final class SimulatedShard {
             snapshotInterval);
     new RpcServer(process.loop(), service, () -> 0).listen(process.transport());
     process.loop().execute(service::start);
+    queryLoops[replica] = process.loop();
     services[replica] = service;
   }
 
@@ -136,6 +128,16 @@ final class SimulatedShard {
     getNode(replica).kill();
     getDisk(replica).restoreFiles(damage.apply(getDisk(replica).copyFiles()));
     start(replica);
+  }
+
+  void enableFailover(long riderTimeoutMillis) {
+    controls = ControlSet.parse("off-with-failover");
+    riderTimeoutNanos = MILLISECONDS.toNanos(riderTimeoutMillis);
+    Arrays.stream(services).forEach(service -> service.setControls(createSettings()));
+  }
+
+  void transferLeadership(int leader, int successor) {
+    queryLoops[leader].execute(() -> services[leader].transferLeadership(successor));
   }
 
   void setServiceTimeMillis(long millis) {
@@ -285,6 +287,10 @@ final class SimulatedShard {
   /** Returns the request of {@code rider}. Consecutive riders fill one key after another. */
   static BookSeat createRequest(int rider) {
     return new BookSeat(rider / INVENTORY.seats(), "id-" + rider, rider, BookSeat.ANY_SEAT);
+  }
+
+  private ChainSettings createSettings() {
+    return new ChainSettings(0, topology, INVENTORY, riderTimeoutNanos, null, null, null, null, null, null, null, controls, Map.of());
   }
 
   private int getNodeIndex(int replica) {

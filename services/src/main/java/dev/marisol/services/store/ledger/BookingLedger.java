@@ -1,8 +1,8 @@
 package dev.marisol.services.store.ledger;
 
 import dev.marisol.services.protocol.Availability;
-import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StoreMessage.Changes;
@@ -67,7 +67,7 @@ public final class BookingLedger {
     }
     int seat = request.seat();
     if (seat == BookSeat.ANY_SEAT) {
-      seat = BitSet.valueOf(sold.getBytes()).nextClearBit(0);
+      seat = findFreeSeat(sold);
       if (seat == seatCount) {
         return BookingResult.withoutBooking(Status.SOLD_OUT);
       }
@@ -113,6 +113,17 @@ public final class BookingLedger {
         : booking.toResult(Status.EXISTING);
   }
 
+  /** Returns the hash of each booking id of {@code key} if it is sold out, and otherwise none. */
+  public synchronized List<Integer> listSoldOutIdHashes(int key) {
+    IntArrayList hashes = new IntArrayList();
+    if (findFreeSeat(getSoldSeats(key)) == seatCount) {
+      for (int index = latestIndexesByKey.get(key); index != NO_BOOKING; index = previousIndexes.getInt(index)) {
+        hashes.add(idHashes.getInt(index));
+      }
+    }
+    return hashes;
+  }
+
   /** Returns the sales after {@code version}, as {@link Changes} defines them. */
   public synchronized Changes readChanges(long version) {
     int currentVersion = bookings.size();
@@ -125,6 +136,10 @@ public final class BookingLedger {
       sales.add(new Sale(booking.request().key(), booking.seat()));
     }
     return new Changes(version, sales);
+  }
+
+  private static int findFreeSeat(SeatMap sold) {
+    return BitSet.valueOf(sold.getBytes()).nextClearBit(0);
   }
 
   private SeatMap getSoldSeats(int key) {

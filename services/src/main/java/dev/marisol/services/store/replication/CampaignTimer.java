@@ -42,8 +42,8 @@ final class CampaignTimer {
     silentTicks++;
   }
 
-  boolean isLeaderOverdue() {
-    return silentTicks > LEADER_TIMEOUT_TICKS;
+  boolean isLeaderOverdue(int extraTicks) {
+    return silentTicks > LEADER_TIMEOUT_TICKS + extraTicks;
   }
 
   boolean isDue() {

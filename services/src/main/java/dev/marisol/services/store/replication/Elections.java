@@ -67,10 +67,11 @@ final class Elections {
     }
   }
 
-  void onTick() {
+  /** {@code extraTicks} lengthens the leader timeout. */
+  void onTick(int extraTicks) {
     timer.onTick();
     if (state.leader() instanceof Member leader) {
-      if (timer.isLeaderOverdue()) {
+      if (timer.isLeaderOverdue(extraTicks)) {
         suspectLeader(leader);
       }
     } else if (timer.countDown()) {
@@ -94,7 +95,7 @@ final class Elections {
     }
   }
 
-  /** Handles an append or snapshot request. */
+  /** Handles an append or snapshot request. One without a quorum counts as silence. */
   void handleLeaderRequest(RaftMessage request, boolean hasQuorum) {
     if (isRecovered()) {
       // A leader may now truncate the required entry, but never a committed one.
@@ -109,9 +110,7 @@ final class Elections {
       progressCount++;
       deferredPreVote = null;
       timer.onLeaderHeard();
-    } else if (hadLeader) {
-      suspectLeader((Member) request.getSender());
-    } else {
+    } else if (!hadLeader) {
       state.leader(null);
     }
   }

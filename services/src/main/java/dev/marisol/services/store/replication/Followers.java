@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  * which get their entries in batches with the heartbeats and so rarely wake or sync. While a
  * response is overdue, there are no standbys, and new entries do not wait for it.
  *
- * <p>A leader without a quorum is suspended: it does not serve, and its requests allow the
- * followers to elect another. It resumes its term if their responses were only delayed.
+ * <p>Requests say whether a majority has responded lately. If not, the followers' timeouts keep running, so a leader that cannot receive is replaced. It is then suspended: it does not serve, but resumes its term if the responses were only delayed.
  */
 final class Followers {
-  /** Longer than a follower's timeout, because a response needs a round trip and a sync. */
+  private static final int RECENT_RESPONSE_TICKS = 3;
+
+  /** By then the followers have had time to elect another leader. */
   private static final int QUORUM_TIMEOUT_TICKS = 13;
 
   private static final int QUORUM_LOSS_TICKS = 10;
@@ -45,7 +46,11 @@ final class Followers {
   private static final class Follower {
     final Member member;
     final boolean standby;
-    int silentTicks;
+
+    /** The tick of the last response, plus the ticks that responses have lately taken. */
+    long responseDueTick;
+
+    long roundTripTicks;
     boolean sentSinceTick;
     boolean resending;
     long lastSentIndex;
@@ -54,10 +59,6 @@ final class Followers {
     Follower(Member member, boolean standby) {
       this.member = member;
       this.standby = standby;
-    }
-
-    boolean isResponsive() {
-      return silentTicks < QUORUM_TIMEOUT_TICKS;
     }
   }
 
@@ -68,6 +69,8 @@ final class Followers {
   private final ReadIndexRounds rounds;
   private final Map<Member, Follower> followers = new LinkedHashMap<>();
   private int hedgeTicks = HEDGE_DURATION_TICKS;
+  private long tickCount;
+  private boolean hasRecentQuorum = true;
   private int suspendedTicks;
   private boolean isPipelineScheduled;
 
@@ -104,38 +107,29 @@ final class Followers {
   /** Returns whether {@code member} responds, and one request would bring it up to date. */
   boolean isCaughtUp(Member member) {
     Follower follower = getFollower(member);
-    return follower.isResponsive()
+    return hasRespondedWithin(follower, QUORUM_TIMEOUT_TICKS)
         && getLastIndex() - getState(follower).matchIndex() < ReplicationCodec.MAX_BATCH_SIZE / 2;
   }
 
   /** Begins a term, whose first responses get {@code extraTicks} more time. */
   void beginTerm(int extraTicks) {
-    followers.values().forEach(follower -> follower.silentTicks = -extraTicks);
+    followers.values().forEach(follower -> follower.responseDueTick = tickCount + extraTicks);
   }
 
   void endTerm() {
     suspendedTicks = 0;
+ hasRecentQuorum = true;
     rounds.cancelRounds();
   }
 
-  /** Checks the quorum, and leaves no follower idle for over two ticks. */
-  void onTick() {
+  /** Checks the quorum with {@code extraTicks} more time, and leaves no follower idle for over two ticks. */
+  void onTick(int extraTicks) {
+    tickCount++;
     hedgeTicks = Math.max(0, hedgeTicks - 1);
-    int responsiveCount = 1;
+    hasRecentQuorum = hasQuorumWithin(RECENT_RESPONSE_TICKS + extraTicks);
+    suspendedTicks = hasQuorumWithin(QUORUM_TIMEOUT_TICKS + extraTicks) ? 0 : Math.min(suspendedTicks, QUORUM_LOSS_TICKS) + 1;
     for (Follower follower : followers.values()) {
-      if (follower.isResponsive()) {
-        follower.silentTicks++;
-        responsiveCount++;
-      }
-    }
-    boolean wasSuspended = isSuspended();
-    suspendedTicks =
-        responsiveCount < context.identity().getMajority()
-            ? Math.min(suspendedTicks, QUORUM_LOSS_TICKS) + 1
-            : 0;
-    for (Follower follower : followers.values()) {
-      // Equal logs let the first follower win, instead of each that is behind wasting its turn.
-      if (follower.sentSinceTick && isSuspended() == wasSuspended) {
+      if (follower.sentSinceTick) {
         follower.sentSinceTick = false;
       } else {
         resendEntries(follower);
@@ -153,14 +147,14 @@ final class Followers {
         || (awaited && (isActive(follower) || entryCount >= CATCH_UP_BATCH_SIZE))) {
       follower.sentSinceTick = true;
       follower.lastSentIndex = request.getPreviousLogIndex() + entryCount;
-      sendRequest(follower, new Append(request, !isSuspended()));
+      sendRequest(follower, new Append(request, hasRecentQuorum));
     }
   }
 
   void sendSnapshot(Member member, InstallSnapshotRequest request) {
     Follower follower = getFollower(member);
     follower.sentSinceTick = true;
-    sendRequest(follower, snapshotTransfer.createOffer(member, request, !isSuspended()));
+    sendRequest(follower, snapshotTransfer.createOffer(member, request, hasRecentQuorum));
   }
 
   /** MicroRaft holds a new entry until the previous request is answered, however slow the link. */
@@ -211,11 +205,13 @@ final class Followers {
           context.loop().schedule(HEDGE_DELAY_NANOS, () -> activateStandbys(follower));
     }
     long round = rounds.getLastRound();
+ long sentTick = tickCount;
     calls.sendRequest(
         follower.member,
         request,
         (result, isCountable) -> {
-          follower.silentTicks = 0;
+follower.roundTripTicks = Math.max(tickCount - sentTick, follower.roundTripTicks * 3 / 4);
+follower.responseDueTick = tickCount + follower.roundTripTicks;
           if (isCountable) {
             applyResult(follower, result);
           }
@@ -282,7 +278,15 @@ final class Followers {
   }
 
   private boolean hasHeldEntries(Follower follower) {
-    return isActive(follower) && follower.isResponsive() && follower.lastSentIndex < getLastIndex();
+    return isActive(follower) && hasRespondedWithin(follower, QUORUM_TIMEOUT_TICKS) && follower.lastSentIndex < getLastIndex();
+  }
+
+  private boolean hasQuorumWithin(int timeoutTicks) {
+    return 1 + followers.values().stream().filter(follower -> hasRespondedWithin(follower, timeoutTicks)).count() >= context.identity().getMajority();
+  }
+
+  private boolean hasRespondedWithin(Follower follower, int timeoutTicks) {
+    return tickCount - follower.responseDueTick <= timeoutTicks;
   }
 
   private boolean isActive(Follower follower) {

@@ -122,7 +122,9 @@ final class RaftSession implements Leader {
       }
     }
     transfer.onTick();
-    runStep(followers.isLeading() ? followers::onTick : elections::onTick);
+    // A sync blocks a replica, and the others' disks may be as slow as this one's.
+    int extraTicks = context.countTicks(2 * store.getLastSyncNanos());
+    runStep(followers.isLeading() ? () -> followers.onTick(extraTicks) : () -> elections.onTick(extraTicks));
   }
 
   void receiveRequest(Message request, Responder responder) {

@@ -41,6 +41,10 @@ final class RaftStoreAdapter implements RaftStore {
     return Math.min(lastSyncNanos, previousSyncNanos);
   }
 
+  long getLastSyncNanos() {
+ return lastSyncNanos;
+}
+
   RestoredRaftState restoreState(ReplicaIdentity identity) {
     List<RaftEndpoint> members =
         IntStream.range(0, identity.replicaCount()).<RaftEndpoint>mapToObj(Member::new).toList();

@@ -34,7 +34,6 @@ public final class Replica {
   private final Environment.Replication environment;
   private final ReplicaContext context;
   private final Consumer<ReplicaStatus> statusListener;
-  private final LongSupplier tickNanos;
   private volatile DataDirectory directory;
   private volatile boolean isRecovered;
   private final AwaitedReplicas awaitedReplicas;
@@ -42,7 +41,7 @@ public final class Replica {
 
   // Without a gate, the replica is waiting to reload its directory.
   private @Nullable StartupGate gate;
-  private @Nullable RaftSession session;
+  private volatile @Nullable RaftSession session;
   private int retryDelayTicks;
 
   /**
@@ -65,12 +64,11 @@ public final class Replica {
     this.environment = environment;
     this.awaitedReplicas =
         new AwaitedReplicas(topology, topology.getStoreIndex(identity.shard(), identity.replica()));
-    this.tickNanos = tickNanos;
     this.statusListener = statusListener;
     this.directory = DataDirectory.load(environment.storage(), identity);
     Members members = new Members(identity, topology, environment, random, this::suspectLeader);
     this.context =
-        new ReplicaContext(identity, environment.loop(), members, random, snapshotInterval);
+        new ReplicaContext(identity, environment.loop(), members, random, snapshotInterval, tickNanos);
   }
 
   /** Starts listening and probing. Called on the replication loop. */
@@ -84,6 +82,12 @@ public final class Replica {
   /** Returns the current data directory. Thread-safe. */
   public DataDirectory getDirectory() {
     return directory;
+  }
+
+  /** Returns whether the replica runs Raft in {@code term}, and so has cast no later vote. Thread-safe. */
+  public boolean isInTerm(int term) {
+    RaftSession currentSession = session;
+    return currentSession != null && currentSession.getState().term() == term;
   }
 
   /** Returns whether the replica has passed its start-up gate and caught up. Thread-safe. */
@@ -114,7 +118,7 @@ public final class Replica {
   }
 
   private void onTick() {
-    context.loop().schedule(tickNanos.getAsLong(), this::onTick);
+    context.loop().schedule(context.tickNanos().getAsLong(), this::onTick);
     isRecovered = session != null && session.isRecovered();
     if (retryDelayTicks > 0) {
       retryDelayTicks--;

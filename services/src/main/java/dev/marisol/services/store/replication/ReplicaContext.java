@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import java.util.function.LongSupplier;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import java.util.random.RandomGenerator;
@@ -14,4 +15,8 @@ record ReplicaContext(
     EventLoop loop,
     Members members,
     RandomGenerator random,
-    int snapshotInterval) {}
+    int snapshotInterval, LongSupplier tickNanos) {
+  int countTicks(long durationNanos) {
+    return (int) (durationNanos / tickNanos.getAsLong());
+  }
+}

@@ -1,0 +1,32 @@
+package dev.marisol.services.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Control;
+
+/**
+ * What the control set changes in a replica.
+ *
+ * @param transfersLeadership whether leadership moves to a follower that serves callers better
+ * @param listsSoldOutBookings whether a conflict on a sold-out train carries its booking ids
+ * @param tickNanos the unit of every heartbeat interval and election timeout
+ */
+record StoreControls(boolean transfersLeadership, boolean listsSoldOutBookings, long tickNanos) {
+  private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Keeps the leader timeout above the heartbeat interval of a replica with the longest tick. */
+  private static final long MIN_TICK_NANOS = MILLISECONDS.toNanos(7);
+
+  /** A lost leader is replaced within about a fifth of the rider's timeout. */
+  private static final int TICKS_PER_RIDER_TIMEOUT = 40;
+
+  static StoreControls of(ChainSettings settings) {
+    boolean hasFailover = settings.controls().has(Control.FAILOVER);
+    long tickNanos = Math.max(MIN_TICK_NANOS, settings.riderTimeoutNanos() / TICKS_PER_RIDER_TIMEOUT);
+    return new StoreControls(
+        hasFailover,
+        settings.controls().has(Control.COALESCING),
+        hasFailover ? Math.min(tickNanos, MAX_TICK_NANOS) : MAX_TICK_NANOS);
+  }
+}

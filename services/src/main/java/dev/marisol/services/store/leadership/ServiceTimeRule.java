@@ -1,0 +1,118 @@
+package dev.marisol.services.store.leadership;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.controls.NanoClock;
+import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prefers a follower that serves much faster. Queueing does not count, so overload is no reason.
+ *
+ * <p>A leader that is slower than its baseline probes each follower, one probe at a time. A large
+ * difference shows in four services, and a small one needs 256. The leader must be slower both
+ * before and after the follower's probes, which rules out a slowdown of all that has just ended.
+ */
+final class ServiceTimeRule implements TransferRule {
+  private static final List<Integer> WINDOW_SIZES = List.of(4, 16, 64, 256);
+  private static final int MAX_PROBE_COUNT = Collections.max(WINDOW_SIZES);
+  private static final long PROBE_PAUSE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Probing stops early unless the follower looks at least this much faster. */
+  private static final double PROMISING_RATIO = 1.25;
+
+  /** At {@code timeNanos} the leader exceeded a threshold that a follower's probes had set. */
+  private record Evidence(double thresholdNanos, int windowSize, long timeNanos) {}
+
+  private final MeasureReplica probe;
+  private final ReplicaClients replicas;
+  private final NanoClock clock;
+  private final ServiceTimes times;
+  private final Map<Integer, Comparison> comparisons = new TreeMap<>();
+
+  ServiceTimeRule(MeasureReplica probe, ReplicaClients replicas, NanoClock clock) {
+    this.probe = probe;
+    this.replicas = replicas;
+    this.clock = clock;
+    this.times = new ServiceTimes(clock);
+    for (int follower : replicas.getReplicas()) {
+      comparisons.put(follower, new Comparison(follower));
+    }
+  }
+
+  ServiceTimes.Service startService() {
+    return times.startService();
+  }
+
+  @Override
+  public void onTick() {
+    boolean isSlow =
+        WINDOW_SIZES.stream()
+            .anyMatch(size -> times.exceeds(times.getBaselineNanos() * times.getSignificantRatio(size), size));
+    comparisons.values().forEach(comparison -> comparison.onTick(isSlow));
+  }
+
+  @Override
+  public boolean prefersFollower(int follower) {
+    Evidence evidence = requireNonNull(comparisons.get(follower)).evidence;
+    return evidence != null
+        && times.exceeds(evidence.thresholdNanos(), evidence.windowSize(), clock.nanoTime() - evidence.timeNanos());
+  }
+
+  private final class Comparison {
+    private final int follower;
+    private final List<Long> probeNanos = new ArrayList<>();
+    private boolean isProbing;
+    private long nextProbeNanos = clock.nanoTime();
+    private @Nullable Evidence evidence;
+
+    Comparison(int follower) {
+      this.follower = follower;
+    }
+
+    void onTick(boolean isLeaderSlow) {
+      if (evidence != null && !times.exceeds(evidence.thresholdNanos(), evidence.windowSize())) {
+        evidence = null;
+      }
+      if (isLeaderSlow && !isProbing && clock.nanoTime() - nextProbeNanos >= 0) {
+        isProbing = true;
+        probeNanos.clear();
+        replicas.measureReplica(follower, probe, this::recordProbe);
+      }
+    }
+
+    private void recordProbe(OptionalLong serviceNanos) {
+      serviceNanos.ifPresent(probeNanos::add);
+      boolean isPromising =
+          serviceNanos.isPresent() && (!WINDOW_SIZES.contains(probeNanos.size()) || compareWindow());
+      if (!isPromising) {
+        evidence = null;
+      }
+      isProbing = isPromising && probeNanos.size() < MAX_PROBE_COUNT;
+      nextProbeNanos = clock.nanoTime() + PROBE_PAUSE_NANOS;
+      if (isProbing) {
+        replicas.measureReplica(follower, probe, this::recordProbe);
+      }
+    }
+
+    /** Returns whether more probes could show a difference. */
+    private boolean compareWindow() {
+      int windowSize = probeNanos.size();
+      Collections.sort(probeNanos);
+      long upperMedianNanos = probeNanos.get(windowSize / 2 + 1);
+      times.lowerBaseline(upperMedianNanos);
+      double thresholdNanos = upperMedianNanos * times.getSignificantRatio(windowSize);
+      if (evidence == null && times.exceeds(thresholdNanos, windowSize)) {
+        evidence = new Evidence(thresholdNanos, windowSize, clock.nanoTime());
+      }
+      return times.exceeds(PROMISING_RATIO * probeNanos.get(windowSize / 2), windowSize);
+    }
+  }
+}
