@@ -5,7 +5,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import dev.marisol.services.tier.Metric;
@@ -42,8 +42,8 @@ final class SoldOutTrains implements RequestHandler {
       store.handle(request, context, reply -> responder.reply(recordReply(booking.key(), reply)));
     } else {
       metrics.increment(Metric.SOLD_OUT_ANSWERS);
-      Outcome outcome = booking.seat() == BookSeat.ANY_SEAT ? Outcome.SOLD_OUT : Outcome.SEAT_TAKEN;
-      responder.reply(BookingResult.withoutBooking(outcome));
+      Status status = booking.seat() == BookSeat.ANY_SEAT ? Status.SOLD_OUT : Status.SEAT_TAKEN;
+      responder.reply(BookingResult.withoutBooking(status));
     }
   }
 

@@ -3,7 +3,7 @@ package dev.marisol.services.store;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import java.util.function.LongConsumer;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Outcome;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
@@ -197,7 +197,7 @@ public final class StoreService implements Service {
 
   private Message attachSoldOutIds(int key, Message reply) {
     if (reply instanceof BookingResult result
-        && (result.outcome() == Outcome.SOLD_OUT || result.outcome() == Outcome.SEAT_TAKEN)) {
+        && (result.status() == Status.SOLD_OUT || result.status() == Status.SEAT_TAKEN)) {
       List<Integer> idHashes = replica.getDirectory().getLedger().listSoldOutIdHashes(key);
       return idHashes.isEmpty() ? reply : new SoldOutConflict(result, idHashes);
     }

@@ -37,6 +37,7 @@ public final class FaultInjector {
   private final List<NodeFaultState> nodes;
   private final TargetResolver resolver;
   private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>();
+  private final Set<Integer> killedNodes = new TreeSet<>();
   private int nextImpairmentId;
 
   /**
@@ -127,6 +128,16 @@ public final class FaultInjector {
     return List.copyOf(activeLabelsByIndex.values());
   }
 
+  /** Returns the nodes that a {@code kill} keeps down. */
+  public List<Integer> listKilledNodes() {
+    return List.copyOf(killedNodes);
+  }
+
+  /** Ends the {@code kill} of any of {@code targets}. Each starts once no restart keeps it down. */
+  public CompletableFuture<Void> endKills(Set<Integer> targets) {
+    return Futures.runAll(targets, node -> killedNodes.remove(node) ? nodes.get(node).startNode() : Futures.getCompleted());
+  }
+
   /** Returns whether no fault keeps {@code node} down or paused. */
   public boolean isRunning(int node) {
     return nodes.get(node).isRunning();
@@ -164,7 +175,7 @@ public final class FaultInjector {
       case KILL ->
           new Effect(
               targets,
-              node -> nodes.get(node).killNode(DiskImage.CURRENT),
+              node -> killedNodes.add(node) ? nodes.get(node).killNode(DiskImage.CURRENT) : Futures.getCompleted(),
               state -> Futures.getCompleted());
       case FLUSH ->
           new Effect(

@@ -1,5 +1,9 @@
 package dev.marisol.testbed.up;
 
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import dev.marisol.services.store.replication.AwaitedReplicas;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries out control requests, and answers in text for a terminal. Confined to the event loop. */
 final class ClusterConsole {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
-  private static final String ROW_FORMAT = "%-12s %8s  %-9s %12s %7s %10s %10s %10s%n";
+  private static final String ROW_FORMAT = "%-12s %8s  %-10s %12s %7s %10s %10s %10s%n";
 
   private final Scenario scenario;
   private final ProcessGroup group;
@@ -86,7 +90,7 @@ final class ClusterConsole {
       throw new BadRequestException("disk must be keep until the last damaged replica is back");
     }
     CompletableFuture<FaultInjector.ActiveFault> started =
-        injector.injectFault(nextFaultIndex++, fault);
+        injector.injectFault(nextFaultIndex++, fault).thenCompose(active -> injector.endKills(fault instanceof Fault.Restart ? active.targetNodes() : Set.of()).thenApply(done -> active));
     CompletableFuture<Void> removed = started.thenCompose(FaultInjector.ActiveFault::removed);
     if (damagesDisk) {
       lastDiskDamage = removed;
@@ -122,7 +126,14 @@ final class ClusterConsole {
     cluster
         .getPids()
         .forEach((node, pid) -> table.append(formatRow(node, pid, samplesByNode.get(node))));
-    List<String> faults = injector.listActiveFaults();
+    for (Sample sample : new TreeMap<>(samplesByNode).values()) {
+      long replicaMask = sample.getValue(Metric.STORE_AWAITED_REPLICAS);
+      if (replicaMask != 0 && injector.isRunning(sample.node())) {
+        table.append(AwaitedReplicas.describeWait(scenario.topology(), sample.node(), replicaMask)).append(System.lineSeparator());
+      }
+    }
+    List<String> faults = new ArrayList<>(injector.listActiveFaults());
+    injector.listKilledNodes().forEach(node -> faults.add("kill " + scenario.topology().getNodeName(node)));
     return table
         + "controls: %s%nactive faults: %s%n"
             .formatted(
@@ -152,6 +163,9 @@ final class ClusterConsole {
     }
     if (scenario.topology().getTier(sample.node()) != Tier.STORE) {
       return "up";
+    }
+    if (sample.getValue(Metric.STORE_RECOVERING) == 1) {
+      return "recovering";
     }
     return sample.getValue(Metric.STORE_LEADER) == 1 ? "leader" : "follower";
   }

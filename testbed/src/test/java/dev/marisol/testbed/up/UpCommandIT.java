@@ -43,6 +43,7 @@ class UpCommandIT {
       assertThat(booking).contains("\"seat\":12");
       assertRefusesBadRequests();
       assertReplacesLeaderWithEmptyDisk();
+      assertRepairsShardWithKilledReplica();
 
       List<ProcessHandle> children = up.getHandle().descendants().toList();
       up.getHandle().destroy();
@@ -84,6 +85,23 @@ class UpCommandIT {
         .satisfies(node -> assertThat(reply).contains(node.name()));
     assertThat(waitForReply("GET", "")).contains("\"rider\":42");
     assertThat(runCommand(0, "status")).contains("leader", "advertised capacity");
+  }
+
+  private void assertRepairsShardWithKilledReplica() throws Exception {
+    waitUntil("every replica has caught up", () -> !runCommand(0, "status").contains("recovering"));
+    runCommand(0, "fault", "kill", "store-0-2");
+    runCommand(0, "fault", "restart", "store-0-1", "--duration=1ms", "--wait");
+    String advice = "store-0-1 has no leader and waits for store-0-2.";
+    waitUntil("status names the killed replica", () -> runCommand(0, "status").contains(advice));
+    assertThat(runCommand(0, "status"))
+        .containsPattern("store-0-1 +[0-9]+ +recovering")
+        .contains("active faults: kill store-0-2", "fault DIR restart store-0-2");
+    assertThat(getDirectory().resolve("logs/store-0-1.log")).content().contains(advice);
+
+    runCommand(0, "fault", "restart", "store-0-2", "--duration=1ms", "--disk=empty", "--wait");
+
+    assertThat(waitForReply("GET", "")).contains("\"rider\":42");
+    assertThat(runCommand(0, "status")).contains("active faults: none");
   }
 
   private void assertFindsBookingAndLeavesNoProcessAfterSigkill(String booking) throws Exception {
