@@ -128,6 +128,29 @@ class StoreRecoveryTest {
     assertThat(outcomes).containsExactly(CallFailure.CONNECTION_LOST);
   }
 
+  /** Each holder of the bookings is damaged at the time of its reply, but never more than two at once. */
+  @Test
+  void gateDoesNotCombineRepliesOfDifferentTimes() {
+    SimulatedShard shard = new SimulatedShard(1, 5);
+    assertThat(shard.waitForLeader()).isZero();
+    IntStream.of(3, 4).forEach(replica -> shard.blockLink(0, replica));
+    shard.bookSeats(0, 0, BOOKING_COUNT);
+    IntStream.of(1, 2).forEach(replica -> shard.blockLink(0, replica));
+    IntStream.of(1, 2).forEach(replica -> shard.restart(replica, files -> Map.of()));
+    shard.runForMillis(60);
+    IntStream.of(1, 3, 4).forEach(replica -> shard.blockLink(2, replica));
+    shard.healLink(0, 2);
+    shard.waitUntil("a repaired replica", 3000, () -> shard.invariants.isRecovered(2));
+    shard.restart(0, files -> Map.of());
+    shard.healLink(0, 1);
+    shard.runForMillis(3000);
+    assertThat(shard.findLeader()).isEqualTo(-1);
+    assertThat(shard.getMetric(1, Metric.STORE_AWAITED_REPLICAS)).isEqualTo(1 << 2);
+
+    shard.healLinks();
+    assertAllBookingsExist(shard);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"raft.log", "bookings.log"})
   void onlyReplicaRefusesMissingFileBeforeFirstSnapshot(String name) {

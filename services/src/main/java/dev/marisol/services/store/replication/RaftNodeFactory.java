@@ -7,13 +7,13 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
 import java.time.Instant;
-import java.time.InstantSource;
+import java.time.Clock;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Builds a MicroRaft node that runs on the caller's thread and has no timers of its own.
- * MicroRaft's timeouts are whole seconds and count a local stall as a silent peer, so {@link
+ * MicroRaft's timeouts are whole seconds and count a local stall as a silent member, so {@link
  * Elections} and {@link Followers} drive it instead, through the public methods of its {@link
  * RaftNodeImpl}. {@code docs/store.md} lists what to check before changing its version.
  */
@@ -30,8 +30,6 @@ final class RaftNodeFactory {
       int snapshotInterval) {
     RaftConfig config =
         RaftConfig.newBuilder()
-            .setLeaderHeartbeatPeriodSecs(1)
-            .setLeaderHeartbeatTimeoutSecs(1)
             .setCommitCountToTakeSnapshot(snapshotInterval)
             .setAppendEntriesRequestBatchSize(ReplicationCodec.MAX_BATCH_SIZE / 2)
             // The margin keeps room in MicroRaft's fixed-size log for new-term entries.
@@ -47,7 +45,7 @@ final class RaftNodeFactory {
             .setStateMachine(stateMachine)
             .setTransport(transport)
             .setExecutor(new InlineExecutor(flushScheduler))
-            .setClock(new ExpiringClock().withZone(ZoneOffset.UTC))
+            .setClock(Clock.fixed(Instant.EPOCH, ZoneOffset.UTC))
             .build();
   }
 
@@ -67,13 +65,4 @@ final class RaftNodeFactory {
     public void schedule(Runnable task, long delay, TimeUnit timeUnit) {}
   }
 
-  /** Advances one heartbeat timeout per reading, which disables MicroRaft's leader stickiness. */
-  private static final class ExpiringClock implements InstantSource {
-    private long seconds;
-
-    @Override
-    public Instant instant() {
-      return Instant.ofEpochSecond(++seconds);
-    }
-  }
 }
