@@ -23,6 +23,7 @@ public final class BookingService implements Service {
   private final Downstream downstream;
   private final FeedPoller poller;
   private final AvailabilityReader reader;
+  private final SoldOutTrains soldOutTrains;
   private final RequestHandler riderHandler;
 
   public BookingService(
@@ -40,6 +41,7 @@ public final class BookingService implements Service {
     this.reader =
         new AvailabilityReader(
             settings, environment, downstream, poller.getFeeds(), controls.limit(), metrics);
+    this.soldOutTrains = new SoldOutTrains(this::callShard, metrics);
     this.riderHandler =
         controls
             .calls()
@@ -63,11 +65,15 @@ public final class BookingService implements Service {
     }
   }
 
+  private void callShard(Message request, RequestContext context, Responder responder) {
+    downstream.getShard(((RiderRequest) request).key()).call(request, context, responder);
+  }
+
   private void executeRequest(Message request, RequestContext context, Responder responder) {
     if (request instanceof ReadAvailability) {
       reader.handle(request, context, responder);
     } else {
-      downstream.getShard(((RiderRequest) request).key()).call(request, context, responder);
+      soldOutTrains.handle(request, context, responder);
     }
   }
 }

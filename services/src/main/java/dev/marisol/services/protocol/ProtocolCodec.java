@@ -1,5 +1,8 @@
 package dev.marisol.services.protocol;
 
+import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
+import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
+import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.services.protocol.CacheMessage.Fill;
@@ -155,6 +158,9 @@ public final class ProtocolCodec implements MessageCodec {
         Measurement.class,
         (message, output) -> output.writeLong(message.durationNanos()),
         input -> new Measurement(input.readLong())),
+new Format<>(ConfirmTerm.class, (message, output) -> output.writeInt(message.term()), input -> new ConfirmTerm(input.readInt())),
+new Format<>(RelayedComplaint.class, (message, output) -> output.writeByte(message.follower()).writeInt(message.term()), input -> new RelayedComplaint(input.readByte(), input.readInt())),
+new Format<>(SoldOutConflict.class, ProtocolCodec::writeConflict, ProtocolCodec::readConflict),
     new Format<>(Ping.class, (message, output) -> {}, input -> new Ping()),
     new Format<>(ReadLoad.class, (message, output) -> {}, input -> new ReadLoad()),
     new Format<>(
@@ -187,6 +193,21 @@ public final class ProtocolCodec implements MessageCodec {
       throw new IllegalArgumentException("unknown message tag " + tag);
     }
     return FORMATS[tag].reader().apply(input);
+  }
+
+  private static void writeConflict(SoldOutConflict conflict, ByteBuf output) {
+    output.writeByte(Arrays.binarySearch(BOOKING_STATUSES, conflict.result().status()));
+    output.writeShort(conflict.idHashes().size());
+    conflict.idHashes().forEach(output::writeInt);
+  }
+
+  private static SoldOutConflict readConflict(ByteBuf input) {
+    BookingResult result = BookingResult.withoutBooking(BOOKING_STATUSES[input.readByte()]);
+    List<Integer> idHashes = new ArrayList<>();
+    for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
+      idHashes.add(input.readInt());
+    }
+    return new SoldOutConflict(result, idHashes);
   }
 
   private static void writeAvailability(Availability availability, ByteBuf output) {

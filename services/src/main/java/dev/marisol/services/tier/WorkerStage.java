@@ -27,7 +27,6 @@ public final class WorkerStage implements NodeStage {
 
   /** Work that holds a worker, and for which no caller waits. */
   private enum UnansweredWork implements Work {
-    PROBE,
     REFUSAL;
 
     @Override
@@ -35,6 +34,17 @@ public final class WorkerStage implements NodeStage {
 
     @Override
     public void onRefused(Refusal refusal) {}
+  }
+
+  /** Measures the service time of {@code refusedWork}, whose caller has its answer. */
+  private record ProbeWork(Work refusedWork) implements Work {
+    @Override public void onWorkerAcquired() { refusedWork.onWorkerAcquired(); }
+
+    @Override public void onWorkerReleased(long serviceNanos) { refusedWork.onWorkerReleased(serviceNanos); }
+
+    @Override public void onServed() {}
+
+    @Override public void onRefused(Refusal refusal) {}
   }
 
   /** {@code cost} is in mean service times. */
@@ -120,7 +130,7 @@ public final class WorkerStage implements NodeStage {
       double cost = request instanceof BookSeat ? costs.bookingCost() : 1;
       enqueueJob(
           new Job(
-              ticket.isProbe() ? UnansweredWork.PROBE : work,
+              ticket.isProbe() ? new ProbeWork(work) : work,
               context,
               ticket,
               cost,
@@ -249,7 +259,7 @@ if (job.work().isMetered()) { metrics.add(Metric.BUSY_NANOS, (running.endNanos()
       metrics.increment(Metric.SERVED);
       metrics.add(Metric.QUEUE_DELAY_NANOS, running.startNanos() - job.arrivalNanos());
       if (loop.nanoTime() > job.context().deadline().getExpiryNanos()
-          || job.work() == UnansweredWork.PROBE) {
+          || job.work() instanceof ProbeWork) {
         metrics.increment(Metric.WASTED);
       }
     }

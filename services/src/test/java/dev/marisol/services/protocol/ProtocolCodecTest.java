@@ -1,5 +1,8 @@
 package dev.marisol.services.protocol;
 
+import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
+import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
+import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +66,7 @@ class ProtocolCodecTest {
           new LeaderComplaint(3),
           MeasureReplica.REPLICATION_LATENCY,
           new Measurement(12),
+new ConfirmTerm(4), new RelayedComplaint(2, 5), new SoldOutConflict(BookingResult.withoutBooking(BookingResult.Status.SOLD_OUT), List.of(-1, 7)),
           new Ping(),
           new ReadLoad(),
           new LoadReport(1.5, 2.5),

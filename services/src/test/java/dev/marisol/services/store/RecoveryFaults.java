@@ -87,7 +87,10 @@ final class RecoveryFaults {
   }
 
   private void restartReplica(int replica) {
-    damagedReplicas.removeIf(shard.invariants::isRecovered);
+    if (damagedReplicas.removeIf(shard.invariants::isRecovered)) {
+      // The simulation shows the end of a task at once, but a kill can undo its syncs until they end.
+      shard.runForMillis(5);
+    }
     boolean isDamaged =
         (damagedReplicas.contains(replica) || damagedReplicas.size() < shard.replicaCount / 2)
             && random.nextInt(8) > 0;

@@ -63,7 +63,7 @@ final class ServiceTimeRule implements TransferRule {
   public boolean prefersFollower(int follower) {
     Evidence evidence = requireNonNull(comparisons.get(follower)).evidence;
     return evidence != null
-        && times.exceeds(evidence.thresholdNanos(), evidence.windowSize(), clock.nanoTime() - evidence.timeNanos());
+        && times.exceeds(evidence.thresholdNanos(), evidence.windowSize() / 2, clock.nanoTime() - evidence.timeNanos());
   }
 
   private final class Comparison {

@@ -68,7 +68,7 @@ public final class ServiceTimes {
   }
 
   /**
-   * Returns whether two more than half of the newest {@code windowSize} services have taken longer
+   * Returns whether all, or two more than half, of the newest {@code windowSize} services have taken longer
    * than {@code thresholdNanos}. It skips those that ended over {@code maxAgeNanos} ago, and those
    * that may yet end within the threshold.
    */
@@ -83,7 +83,7 @@ public final class ServiceTimes {
       if (isFinished ? elapsedNanos - service.durationNanos <= maxAgeNanos : isSlow) {
         slowCount += isSlow ? 1 : 0;
         if (++serviceCount == windowSize) {
-          return slowCount >= windowSize / 2 + 2;
+          return slowCount >= Math.min(windowSize, windowSize / 2 + 2);
         }
       }
     }

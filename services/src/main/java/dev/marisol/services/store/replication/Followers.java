@@ -129,7 +129,8 @@ final class Followers {
     hasRecentQuorum = hasQuorumWithin(RECENT_RESPONSE_TICKS + extraTicks);
     suspendedTicks = hasQuorumWithin(QUORUM_TIMEOUT_TICKS + extraTicks) ? 0 : Math.min(suspendedTicks, QUORUM_LOSS_TICKS) + 1;
     for (Follower follower : followers.values()) {
-      if (follower.sentSinceTick) {
+      // Slow syncs make ticks rare.
+      if (follower.sentSinceTick && extraTicks == 0) {
         follower.sentSinceTick = false;
       } else {
         resendEntries(follower);

@@ -1,5 +1,7 @@
 package dev.marisol.services.store.replication;
 
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.runtime.Message;
@@ -31,6 +33,9 @@ final class MessageRouter {
   private final Elections elections;
   private final Followers followers;
   private final SnapshotTransfer snapshotTransfer;
+ private final RaftStoreAdapter store;
+ private final Runnable flushScheduler;
+ private final List<Runnable> unsyncedResponses = new ArrayList<>();
 
   /** Present while MicroRaft handles a leader's request, which is when it responds. */
   private @Nullable Responder leaderResponder;
@@ -40,7 +45,9 @@ final class MessageRouter {
       RaftCalls calls,
       Elections elections,
       Followers followers,
-      SnapshotTransfer snapshotTransfer) {
+      SnapshotTransfer snapshotTransfer, RaftStoreAdapter store, Runnable flushScheduler) {
+ this.store = store;
+ this.flushScheduler = flushScheduler;
     this.state = state;
     this.calls = calls;
     this.elections = elections;
@@ -84,13 +91,28 @@ final class MessageRouter {
     }
   }
 
+  void onLogFlushed() {
+    unsyncedResponses.forEach(Runnable::run);
+    unsyncedResponses.clear();
+  }
+
   private void handleLeaderRequest(RaftMessage request, boolean hasQuorum, Responder responder) {
     leaderResponder = responder;
-    elections.handleLeaderRequest(request, hasQuorum);
+    if (elections.isRecovered()) {
+      store.runWithoutFlush(() -> elections.handleLeaderRequest(request, hasQuorum));
+    } else {
+      // A replica counts as repaired once it has recovered, so that must be durable.
+      elections.handleLeaderRequest(request, hasQuorum);
+    }
     leaderResponder = null;
   }
 
+  /** Waits for the next flush, so that all queued requests share one sync. */
   private void respondToLeader(Result result) {
-    calls.sendResponse(requireNonNull(leaderResponder), result);
+    Responder responder = requireNonNull(leaderResponder);
+    unsyncedResponses.add(() -> calls.sendResponse(responder, result));
+    if (unsyncedResponses.size() == 1) {
+      flushScheduler.run();
+    }
   }
 }

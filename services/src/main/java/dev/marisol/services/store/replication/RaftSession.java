@@ -79,7 +79,7 @@ final class RaftSession implements Leader {
             store,
             stateMachine,
             new OutboundTransport(),
-            () -> context.loop().schedule(0, () -> runStep(this::flushLog)),
+            this::scheduleFlush,
             context.snapshotInterval());
     restarts = new RestartDetector(gate.getDiskState().incarnation(), this::discardPromises);
     calls = new RaftCalls(node, context.members(), restarts, task -> runStep(task::run));
@@ -90,7 +90,7 @@ final class RaftSession implements Leader {
         new SnapshotTransfer(directory, restoredState.getInitialGroupMembers());
     followers = new Followers(node, context, calls, snapshotTransfer);
     transfer = new LeadershipTransfer(context.members(), followers, directory.getLog());
-    router = new MessageRouter(node.state(), calls, elections, followers, snapshotTransfer);
+    router = new MessageRouter(node.state(), calls, elections, followers, snapshotTransfer, store, this::scheduleFlush);
   }
 
   /** Starts MicroRaft. The pre-vote that it sends is dropped, and nothing ever answers it. */
@@ -201,6 +201,10 @@ final class RaftSession implements Leader {
     }
   }
 
+  private void scheduleFlush() {
+ context.loop().schedule(0, () -> runStep(this::flushLog));
+}
+
   private void discardPromises() {
     elections.requestVotes();
     followers.discardAcknowledgements();
@@ -210,8 +214,9 @@ final class RaftSession implements Leader {
    * Syncs all entries appended so far. The commit is a separate task, because the query loop reads
    * the ledger directly and a simulated sync ends only with its task.
    */
-  private void flushLog() {
-    node.state().log().flush();
+  private void flushLog() throws IOException {
+    store.flush();
+    router.onLogFlushed();
     if (followers.isLeading()) {
       LeaderState leaderState = node.state().leaderState();
       leaderState.flushTaskSubmitted(false);

@@ -27,6 +27,7 @@ final class RaftStoreAdapter implements RaftStore {
   private final DataDirectory directory;
   private final RaftLogFile log;
   private final EventLoop loop;
+  private boolean isFlushDeferred;
   private long lastSyncNanos;
   private long previousSyncNanos;
 
@@ -44,6 +45,16 @@ final class RaftStoreAdapter implements RaftStore {
   long getLastSyncNanos() {
  return lastSyncNanos;
 }
+
+  /** Runs {@code task} without its flushes. The caller must flush before it acknowledges an entry. */
+  void runWithoutFlush(Runnable task) {
+    isFlushDeferred = true;
+    try {
+      task.run();
+    } finally {
+      isFlushDeferred = false;
+    }
+  }
 
   RestoredRaftState restoreState(ReplicaIdentity identity) {
     List<RaftEndpoint> members =
@@ -102,7 +113,7 @@ final class RaftStoreAdapter implements RaftStore {
 
   @Override
   public void flush() throws IOException {
-    if (!log.isSynced()) {
+    if (!isFlushDeferred && !log.isSynced()) {
       long startNanos = loop.nanoTime();
       log.sync();
       previousSyncNanos = lastSyncNanos;
