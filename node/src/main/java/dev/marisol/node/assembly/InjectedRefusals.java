@@ -51,7 +51,7 @@ final class InjectedRefusals {
   private static boolean canFail(Message request) {
     return request instanceof RiderRequest
         || request instanceof CacheMessage
-|| request instanceof StoreMessage.MeasureReplica
+        || request instanceof StoreMessage.MeasureReplica
         || request instanceof StoreMessage.PollChanges;
   }
 }

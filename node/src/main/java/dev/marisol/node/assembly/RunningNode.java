@@ -12,6 +12,7 @@ import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.store.StoreService;
 import dev.marisol.services.tier.LoadMeter;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
@@ -74,6 +75,9 @@ public final class RunningNode implements RequestHandler {
       startService();
     } else {
       createAssembly(environment).applyControls(stage);
+      if (handler instanceof StoreService store) {
+        store.setControls(newSettings);
+      }
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.marisol.node.process;
 
-import dev.marisol.services.store.replication.AwaitedReplicas;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.store.replication.AwaitedReplicas;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -108,7 +108,7 @@ public final class JvmCommand {
             "-Dio.netty.buffer.checkAccessible=false",
             "-Dio.netty.jfr.enabled=false",
             "-Dorg.slf4j.simpleLogger.log.io.microraft=error",
-"-Dorg.slf4j.simpleLogger.log." + AwaitedReplicas.class.getName() + "=warn"));
+            "-Dorg.slf4j.simpleLogger.log." + AwaitedReplicas.class.getName() + "=warn"));
     if (Runtime.version().feature() >= 24) {
       command.add("--enable-native-access=ALL-UNNAMED");
       command.add("--sun-misc-unsafe-memory-access=allow");

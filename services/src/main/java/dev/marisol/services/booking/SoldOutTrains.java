@@ -24,7 +24,8 @@ final class SoldOutTrains implements RequestHandler {
 
   private final RequestHandler store;
   private final Metrics metrics;
-  private final Int2ObjectLinkedOpenHashMap<IntSet> idHashesByKey = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<IntSet> idHashesByKey =
+      new Int2ObjectLinkedOpenHashMap<>();
 
   SoldOutTrains(RequestHandler store, Metrics metrics) {
     this.store = store;

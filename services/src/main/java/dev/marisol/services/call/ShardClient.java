@@ -12,11 +12,11 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
-import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
@@ -242,7 +242,7 @@ public final class ShardClient extends HoldingDestination {
   }
 
   private void applyStatus(int replica, LeaderStatus status, long roundTripNanos) {
- statusRoundTripNanos[replica] = roundTripNanos;
+    statusRoundTripNanos[replica] = roundTripNanos;
     if (status.leaderReplica() != replica) {
       forgetLeader(replica);
       if (hasFailover
@@ -257,7 +257,7 @@ public final class ShardClient extends HoldingDestination {
   }
 
   private boolean isMuchWorse(int replica, long followerRoundTripNanos) {
- Endpoint leader = replicas[replica];
+    Endpoint leader = replicas[replica];
     return leader.getHealth() != Health.HEALTHY
         || Math.min(leader.getRoundTripNanos(), statusRoundTripNanos[replica])
             > SLOW_LEADER_FACTOR * followerRoundTripNanos + SLOW_LEADER_MARGIN_NANOS;

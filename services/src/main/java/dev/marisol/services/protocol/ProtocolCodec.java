@@ -1,8 +1,5 @@
 package dev.marisol.services.protocol;
 
-import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
-import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
-import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.services.protocol.CacheMessage.Fill;
@@ -21,6 +18,7 @@ import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StoreMessage.Changes;
+import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
@@ -28,7 +26,9 @@ import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.Sale;
+import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -158,9 +158,15 @@ public final class ProtocolCodec implements MessageCodec {
         Measurement.class,
         (message, output) -> output.writeLong(message.durationNanos()),
         input -> new Measurement(input.readLong())),
-new Format<>(ConfirmTerm.class, (message, output) -> output.writeInt(message.term()), input -> new ConfirmTerm(input.readInt())),
-new Format<>(RelayedComplaint.class, (message, output) -> output.writeByte(message.follower()).writeInt(message.term()), input -> new RelayedComplaint(input.readByte(), input.readInt())),
-new Format<>(SoldOutConflict.class, ProtocolCodec::writeConflict, ProtocolCodec::readConflict),
+    new Format<>(
+        ConfirmTerm.class,
+        (message, output) -> output.writeInt(message.term()),
+        input -> new ConfirmTerm(input.readInt())),
+    new Format<>(
+        RelayedComplaint.class,
+        (message, output) -> output.writeByte(message.follower()).writeInt(message.term()),
+        input -> new RelayedComplaint(input.readByte(), input.readInt())),
+    new Format<>(SoldOutConflict.class, ProtocolCodec::writeConflict, ProtocolCodec::readConflict),
     new Format<>(Ping.class, (message, output) -> {}, input -> new Ping()),
     new Format<>(ReadLoad.class, (message, output) -> {}, input -> new ReadLoad()),
     new Format<>(

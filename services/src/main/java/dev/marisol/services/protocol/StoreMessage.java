@@ -14,7 +14,10 @@ public sealed interface StoreMessage extends Message {
   /** Answered at once by any replica, with {@link LeaderStatus}. It is not a query. */
   record ReadLeader() implements StoreMessage {}
 
-  /** A replica's view. A replica names itself only once it takes queries. A new leader also sends it to the other replicas. */
+  /**
+   * A replica's view. A replica names itself only once it takes queries. A new leader also sends it
+   * to the other replicas.
+   */
   record LeaderStatus(int leaderReplica, int term) implements StoreMessage {}
 
   /**

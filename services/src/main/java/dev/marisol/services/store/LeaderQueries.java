@@ -43,7 +43,8 @@ final class LeaderQueries {
       EventLoop queryLoop,
       EventLoop replicationLoop,
       ServiceStage stage,
-      LeaderAssessment assessment, Consumer<Runnable> hedgeRoundStarter) {
+      LeaderAssessment assessment,
+      Consumer<Runnable> hedgeRoundStarter) {
     this.leader = leader;
     this.queryLoop = queryLoop;
     this.replicationLoop = replicationLoop;

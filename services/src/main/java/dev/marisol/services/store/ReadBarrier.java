@@ -43,9 +43,12 @@ final class ReadBarrier {
   private long confirmedRound;
   private long lastStartNanos;
 
-  /** {@code roundStarter} starts a round and runs its argument on {@code loop} on success. {@code hedgeStarter} does the same by another path, for a round that is slow. */
+  /**
+   * {@code roundStarter} starts a round and runs its argument on {@code loop} on success. {@code
+   * hedgeStarter} does the same by another path, for a round that is slow.
+   */
   ReadBarrier(EventLoop loop, Consumer<Runnable> roundStarter, Consumer<Runnable> hedgeStarter) {
- this.hedgeStarter = hedgeStarter;
+    this.hedgeStarter = hedgeStarter;
     this.loop = loop;
     this.roundStarter = roundStarter;
     this.lastStartNanos = loop.nanoTime() - MIN_ROUND_INTERVAL_NANOS;

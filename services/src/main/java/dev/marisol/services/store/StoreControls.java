@@ -23,7 +23,8 @@ record StoreControls(boolean transfersLeadership, boolean listsSoldOutBookings, 
 
   static StoreControls of(ChainSettings settings) {
     boolean hasFailover = settings.controls().has(Control.FAILOVER);
-    long tickNanos = Math.max(MIN_TICK_NANOS, settings.riderTimeoutNanos() / TICKS_PER_RIDER_TIMEOUT);
+    long tickNanos =
+        Math.max(MIN_TICK_NANOS, settings.riderTimeoutNanos() / TICKS_PER_RIDER_TIMEOUT);
     return new StoreControls(
         hasFailover,
         settings.controls().has(Control.COALESCING),

@@ -1,40 +1,38 @@
 package dev.marisol.services.store;
 
-import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
-import java.util.function.LongConsumer;
-import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Status;
-import dev.marisol.services.store.replication.Leader;
-import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
-import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
-import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
-import dev.marisol.services.protocol.StoreMessage.Measurement;
-import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
-import dev.marisol.services.store.leadership.LeaderAssessment;
-import dev.marisol.services.store.leadership.ReplicaClients;
-import dev.marisol.services.store.leadership.SuccessorSelector;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage;
+import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
+import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
+import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
+import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
+import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.leadership.LeaderAssessment;
+import dev.marisol.services.store.leadership.ReplicaClients;
+import dev.marisol.services.store.leadership.SuccessorSelector;
 import dev.marisol.services.store.ledger.BookingFormat;
+import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.store.replication.Replica;
 import dev.marisol.services.store.replication.ReplicaStatus;
 import dev.marisol.services.tier.Metric;
@@ -45,6 +43,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,11 +147,12 @@ public final class StoreService implements Service {
     } else if (request instanceof ReadLeader) {
       responder.reply(new LeaderStatus(redirect.leaderReplica(), term));
     } else if (request instanceof ConfirmTerm confirmation) {
- responder.reply(termConfirmation.answerRequest(confirmation));
+      responder.reply(termConfirmation.answerRequest(confirmation));
     } else if (request instanceof LeaderStatus announcement) {
       applyAnnouncement(announcement);
     } else if (request instanceof LeaderComplaint complaint) {
-      otherReplicas.send(redirect.leaderReplica(), new RelayedComplaint(identity.replica(), complaint.term()));
+      otherReplicas.send(
+          redirect.leaderReplica(), new RelayedComplaint(identity.replica(), complaint.term()));
     } else if (request instanceof RelayedComplaint complaint) {
       if (leaderQueries != null && complaint.term() == term && controls.transfersLeadership()) {
         leaderQueries.getAssessment().recordComplaint(complaint.follower());
@@ -189,7 +189,8 @@ public final class StoreService implements Service {
     } else if (leaderQueries == null) {
       responder.reply(redirect);
     } else if (query instanceof BookSeat && controls.listsSoldOutBookings()) {
-      leaderQueries.submitQuery(query, context, reply -> responder.reply(attachSoldOutIds(query.key(), reply)));
+      leaderQueries.submitQuery(
+          query, context, reply -> responder.reply(attachSoldOutIds(query.key(), reply)));
     } else {
       leaderQueries.submitQuery(query, context, responder);
     }
@@ -207,13 +208,15 @@ public final class StoreService implements Service {
   private void measureReplica(MeasureReplica request, RequestContext context, Responder responder) {
     switch (request) {
       case NO_OPERATION -> responder.reply(new Measurement(0));
-      case READ_SERVICE_TIME, BOOKING_SERVICE_TIME -> stage.submit(request, context, new ServiceProbe(responder));
+      case READ_SERVICE_TIME, BOOKING_SERVICE_TIME ->
+          stage.submit(request, context, new ServiceProbe(responder));
       case REPLICATION_LATENCY -> measureLatency(nanos -> responder.reply(new Measurement(nanos)));
     }
   }
 
   private void measureLatency(LongConsumer onMeasured) {
-    replicationLoop.execute(() -> replica.measureLatency(nanos -> queryLoop.execute(() -> onMeasured.accept(nanos))));
+    replicationLoop.execute(
+        () -> replica.measureLatency(nanos -> queryLoop.execute(() -> onMeasured.accept(nanos))));
   }
 
   private long getTickNanos() {
@@ -267,9 +270,21 @@ public final class StoreService implements Service {
 
   private void beginLeadership(Leader leader) {
     LeaderAssessment assessment =
-        new LeaderAssessment(otherReplicas, queryLoop, this::getTickNanos, () -> metrics.getValue(Metric.ERRORS), this::measureLatency);
+        new LeaderAssessment(
+            otherReplicas,
+            queryLoop,
+            this::getTickNanos,
+            () -> metrics.getValue(Metric.ERRORS),
+            this::measureLatency);
     int leaderTerm = term;
-    leaderQueries = new LeaderQueries(leader, queryLoop, replicationLoop, stage, assessment, onConfirmed -> termConfirmation.confirmTerm(leaderTerm, onConfirmed));
+    leaderQueries =
+        new LeaderQueries(
+            leader,
+            queryLoop,
+            replicationLoop,
+            stage,
+            assessment,
+            onConfirmed -> termConfirmation.confirmTerm(leaderTerm, onConfirmed));
     assessLeadership(leaderQueries);
     otherReplicas.broadcast(new LeaderStatus(identity.replica(), term));
   }

@@ -7,7 +7,10 @@ import dev.marisol.services.protocol.Refusal;
 
 /** A node's admission, FIFO queue and service-time workers. Confined to its event loop. */
 public interface ServiceStage {
-  /** A request in the stage. Exactly one of the abstract methods is called, possibly inside {@code submit}. */
+  /**
+   * A request in the stage. Exactly one of the abstract methods is called, possibly inside {@code
+   * submit}.
+   */
   interface Work {
     /** Returns whether the service time counts toward the tier's utilization. */
     default boolean isMetered() {

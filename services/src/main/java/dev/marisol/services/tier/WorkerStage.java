@@ -38,13 +38,21 @@ public final class WorkerStage implements NodeStage {
 
   /** Measures the service time of {@code refusedWork}, whose caller has its answer. */
   private record ProbeWork(Work refusedWork) implements Work {
-    @Override public void onWorkerAcquired() { refusedWork.onWorkerAcquired(); }
+    @Override
+    public void onWorkerAcquired() {
+      refusedWork.onWorkerAcquired();
+    }
 
-    @Override public void onWorkerReleased(long serviceNanos) { refusedWork.onWorkerReleased(serviceNanos); }
+    @Override
+    public void onWorkerReleased(long serviceNanos) {
+      refusedWork.onWorkerReleased(serviceNanos);
+    }
 
-    @Override public void onServed() {}
+    @Override
+    public void onServed() {}
 
-    @Override public void onRefused(Refusal refusal) {}
+    @Override
+    public void onRefused(Refusal refusal) {}
   }
 
   /** {@code cost} is in mean service times. */
@@ -117,7 +125,8 @@ public final class WorkerStage implements NodeStage {
   public void submit(Message request, RequestContext context, Work work) {
     finishDueJobs();
     if (request instanceof MeasureReplica) {
-      enqueueOverhead(work, context, request == MeasureReplica.BOOKING_SERVICE_TIME ? costs.bookingCost() : 1);
+      enqueueOverhead(
+          work, context, request == MeasureReplica.BOOKING_SERVICE_TIME ? costs.bookingCost() : 1);
       return;
     }
     metrics.increment(Metric.REQUESTS);
@@ -254,7 +263,9 @@ public final class WorkerStage implements NodeStage {
   private void finishJob(RunningJob running) {
     Job job = running.job();
     clock.stopAt(running.endNanos());
-if (job.work().isMetered()) { metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount); }
+    if (job.work().isMetered()) {
+      metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount);
+    }
     if (!running.isOverhead()) {
       metrics.increment(Metric.SERVED);
       metrics.add(Metric.QUEUE_DELAY_NANOS, running.startNanos() - job.arrivalNanos());

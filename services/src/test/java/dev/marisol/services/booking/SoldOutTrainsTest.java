@@ -27,7 +27,8 @@ class SoldOutTrainsTest {
     Metrics metrics = new Metrics();
     SoldOutTrains trains =
         new SoldOutTrains(
-            (request, context, responder) -> responder.reply(bookSeat(store, (BookSeat) request)), metrics);
+            (request, context, responder) -> responder.reply(bookSeat(store, (BookSeat) request)),
+            metrics);
     SplittableRandom random = new SplittableRandom(seed);
     for (int index = 1; index <= 300; index++) {
       String bookingId = (random.nextBoolean() ? "Aa" : "BB") + random.nextInt(20);

@@ -1,8 +1,5 @@
 package dev.marisol.services.protocol;
 
-import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
-import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
-import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +20,7 @@ import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StoreMessage.Changes;
+import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
@@ -30,7 +28,9 @@ import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.Sale;
+import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -66,7 +66,10 @@ class ProtocolCodecTest {
           new LeaderComplaint(3),
           MeasureReplica.REPLICATION_LATENCY,
           new Measurement(12),
-new ConfirmTerm(4), new RelayedComplaint(2, 5), new SoldOutConflict(BookingResult.withoutBooking(BookingResult.Status.SOLD_OUT), List.of(-1, 7)),
+          new ConfirmTerm(4),
+          new RelayedComplaint(2, 5),
+          new SoldOutConflict(
+              BookingResult.withoutBooking(BookingResult.Status.SOLD_OUT), List.of(-1, 7)),
           new Ping(),
           new ReadLoad(),
           new LoadReport(1.5, 2.5),

@@ -1,9 +1,10 @@
 package dev.marisol.services.store;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** The kinds of seeded fault schedule for one shard. */
 enum FaultSchedule {
@@ -39,13 +40,20 @@ enum FaultSchedule {
     return shard.world.getEventCount();
   }
 
-  private static void requestTransfers(SimulatedShard shard, SplittableRandom random, BooleanSupplier isStopped) {
+  private static void requestTransfers(
+      SimulatedShard shard, SplittableRandom random, BooleanSupplier isStopped) {
     if (isStopped.getAsBoolean()) {
       return;
     }
     for (int replica = 0; replica < shard.replicaCount; replica++) {
-      shard.transferLeadership(replica, (replica + random.nextInt(1, shard.replicaCount)) % shard.replicaCount);
+      shard.transferLeadership(
+          replica, (replica + random.nextInt(1, shard.replicaCount)) % shard.replicaCount);
     }
-    shard.world.getLoop().schedule(random.nextLong(MILLISECONDS.toNanos(300)), () -> requestTransfers(shard, random, isStopped));
+    shard
+        .world
+        .getLoop()
+        .schedule(
+            random.nextLong(MILLISECONDS.toNanos(300)),
+            () -> requestTransfers(shard, random, isStopped));
   }
 }

@@ -88,7 +88,8 @@ final class RecoveryFaults {
 
   private void restartReplica(int replica) {
     if (damagedReplicas.removeIf(shard.invariants::isRecovered)) {
-      // The simulation shows the end of a task at once, but a kill can undo its syncs until they end.
+      // The simulation shows the end of a task at once, but a kill can undo its syncs until they
+      // end.
       shard.runForMillis(5);
     }
     boolean isDamaged =

@@ -15,8 +15,8 @@ import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
-import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
@@ -111,7 +111,7 @@ final class SimulatedShard {
     metrics[replica] = new Metrics();
     StoreService service =
         new StoreService(
-createSettings(),
+            createSettings(),
             getNodeIndex(replica),
             environment,
             new DelayStage(process.loop(), () -> serviceTimeNanos),
@@ -290,7 +290,20 @@ createSettings(),
   }
 
   private ChainSettings createSettings() {
-    return new ChainSettings(0, topology, INVENTORY, riderTimeoutNanos, null, null, null, null, null, null, null, controls, Map.of());
+    return new ChainSettings(
+        0,
+        topology,
+        INVENTORY,
+        riderTimeoutNanos,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        controls,
+        Map.of());
   }
 
   private int getNodeIndex(int replica) {

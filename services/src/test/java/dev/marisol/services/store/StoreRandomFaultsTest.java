@@ -11,7 +11,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Set {@code marisol.firstSeed} and {@code marisol.seedCount} to replay a seed or to run more. */
 class StoreRandomFaultsTest {
   @ParameterizedTest
-  @CsvSource({"MIXED, 1", "MIXED, 3", "MIXED, 5", "RECOVERY, 3", "RECOVERY, 5", "TRANSFER, 3", "TRANSFER, 5"})
+  @CsvSource({
+    "MIXED, 1",
+    "MIXED, 3",
+    "MIXED, 5",
+    "RECOVERY, 3",
+    "RECOVERY, 5",
+    "TRANSFER, 3",
+    "TRANSFER, 5"
+  })
   void staysLinearizableAndConverges(FaultSchedule schedule, int replicaCount) {
     long firstSeed = Long.getLong("marisol.firstSeed", 0);
     LongStream.range(firstSeed, firstSeed + Long.getLong("marisol.seedCount", 25))

@@ -128,7 +128,10 @@ class StoreRecoveryTest {
     assertThat(outcomes).containsExactly(CallFailure.CONNECTION_LOST);
   }
 
-  /** Each holder of the bookings is damaged at the time of its reply, but never more than two at once. */
+  /**
+   * Each holder of the bookings is damaged at the time of its reply, but never more than two at
+   * once.
+   */
   @Test
   void gateDoesNotCombineRepliesOfDifferentTimes() {
     SimulatedShard shard = new SimulatedShard(1, 5);

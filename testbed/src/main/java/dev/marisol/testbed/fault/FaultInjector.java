@@ -135,7 +135,9 @@ public final class FaultInjector {
 
   /** Ends the {@code kill} of any of {@code targets}. Each starts once no restart keeps it down. */
   public CompletableFuture<Void> endKills(Set<Integer> targets) {
-    return Futures.runAll(targets, node -> killedNodes.remove(node) ? nodes.get(node).startNode() : Futures.getCompleted());
+    return Futures.runAll(
+        targets,
+        node -> killedNodes.remove(node) ? nodes.get(node).startNode() : Futures.getCompleted());
   }
 
   /** Returns whether no fault keeps {@code node} down or paused. */
@@ -175,7 +177,10 @@ public final class FaultInjector {
       case KILL ->
           new Effect(
               targets,
-              node -> killedNodes.add(node) ? nodes.get(node).killNode(DiskImage.CURRENT) : Futures.getCompleted(),
+              node ->
+                  killedNodes.add(node)
+                      ? nodes.get(node).killNode(DiskImage.CURRENT)
+                      : Futures.getCompleted(),
               state -> Futures.getCompleted());
       case FLUSH ->
           new Effect(

@@ -1,11 +1,8 @@
 package dev.marisol.testbed.up;
 
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import dev.marisol.services.store.replication.AwaitedReplicas;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.store.replication.AwaitedReplicas;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
@@ -18,8 +15,11 @@ import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -90,7 +90,13 @@ final class ClusterConsole {
       throw new BadRequestException("disk must be keep until the last damaged replica is back");
     }
     CompletableFuture<FaultInjector.ActiveFault> started =
-        injector.injectFault(nextFaultIndex++, fault).thenCompose(active -> injector.endKills(fault instanceof Fault.Restart ? active.targetNodes() : Set.of()).thenApply(done -> active));
+        injector
+            .injectFault(nextFaultIndex++, fault)
+            .thenCompose(
+                active ->
+                    injector
+                        .endKills(fault instanceof Fault.Restart ? active.targetNodes() : Set.of())
+                        .thenApply(done -> active));
     CompletableFuture<Void> removed = started.thenCompose(FaultInjector.ActiveFault::removed);
     if (damagesDisk) {
       lastDiskDamage = removed;
@@ -129,11 +135,15 @@ final class ClusterConsole {
     for (Sample sample : new TreeMap<>(samplesByNode).values()) {
       long replicaMask = sample.getValue(Metric.STORE_AWAITED_REPLICAS);
       if (replicaMask != 0 && injector.isRunning(sample.node())) {
-        table.append(AwaitedReplicas.describeWait(scenario.topology(), sample.node(), replicaMask)).append(System.lineSeparator());
+        table
+            .append(AwaitedReplicas.describeWait(scenario.topology(), sample.node(), replicaMask))
+            .append(System.lineSeparator());
       }
     }
     List<String> faults = new ArrayList<>(injector.listActiveFaults());
-    injector.listKilledNodes().forEach(node -> faults.add("kill " + scenario.topology().getNodeName(node)));
+    injector
+        .listKilledNodes()
+        .forEach(node -> faults.add("kill " + scenario.topology().getNodeName(node)));
     return table
         + "controls: %s%nactive faults: %s%n"
             .formatted(

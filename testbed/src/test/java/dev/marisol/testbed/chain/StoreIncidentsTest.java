@@ -63,7 +63,8 @@ class StoreIncidentsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{type: lognormal, sigma: 1.5}", "{type: bimodal, share: 0.05, factor: 20}"})
+  @ValueSource(
+      strings = {"{type: lognormal, sigma: 1.5}", "{type: bimodal, share: 0.05, factor: 20}"})
   void keepsOverloadedLeaderWithHeavyTailedServiceTimes(String distribution) throws Exception {
     String keys = createFault("type: slowdown, target: store, factor: 5", distribution);
     assertThat(simulateIncident(keys, "on").chain().elections()).isZero();
@@ -89,9 +90,12 @@ class StoreIncidentsTest {
 
   private RunResult simulateIncident(String keys, String controls) throws Exception {
     RunResult result =
-        CheckedSimulation.runAndCheck(CHAIN + keys, controls, SimulationHooks.NONE, outputDirectory);
+        CheckedSimulation.runAndCheck(
+            CHAIN + keys, controls, SimulationHooks.NONE, outputDirectory);
     for (Promise promise : List.of(Promise.DURABILITY, Promise.NO_DOUBLE_SALE, Promise.STALENESS)) {
-      assertThat(result.getPromise(promise).status()).as("%s", promise).isEqualTo(PromiseStatus.PASS);
+      assertThat(result.getPromise(promise).status())
+          .as("%s", promise)
+          .isEqualTo(PromiseStatus.PASS);
     }
     return result;
   }

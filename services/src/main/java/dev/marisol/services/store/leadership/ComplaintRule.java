@@ -20,7 +20,8 @@ final class ComplaintRule implements TransferRule {
     streaks.merge(
         follower,
         new Streak(tick, 1),
-        (streak, first) -> streak.lastTick() == tick ? streak : new Streak(tick, streak.tickCount() + 1));
+        (streak, first) ->
+            streak.lastTick() == tick ? streak : new Streak(tick, streak.tickCount() + 1));
   }
 
   @Override

@@ -68,7 +68,9 @@ final class ErrorRule implements TransferRule {
   @Override
   public boolean prefersFollower(int follower) {
     Probes probes = probesByFollower.get(follower);
-    return probes != null && probes.remainingCount == 0 && errorCount.getAsLong() > probes.errorCount;
+    return probes != null
+        && probes.remainingCount == 0
+        && errorCount.getAsLong() > probes.errorCount;
   }
 
   private void sendProbes(int follower, long probeCount) {

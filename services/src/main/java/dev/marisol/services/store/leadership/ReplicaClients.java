@@ -1,6 +1,5 @@
 package dev.marisol.services.store.leadership;
 
-import dev.marisol.services.protocol.Refusal;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +9,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
 import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.settings.Topology;
@@ -57,7 +57,14 @@ public final class ReplicaClients {
 
   /** Passes {@code onResult} the measured nanoseconds, or nothing if the call fails. */
   void measureReplica(int replica, MeasureReplica request, Consumer<OptionalLong> onResult) {
-    call(replica, request, reply -> onResult.accept(reply instanceof Measurement measurement ? OptionalLong.of(measurement.durationNanos()) : OptionalLong.empty()));
+    call(
+        replica,
+        request,
+        reply ->
+            onResult.accept(
+                reply instanceof Measurement measurement
+                    ? OptionalLong.of(measurement.durationNanos())
+                    : OptionalLong.empty()));
   }
 
   /** Passes {@code onReply} the reply, or {@link Refusal#UNAVAILABLE} if the call fails. */
@@ -70,7 +77,7 @@ public final class ReplicaClients {
             new ReplyHandler() {
               @Override
               public void onReply(Message reply) {
-onReply.accept(reply);
+                onReply.accept(reply);
               }
 
               @Override

@@ -26,7 +26,9 @@ final class ReplicationLatencyRule implements TransferRule {
   private int remainingRoundTicks;
 
   ReplicationLatencyRule(
-      ReplicaClients replicas, Consumer<LongConsumer> ownMeasurement, LongSupplier negligibleNanos) {
+      ReplicaClients replicas,
+      Consumer<LongConsumer> ownMeasurement,
+      LongSupplier negligibleNanos) {
     this.replicas = replicas;
     this.ownMeasurement = ownMeasurement;
     this.negligibleNanos = negligibleNanos;

@@ -55,7 +55,10 @@ final class ServiceTimeRule implements TransferRule {
   public void onTick() {
     boolean isSlow =
         WINDOW_SIZES.stream()
-            .anyMatch(size -> times.exceeds(times.getBaselineNanos() * times.getSignificantRatio(size), size));
+            .anyMatch(
+                size ->
+                    times.exceeds(
+                        times.getBaselineNanos() * times.getSignificantRatio(size), size));
     comparisons.values().forEach(comparison -> comparison.onTick(isSlow));
   }
 
@@ -63,7 +66,10 @@ final class ServiceTimeRule implements TransferRule {
   public boolean prefersFollower(int follower) {
     Evidence evidence = requireNonNull(comparisons.get(follower)).evidence;
     return evidence != null
-        && times.exceeds(evidence.thresholdNanos(), evidence.windowSize() / 2, clock.nanoTime() - evidence.timeNanos());
+        && times.exceeds(
+            evidence.thresholdNanos(),
+            evidence.windowSize() / 2,
+            clock.nanoTime() - evidence.timeNanos());
   }
 
   private final class Comparison {
@@ -91,7 +97,8 @@ final class ServiceTimeRule implements TransferRule {
     private void recordProbe(OptionalLong serviceNanos) {
       serviceNanos.ifPresent(probeNanos::add);
       boolean isPromising =
-          serviceNanos.isPresent() && (!WINDOW_SIZES.contains(probeNanos.size()) || compareWindow());
+          serviceNanos.isPresent()
+              && (!WINDOW_SIZES.contains(probeNanos.size()) || compareWindow());
       if (!isPromising) {
         evidence = null;
       }

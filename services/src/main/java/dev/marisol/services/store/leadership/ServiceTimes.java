@@ -68,9 +68,9 @@ public final class ServiceTimes {
   }
 
   /**
-   * Returns whether all, or two more than half, of the newest {@code windowSize} services have taken longer
-   * than {@code thresholdNanos}. It skips those that ended over {@code maxAgeNanos} ago, and those
-   * that may yet end within the threshold.
+   * Returns whether all, or two more than half, of the newest {@code windowSize} services have
+   * taken longer than {@code thresholdNanos}. It skips those that ended over {@code maxAgeNanos}
+   * ago, and those that may yet end within the threshold.
    */
   boolean exceeds(double thresholdNanos, int windowSize, long maxAgeNanos) {
     long nowNanos = clock.nanoTime();
@@ -94,7 +94,9 @@ public final class ServiceTimes {
     double logarithm = StrictMath.log1p((double) serviceNanos);
     if (finishedCount > 0) {
       double difference = logarithm - lastLogarithm;
-      variance += (difference * difference / 2 - variance) / (double) Math.min(finishedCount + 1, MAX_VARIANCE_WEIGHT);
+      variance +=
+          (difference * difference / 2 - variance)
+              / (double) Math.min(finishedCount + 1, MAX_VARIANCE_WEIGHT);
     }
     lastLogarithm = logarithm;
     batch[(int) (finishedCount++ % BASELINE_BATCH_SIZE)] = serviceNanos;

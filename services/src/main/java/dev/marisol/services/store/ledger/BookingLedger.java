@@ -1,8 +1,8 @@
 package dev.marisol.services.store.ledger;
 
 import dev.marisol.services.protocol.Availability;
-import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StoreMessage.Changes;
@@ -28,7 +28,9 @@ public final class BookingLedger {
   private final int seatCount;
   private final SeatMap noSeats;
   private final BookingPages bookings = new BookingPages();
-  private final Int2ObjectMap<SeatMap> soldSeatsByKey = new Int2ObjectOpenHashMap<>();
+
+  /** Updated in place, since each replaced bitmap would be garbage in the old generation. */
+  private final Int2ObjectMap<byte[]> bitmapsByKey = new Int2ObjectOpenHashMap<>();
 
   // The bookings of a key form a linked list of ledger indexes, from the latest backward.
   private final Int2IntMap latestIndexesByKey = new Int2IntOpenHashMap();
@@ -96,7 +98,11 @@ public final class BookingLedger {
     }
     // The pages can be full, so they come first: a failure leaves the ledger unchanged.
     bookings.add(booking);
-    soldSeatsByKey.put(key, getSoldSeats(key).withSold(seat));
+    byte[] updated = getSoldSeats(key).withSold(seat).getBytes();
+    byte[] stored = bitmapsByKey.putIfAbsent(key, updated);
+    if (stored != null) {
+      System.arraycopy(updated, 0, stored, 0, updated.length);
+    }
     previousIndexes.add(latestIndexesByKey.put(key, bookings.size() - 1));
     idHashes.add(booking.request().bookingId().hashCode());
     lastLogIndex = booking.logIndex();
@@ -117,7 +123,9 @@ public final class BookingLedger {
   public synchronized List<Integer> listSoldOutIdHashes(int key) {
     IntArrayList hashes = new IntArrayList();
     if (findFreeSeat(getSoldSeats(key)) == seatCount) {
-      for (int index = latestIndexesByKey.get(key); index != NO_BOOKING; index = previousIndexes.getInt(index)) {
+      for (int index = latestIndexesByKey.get(key);
+          index != NO_BOOKING;
+          index = previousIndexes.getInt(index)) {
         hashes.add(idHashes.getInt(index));
       }
     }
@@ -143,7 +151,8 @@ public final class BookingLedger {
   }
 
   private SeatMap getSoldSeats(int key) {
-    return soldSeatsByKey.getOrDefault(key, noSeats);
+    byte[] bitmap = bitmapsByKey.get(key);
+    return bitmap == null ? noSeats : SeatMap.wrap(bitmap.clone());
   }
 
   /** Compares at most one hash per seat. */

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * which get their entries in batches with the heartbeats and so rarely wake or sync. While a
  * response is overdue, there are no standbys, and new entries do not wait for it.
  *
- * <p>Requests say whether a majority has responded lately. If not, the followers' timeouts keep running, so a leader that cannot receive is replaced. It is then suspended: it does not serve, but resumes its term if the responses were only delayed.
+ * <p>Requests say whether a majority has responded lately. If not, the followers' timeouts keep
+ * running, so a leader that cannot receive is replaced. It is then suspended: it does not serve,
+ * but resumes its term if the responses were only delayed.
  */
 final class Followers {
   private static final int RECENT_RESPONSE_TICKS = 3;
@@ -118,16 +120,22 @@ final class Followers {
 
   void endTerm() {
     suspendedTicks = 0;
- hasRecentQuorum = true;
+    hasRecentQuorum = true;
     rounds.cancelRounds();
   }
 
-  /** Checks the quorum with {@code extraTicks} more time, and leaves no follower idle for over two ticks. */
+  /**
+   * Checks the quorum with {@code extraTicks} more time, and leaves no follower idle for over two
+   * ticks.
+   */
   void onTick(int extraTicks) {
     tickCount++;
     hedgeTicks = Math.max(0, hedgeTicks - 1);
     hasRecentQuorum = hasQuorumWithin(RECENT_RESPONSE_TICKS + extraTicks);
-    suspendedTicks = hasQuorumWithin(QUORUM_TIMEOUT_TICKS + extraTicks) ? 0 : Math.min(suspendedTicks, QUORUM_LOSS_TICKS) + 1;
+    suspendedTicks =
+        hasQuorumWithin(QUORUM_TIMEOUT_TICKS + extraTicks)
+            ? 0
+            : Math.min(suspendedTicks, QUORUM_LOSS_TICKS) + 1;
     for (Follower follower : followers.values()) {
       // Slow syncs make ticks rare.
       if (follower.sentSinceTick && extraTicks == 0) {
@@ -206,13 +214,13 @@ final class Followers {
           context.loop().schedule(HEDGE_DELAY_NANOS, () -> activateStandbys(follower));
     }
     long round = rounds.getLastRound();
- long sentTick = tickCount;
+    long sentTick = tickCount;
     calls.sendRequest(
         follower.member,
         request,
         (result, isCountable) -> {
-follower.roundTripTicks = Math.max(tickCount - sentTick, follower.roundTripTicks * 3 / 4);
-follower.responseDueTick = tickCount + follower.roundTripTicks;
+          follower.roundTripTicks = Math.max(tickCount - sentTick, follower.roundTripTicks * 3 / 4);
+          follower.responseDueTick = tickCount + follower.roundTripTicks;
           if (isCountable) {
             applyResult(follower, result);
           }
@@ -279,11 +287,17 @@ follower.responseDueTick = tickCount + follower.roundTripTicks;
   }
 
   private boolean hasHeldEntries(Follower follower) {
-    return isActive(follower) && hasRespondedWithin(follower, QUORUM_TIMEOUT_TICKS) && follower.lastSentIndex < getLastIndex();
+    return isActive(follower)
+        && hasRespondedWithin(follower, QUORUM_TIMEOUT_TICKS)
+        && follower.lastSentIndex < getLastIndex();
   }
 
   private boolean hasQuorumWithin(int timeoutTicks) {
-    return 1 + followers.values().stream().filter(follower -> hasRespondedWithin(follower, timeoutTicks)).count() >= context.identity().getMajority();
+    return 1
+            + followers.values().stream()
+                .filter(follower -> hasRespondedWithin(follower, timeoutTicks))
+                .count()
+        >= context.identity().getMajority();
   }
 
   private boolean hasRespondedWithin(Follower follower, int timeoutTicks) {

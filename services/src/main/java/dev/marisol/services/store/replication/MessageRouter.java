@@ -1,7 +1,5 @@
 package dev.marisol.services.store.replication;
 
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.runtime.Message;
@@ -24,6 +22,8 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.RaftMessage;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches the requests of other members, and the messages that MicroRaft sends. */
@@ -33,9 +33,9 @@ final class MessageRouter {
   private final Elections elections;
   private final Followers followers;
   private final SnapshotTransfer snapshotTransfer;
- private final RaftStoreAdapter store;
- private final Runnable flushScheduler;
- private final List<Runnable> unsyncedResponses = new ArrayList<>();
+  private final RaftStoreAdapter store;
+  private final Runnable flushScheduler;
+  private final List<Runnable> unsyncedResponses = new ArrayList<>();
 
   /** Present while MicroRaft handles a leader's request, which is when it responds. */
   private @Nullable Responder leaderResponder;
@@ -45,9 +45,11 @@ final class MessageRouter {
       RaftCalls calls,
       Elections elections,
       Followers followers,
-      SnapshotTransfer snapshotTransfer, RaftStoreAdapter store, Runnable flushScheduler) {
- this.store = store;
- this.flushScheduler = flushScheduler;
+      SnapshotTransfer snapshotTransfer,
+      RaftStoreAdapter store,
+      Runnable flushScheduler) {
+    this.store = store;
+    this.flushScheduler = flushScheduler;
     this.state = state;
     this.calls = calls;
     this.elections = elections;
@@ -91,6 +93,14 @@ final class MessageRouter {
     }
   }
 
+  /** Runs {@code response} after the next flush, so that all queued requests share one sync. */
+  void respondAfterFlush(Runnable response) {
+    unsyncedResponses.add(response);
+    if (unsyncedResponses.size() == 1) {
+      flushScheduler.run();
+    }
+  }
+
   void onLogFlushed() {
     unsyncedResponses.forEach(Runnable::run);
     unsyncedResponses.clear();
@@ -107,12 +117,8 @@ final class MessageRouter {
     leaderResponder = null;
   }
 
-  /** Waits for the next flush, so that all queued requests share one sync. */
   private void respondToLeader(Result result) {
     Responder responder = requireNonNull(leaderResponder);
-    unsyncedResponses.add(() -> calls.sendResponse(responder, result));
-    if (unsyncedResponses.size() == 1) {
-      flushScheduler.run();
-    }
+    respondAfterFlush(() -> calls.sendResponse(responder, result));
   }
 }

@@ -6,8 +6,8 @@ import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
-import java.time.Instant;
 import java.time.Clock;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 
@@ -64,5 +64,4 @@ final class RaftNodeFactory {
     @Override
     public void schedule(Runnable task, long delay, TimeUnit timeUnit) {}
   }
-
 }

@@ -90,7 +90,15 @@ final class RaftSession implements Leader {
         new SnapshotTransfer(directory, restoredState.getInitialGroupMembers());
     followers = new Followers(node, context, calls, snapshotTransfer);
     transfer = new LeadershipTransfer(context.members(), followers, directory.getLog());
-    router = new MessageRouter(node.state(), calls, elections, followers, snapshotTransfer, store, this::scheduleFlush);
+    router =
+        new MessageRouter(
+            node.state(),
+            calls,
+            elections,
+            followers,
+            snapshotTransfer,
+            store,
+            this::scheduleFlush);
   }
 
   /** Starts MicroRaft. The pre-vote that it sends is dropped, and nothing ever answers it. */
@@ -124,7 +132,10 @@ final class RaftSession implements Leader {
     transfer.onTick();
     // A sync blocks a replica, and the others' disks may be as slow as this one's.
     int extraTicks = context.countTicks(2 * store.getLastSyncNanos());
-    runStep(followers.isLeading() ? () -> followers.onTick(extraTicks) : () -> elections.onTick(extraTicks));
+    runStep(
+        followers.isLeading()
+            ? () -> followers.onTick(extraTicks)
+            : () -> elections.onTick(extraTicks));
   }
 
   void receiveRequest(Message request, Responder responder) {
@@ -141,13 +152,14 @@ final class RaftSession implements Leader {
         () -> {
           restarts.recordProbe(probe);
           RaftLogFile log = directory.getLog();
-          log.sync();
-          responder.reply(
-              new ProbeReply(
-                  gate.getDiskState().incarnation(),
-                  log.getTerm(),
-                  log.getLastPosition(),
-                  isRecovered()));
+          router.respondAfterFlush(
+              () ->
+                  responder.reply(
+                      new ProbeReply(
+                          gate.getDiskState().incarnation(),
+                          log.getTerm(),
+                          log.getLastPosition(),
+                          isRecovered())));
         });
   }
 
@@ -202,8 +214,8 @@ final class RaftSession implements Leader {
   }
 
   private void scheduleFlush() {
- context.loop().schedule(0, () -> runStep(this::flushLog));
-}
+    context.loop().schedule(0, () -> runStep(this::flushLog));
+  }
 
   private void discardPromises() {
     elections.requestVotes();

@@ -43,10 +43,12 @@ final class RaftStoreAdapter implements RaftStore {
   }
 
   long getLastSyncNanos() {
- return lastSyncNanos;
-}
+    return lastSyncNanos;
+  }
 
-  /** Runs {@code task} without its flushes. The caller must flush before it acknowledges an entry. */
+  /**
+   * Runs {@code task} without its flushes. The caller must flush before it acknowledges an entry.
+   */
   void runWithoutFlush(Runnable task) {
     isFlushDeferred = true;
     try {

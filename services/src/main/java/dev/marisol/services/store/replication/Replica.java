@@ -68,7 +68,8 @@ public final class Replica {
     this.directory = DataDirectory.load(environment.storage(), identity);
     Members members = new Members(identity, topology, environment, random, this::suspectLeader);
     this.context =
-        new ReplicaContext(identity, environment.loop(), members, random, snapshotInterval, tickNanos);
+        new ReplicaContext(
+            identity, environment.loop(), members, random, snapshotInterval, tickNanos);
   }
 
   /** Starts listening and probing. Called on the replication loop. */
@@ -84,7 +85,10 @@ public final class Replica {
     return directory;
   }
 
-  /** Returns whether the replica runs Raft in {@code term}, and so has cast no later vote. Thread-safe. */
+  /**
+   * Returns whether the replica runs Raft in {@code term}, and so has cast no later vote.
+   * Thread-safe.
+   */
   public boolean isInTerm(int term) {
     RaftSession currentSession = session;
     return currentSession != null && currentSession.getState().term() == term;

@@ -1,8 +1,8 @@
 package dev.marisol.services.store.replication;
 
-import java.util.function.LongSupplier;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.store.disk.ReplicaIdentity;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -15,7 +15,8 @@ record ReplicaContext(
     EventLoop loop,
     Members members,
     RandomGenerator random,
-    int snapshotInterval, LongSupplier tickNanos) {
+    int snapshotInterval,
+    LongSupplier tickNanos) {
   int countTicks(long durationNanos) {
     return (int) (durationNanos / tickNanos.getAsLong());
   }
