@@ -8,6 +8,7 @@ public final class FailureRates {
   private static final double NEGLIGIBLE_RATE = 0.001;
 
   private final double[] rates;
+  private final boolean[] hasJustFailed;
   private final double minExcessRate;
 
   /** Lets successes skip the lock while nothing fails. */
@@ -20,6 +21,7 @@ public final class FailureRates {
    */
   public FailureRates(int endpointCount, double minExcessRate) {
     this.rates = new double[endpointCount];
+    this.hasJustFailed = new boolean[endpointCount];
     this.minExcessRate = minExcessRate;
   }
 
@@ -37,8 +39,11 @@ public final class FailureRates {
     hasFailures = true;
     rates[index] += SMOOTHING_FACTOR * (1 - rates[index]);
     int muchLowerCount = 0;
-    for (double rate : rates) {
-      muchLowerCount += rates[index] > minExcessRate + 2 * rate ? 1 : 0;
+    hasJustFailed[index] = true;
+    // When all begin to fail, the rates lag, and that of the busiest endpoint rises first.
+    for (int other = 0; other < rates.length; other++) {
+      muchLowerCount +=
+          !hasJustFailed[other] && rates[index] > minExcessRate + 2 * rates[other] ? 1 : 0;
     }
     return 2 * muchLowerCount >= rates.length;
   }
@@ -49,6 +54,7 @@ public final class FailureRates {
   }
 
   private synchronized void decayRate(int index) {
+    hasJustFailed[index] = false;
     rates[index] *= 1 - SMOOTHING_FACTOR;
     if (rates[index] > 0 && rates[index] < NEGLIGIBLE_RATE) {
       clearRate(index);
