@@ -36,7 +36,10 @@ public final class FailureRates {
    * Notes a call that the endpoint at {@code index} failed, and returns whether it is an outlier.
    */
   public synchronized boolean recordFailure(int index) {
-    hasFailures = true;
+    if (!hasFailures) {
+      hasFailures = true;
+      Arrays.fill(hasJustFailed, true);
+    }
     rates[index] += SMOOTHING_FACTOR * (1 - rates[index]);
     int muchLowerCount = 0;
     hasJustFailed[index] = true;

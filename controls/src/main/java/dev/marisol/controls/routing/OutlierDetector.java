@@ -13,8 +13,8 @@ import java.util.Arrays;
  *
  * <ul>
  *   <li>Failures: an endpoint is ejected once its failure rate, over about 32 calls, exceeds twice
- *       the group's median plus 0.2. From 500 ms on it gets a trial call every 100 ms, and three
- *       successes in a row restore it.
+ *       the group's median plus 0.2 for 50 ms. From 500 ms on it gets a trial call every 100 ms,
+ *       and three successes in a row restore it.
  *   <li>Latency: an endpoint is ejected while its latency exceeds both {@code minOutlierLatency}
  *       and twice the group's median.
  * </ul>
@@ -23,6 +23,7 @@ public final class OutlierDetector {
 
   private static final double MIN_EXCESS_FAILURE_RATE = 0.2;
 
+  private static final long CONFIRMATION_NANOS = MILLISECONDS.toNanos(50);
   private static final long MIN_EJECTION_NANOS = MILLISECONDS.toNanos(500);
   private static final long TRIAL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final int REQUIRED_SUCCESS_COUNT = 3;
@@ -34,6 +35,7 @@ public final class OutlierDetector {
     volatile boolean isSlow;
     long latencyNanos = UNMEASURED;
     volatile long nextTrialNanos;
+    long lastOrdinaryNanos;
     int trialCount;
     int successCount;
   }
@@ -89,7 +91,10 @@ public final class OutlierDetector {
     if (isEjected(index)) {
       return;
     }
-    if (failureRates.recordFailure(index) && tryCountEjection()) {
+    if (!failureRates.recordFailure(index)) {
+      endpoint.lastOrdinaryNanos = clock.nanoTime();
+    } else if (clock.nanoTime() - endpoint.lastOrdinaryNanos >= CONFIRMATION_NANOS
+        && tryCountEjection()) {
       endpoint.nextTrialNanos = clock.nanoTime() + MIN_EJECTION_NANOS;
       endpoint.trialCount = 0;
       endpoint.isFailing = true;

@@ -33,8 +33,8 @@ class EndpointSelectorTest {
 
   private final List<FakeEndpoint> endpoints =
       Stream.generate(FakeEndpoint::new).limit(10).toList();
-  private final OutlierDetector outliers =
-      new OutlierDetector(10, Duration.ZERO, new ManualClock());
+  private final ManualClock clock = new ManualClock();
+  private final OutlierDetector outliers = new OutlierDetector(10, Duration.ZERO, clock);
   private final EndpointSelector selector =
       new EndpointSelector(endpoints, EndpointSelector.Balancing.AFFINITY, outliers);
 
@@ -66,7 +66,8 @@ class EndpointSelectorTest {
 
   @Test
   void avoidsEndpointWhoseCallsOthersAnswerUnlessTheyAreFull() {
-    for (int hash = 0; hash < 10; hash++) {
+    for (int hash = 0; hash < 20; hash++) {
+      clock.advance(Duration.ofMillis(10));
       Route route = new Route();
       selectEndpoint(hash, route);
       selector.recordAnswer(selectEndpoint(hash, route), route);

@@ -50,6 +50,13 @@ class OutlierDetectorTest {
   }
 
   @Test
+  void ignoresOneBurstOfFailures() {
+    IntStream.range(0, 100).forEach(count -> detector.recordFailure(2));
+
+    assertThat(listEjected()).isEmpty();
+  }
+
+  @Test
   void ejectsAtMostHalf() {
     recordLatencies(1, 1, 1, 500);
     recordFailures(0);
@@ -69,6 +76,8 @@ class OutlierDetectorTest {
 
   private void recordFailures(int index) {
     for (int count = 0; count < 10; count++) {
+      IntStream.range(0, 4).filter(other -> other != index).forEach(detector::recordSuccess);
+      clock.advance(Duration.ofMillis(20));
       detector.recordFailure(index);
     }
   }

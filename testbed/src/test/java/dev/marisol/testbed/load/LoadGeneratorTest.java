@@ -134,7 +134,7 @@ class LoadGeneratorTest {
 
     assertThat(fixture.generator.getCounts().lostCount()).isZero();
     assertThat(resent)
-        .hasSizeBetween(5, 20)
+        .hasSizeBetween(5, 40)
         .allMatch(attempts -> attempts.size() == 2 && attempts.get(1).retry() == marked);
   }
 
