@@ -2,6 +2,7 @@ package dev.marisol.controls.cache;
 
 import dev.marisol.controls.Priority;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Ranks keys by how often they were requested recently, so that scarce fills go to the keys that
@@ -24,6 +25,7 @@ public final class PopularityEstimator {
 
   private final char[] counters;
   private final int sampleSize;
+  private final PopularityHistogram histogram = new PopularityHistogram();
   private int totalCount;
 
   /**
@@ -53,6 +55,7 @@ public final class PopularityEstimator {
    */
   public int recordRequest(int keyHash) {
     int count = addCount(keyHash, 1);
+    histogram.recordRequest(count, totalCount);
     if (totalCount >= sampleSize) {
       totalCount = sampleSize / 2;
       for (int index = 0; index < counters.length; index++) {
@@ -76,10 +79,16 @@ public final class PopularityEstimator {
     return Math.min(counters[getFirstIndex(hash)], counters[getSecondIndex(hash)]);
   }
 
+  /** Returns the distribution of recent requests over their keys. */
+  public List<KeyGroup> listKeyGroups() {
+    return histogram.listGroups();
+  }
+
   /** Forgets every request. */
   public void clear() {
     Arrays.fill(counters, (char) 0);
     totalCount = 0;
+    histogram.scaleCounts(0);
   }
 
   /**

@@ -18,7 +18,7 @@ public final class EndpointSelector {
   /** The result of {@link #selectEndpoint} when every endpoint is down. */
   public static final int NO_ENDPOINT = -1;
 
-  private static final int MAX_CELL_SIZE = 8;
+  public static final int MAX_CELL_SIZE = 8;
   private static final int BACKLOG_COST = 1;
   private static final int EJECTED_COST = 2;
   private static final int ATTEMPT_COST = 4;

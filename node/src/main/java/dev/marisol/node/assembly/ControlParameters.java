@@ -2,6 +2,7 @@ package dev.marisol.node.assembly;
 
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.peers.PeerPresets;
+import dev.marisol.services.availability.CacheLayout;
 import java.util.Map;
 
 /** Reads a scenario's {@code control_parameters}. */
@@ -21,14 +22,18 @@ public final class ControlParameters {
   public static void validateParameters(Map<String, String> parameters) {
     PeerPresets.validateParameters(parameters);
     getSlowdownTolerance(parameters);
+    CacheLayout.parseGatewayShare(parameters);
     for (String key : parameters.keySet()) {
       if (!key.equals(SLOWDOWN_TOLERANCE)
+          && !key.equals(CacheLayout.GATEWAY_SHARE)
           && PeerPresets.getNames().stream().noneMatch(peer -> key.startsWith(peer + "."))) {
         throw new IllegalArgumentException(
             "unknown parameter '"
                 + key
                 + "'; expected "
                 + SLOWDOWN_TOLERANCE
+                + ", "
+                + CacheLayout.GATEWAY_SHARE
                 + " or a parameter of a peer preset");
       }
     }

@@ -8,6 +8,7 @@ import dev.marisol.peers.PeerPresets;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.RpcServer;
+import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.booking.BookingControls;
 import dev.marisol.services.booking.BookingService;
 import dev.marisol.services.cache.CacheService;
@@ -82,7 +83,8 @@ public final class NodeAssembly {
 
   Service createService(NodeStage stage) {
     return switch (tier) {
-      case GATEWAY -> new GatewayService(settings, environment, stage, createGatewayControls());
+      case GATEWAY ->
+          new GatewayService(settings, nodeIndex, environment, stage, createGatewayControls());
       case BOOKING ->
           new BookingService(
               settings, nodeIndex, environment, stage, metrics, createBookingControls());
@@ -101,7 +103,7 @@ public final class NodeAssembly {
   private GatewayService.Controls createGatewayControls() {
     return new GatewayService.Controls(
         createCallStacks(),
-        controls.has(Control.COALESCING)
+        new CacheLayout(settings).hasKeyAffinity()
             ? EndpointSelector.Balancing.AFFINITY
             : EndpointSelector.Balancing.ROUND_ROBIN,
         controls.has(Control.PRIORITY) ? Priority.CRITICAL : Priority.NORMAL,

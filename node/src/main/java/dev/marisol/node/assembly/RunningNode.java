@@ -6,7 +6,8 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.ScopedEnvironment;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.services.cache.CacheService;
+import dev.marisol.services.availability.CacheHolder;
+import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
@@ -93,17 +94,15 @@ public final class RunningNode implements RequestHandler {
     stage.getStage().setSlowdown(conditions.slowdownFactor());
   }
 
-  /** Empties a cache node. Has no effect on other tiers. */
+  /** Empties the node's caches, if it has any. */
   public void flushCache() {
-    if (service instanceof CacheService cacheService) {
-      cacheService.getCache().clear();
-    }
+    preloadCache(WarmState.EMPTY);
   }
 
-  /** Stores {@code keys} on a cache node as having no seat sold, which must be true. */
-  public void preloadCache(int[] keys, long[] remainingTtlNanos) {
-    if (service instanceof CacheService cacheService) {
-      cacheService.getCache().preload(keys, remainingTtlNanos);
+  /** Replaces the contents of the node's caches, if it has any. */
+  public void preloadCache(WarmState state) {
+    if (service instanceof CacheHolder holder) {
+      holder.resetCaches(state);
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.marisol.node.process;
 
 import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.settings.ChainSettings;
-import java.util.List;
 
 /**
  * A line from the runner to a node. Each sets absolute state and is idempotent. The node answers
@@ -49,7 +49,7 @@ public sealed interface NodeCommand {
     }
   }
 
-  /** Empties a cache node. */
+  /** Empties the node's caches. */
   record FlushCache() implements NodeCommand {
     @Override
     public void applyTo(Handler handler) {
@@ -57,8 +57,8 @@ public sealed interface NodeCommand {
     }
   }
 
-  /** Fills a cache node with {@code keys}, each with the remaining TTL at the same index. */
-  record PreloadCache(List<Integer> keys, List<Long> remainingTtlNanos) implements NodeCommand {
+  /** Replaces the contents of the node's caches. */
+  record PreloadCache(WarmState state) implements NodeCommand {
     @Override
     public void applyTo(Handler handler) {
       handler.preloadCache(this);

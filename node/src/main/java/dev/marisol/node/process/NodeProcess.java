@@ -111,10 +111,9 @@ final class NodeProcess implements NodeCommand.Handler {
 
   @Override
   public void preloadCache(NodeCommand.PreloadCache preload) {
-    int[] keys = preload.keys().stream().mapToInt(Integer::intValue).toArray();
-    long[] ttlNanos = preload.remainingTtlNanos().stream().mapToLong(Long::longValue).toArray();
-    loop.runAndWait(() -> node.preloadCache(keys, ttlNanos));
-    if (keys.length >= MIN_COLLECTED_PRELOAD_SIZE) {
+    loop.runAndWait(() -> node.preloadCache(preload.state()));
+    if (preload.state().keys().size() + preload.state().countedKeys().size()
+        >= MIN_COLLECTED_PRELOAD_SIZE) {
       System.gc();
     }
   }

@@ -56,7 +56,7 @@ final class SyntheticPeer implements RequestHandler {
   public void handle(Message request, RequestContext context, Responder responder) {
     boolean isRareCase = ++receivedCount % RARE_CASE_PERIOD == 0;
     if (request instanceof Get && isRareCase) {
-      responder.reply(new Miss(new FillToken(0, loop.nanoTime()), null, true));
+      responder.reply(new Miss(new FillToken(0, loop.nanoTime()), null, true, keyCount));
     } else if (request instanceof Get || request instanceof ReadAvailability) {
       responder.reply(isRareCase ? Refusal.SHED : new Availability(sold, 0, 0));
     } else if (request instanceof BookSeat booking) {

@@ -36,7 +36,11 @@ public final class AvailabilityCache {
       return value;
     }
     metrics.increment(Metric.CACHE_MISSES);
-    return new Miss(new FillToken(incarnation, clock.nanoTime()), value, table.isFeedCurrent(key));
+    return new Miss(
+        new FillToken(incarnation, clock.nanoTime()),
+        value,
+        table.isFeedCurrent(key),
+        table.countRows());
   }
 
   /** Stores {@code fill}, unless its token is another process's or a more recent entry exists. */

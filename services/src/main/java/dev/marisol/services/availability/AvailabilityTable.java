@@ -94,14 +94,16 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
     putValue(key, Availability.of(entry));
   }
 
-  /** Stores {@code keys} as having no seat sold, which the caller must know to be true. */
-  public void preload(int[] keys, long[] remainingTtlNanos) {
+  /** Replaces all rows by those of {@code state}. The caller must know that no seat is sold. */
+  public void reset(WarmState state) {
+    rows.clear();
+    eviction.clear();
     SeatMap empty = SeatMap.createEmpty(settings.inventory().seats());
     long lifetimeNanos =
         Math.min(settings.cache().ttlNanos(), settings.cache().maxStalenessNanos());
-    for (int index = 0; index < keys.length; index++) {
-      int key = keys[index];
-      long ttlNanos = remainingTtlNanos[index];
+    for (int index = 0; index < state.keys().size(); index++) {
+      int key = state.keys().get(index);
+      long ttlNanos = state.remainingTtlNanos().get(index);
       long ageNanos = settings.cache().changeFeed() ? 0 : Math.max(0, lifetimeNanos - ttlNanos);
       putValue(
           key, new Availability(empty, ageNanos, Math.max(0, getFeed(key).getVersion()), ttlNanos));
@@ -111,11 +113,6 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
   /** Returns the number of rows, expired ones included. */
   public int countRows() {
     return rows.size();
-  }
-
-  public void clear() {
-    rows.clear();
-    eviction.clear();
   }
 
   private void addRow(int key, CacheRow row) {

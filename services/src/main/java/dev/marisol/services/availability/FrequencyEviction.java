@@ -57,7 +57,7 @@ public final class FrequencyEviction implements EvictionPolicy {
   public void clear() {
     window.clear();
     residents.clear();
-    popularity.clear();
+
     victimIndex = 0;
   }
 

@@ -4,19 +4,16 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.cache.BacklogSource;
 import dev.marisol.controls.cache.CacheEvent;
-import dev.marisol.controls.cache.Expiry;
 import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.cache.LookAsideCacheBuilder;
-import dev.marisol.controls.cache.PopularityEstimator;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.availability.CacheHandler;
+import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.ChangeFeeds;
-import dev.marisol.services.availability.LruEviction;
 import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.protocol.Availability;
@@ -33,11 +30,12 @@ import java.util.List;
 /** A booking node's {@link LookAsideCache}, configured by the control set. */
 final class AvailabilityReader implements RequestHandler {
   private final EventLoop loop;
-  private final AvailabilityTable fallback;
+  private final LocalCaches local;
   private final CacheHandler handler;
 
   AvailabilityReader(
       ChainSettings settings,
+      int nodeIndex,
       Environment environment,
       Downstream downstream,
       ChangeFeeds feeds,
@@ -46,20 +44,13 @@ final class AvailabilityReader implements RequestHandler {
     ControlSet controls = settings.controls();
     Topology topology = settings.topology();
     loop = environment.loop();
-    // The booking tier as a whole holds no more than the cache tier that it stands in for.
-    long maxFallbackEntries =
-        (long) settings.cache().maxEntries() * topology.cacheNodes() / topology.bookingNodes();
-    fallback =
-        new AvailabilityTable(
-            settings,
-            loop,
-            feeds,
-            new LruEviction((int) Math.min(Integer.MAX_VALUE, maxFallbackEntries)));
+    local = new LocalCaches(settings, nodeIndex, loop, feeds, metrics);
     List<BacklogSource> backlogs =
         downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
     LookAsideCacheBuilder<Integer, Availability> builder =
         LookAsideCache.builder(
-                new RemoteCacheStore(topology, downstream, loop), new ShardLoader(downstream))
+                new RemoteCacheStore(topology, downstream, local.getQuota(), loop),
+                new ShardLoader(downstream))
             .scheduler(loop)
             .random(environment.random())
             .listener(event -> metrics.increment(toMetric(event)))
@@ -72,18 +63,11 @@ final class AvailabilityReader implements RequestHandler {
             .backlog(key -> backlogs.get(Placement.getShard(key, topology)))
             .coalescing(controls.has(Control.COALESCING))
             .pacing(controls.has(Control.REFILL_PACING))
-            .expiry(chooseExpiry(controls))
-            .popularity(
-                controls.has(Control.PRIORITY)
-                    ? new PopularityEstimator(
-                        1 + settings.inventory().countKeys() / topology.bookingNodes())
-                    : null);
+            .expiry(new CacheLayout(settings).getExpiry());
     if (!controls.has(Control.REFILL_PACING) && !controls.has(Control.STALE_WHILE_REVALIDATE)) {
       builder.ttlJitter(0);
     }
-    if (controls.has(Control.FAILOVER)) {
-      builder.fallback(fallback);
-    }
+    local.addTo(builder);
     handler = new CacheHandler(builder.build(), loop);
   }
 
@@ -101,11 +85,8 @@ final class AvailabilityReader implements RequestHandler {
                     : reply));
   }
 
-  private static Expiry chooseExpiry(ControlSet controls) {
-    if (controls.has(Control.STALE_WHILE_REVALIDATE)) {
-      return Expiry.STALE_WHILE_REVALIDATE;
-    }
-    return controls.has(Control.DEFERRED_EXPIRY) ? Expiry.DEFERRED : Expiry.STRICT;
+  LocalCaches getLocalCaches() {
+    return local;
   }
 
   private static BacklogSource toBacklogSource(ShardClient shard) {

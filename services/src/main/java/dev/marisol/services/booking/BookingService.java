@@ -6,11 +6,14 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.FeedPoller;
+import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
-import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
@@ -18,7 +21,7 @@ import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
 
 /** The middle tier: reads availability through the cache, and passes bookings to their shard. */
-public final class BookingService implements Service {
+public final class BookingService implements Service, CacheHolder {
 
   private final Downstream downstream;
   private final FeedPoller poller;
@@ -39,8 +42,7 @@ public final class BookingService implements Service {
     this.poller =
         new FeedPoller(settings, nodeIndex, environment, downstream.getShardClients(), metrics);
     this.reader =
-        new AvailabilityReader(
-            settings, environment, downstream, poller.getFeeds(), controls.limit(), metrics);
+        new AvailabilityReader(settings, nodeIndex, environment, downstream, poller.getFeeds(), controls.limit(), metrics);
     this.soldOutTrains = new SoldOutTrains(this::callShard, metrics);
     this.riderHandler =
         controls
@@ -55,11 +57,18 @@ public final class BookingService implements Service {
   }
 
   @Override
+  public void resetCaches(WarmState state) {
+    reader.getLocalCaches().resetCaches(state);
+  }
+
+  @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof RiderRequest) {
       riderHandler.handle(request, context, responder);
     } else if (request instanceof PollRelay poll) {
       responder.reply(poller.answerPoll(poll));
+    } else if (request instanceof ReadPopularity) {
+      responder.reply(reader.getLocalCaches().reportPopularity());
     } else {
       responder.reply(Refusal.UNAVAILABLE);
     }

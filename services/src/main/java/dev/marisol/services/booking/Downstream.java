@@ -4,7 +4,6 @@ import dev.marisol.controls.routing.OutlierDetector;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
-import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
@@ -52,12 +51,6 @@ final class Downstream {
   /** Returns the shard of {@code key}, for calls that make one attempt. */
   Destination getShardOnce(int key) {
     return singleAttemptShards.get(Placement.getShard(key, topology));
-  }
-
-  /** Returns whether the shard of {@code key} has a healthy leader with no backlog. */
-  boolean isShardUnloaded(int key) {
-    Endpoint leader = shards.get(Placement.getShard(key, topology)).findLeader();
-    return leader != null && !leader.hasBacklog();
   }
 
   CacheClient getCache(int key) {

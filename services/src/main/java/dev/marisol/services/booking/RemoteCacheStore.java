@@ -13,6 +13,7 @@ import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.availability.NearCacheQuota;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
@@ -46,15 +47,18 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
 
   private final Topology topology;
   private final Downstream downstream;
+  private final NearCacheQuota quota;
   private final NanoClock clock;
   private final @Nullable ClockReading[] readings;
 
   /** By cache node and shard, whether the latest reply showed that the node lacks that feed. */
   private final BitSet staleFeeds = new BitSet();
 
-  RemoteCacheStore(Topology topology, Downstream downstream, NanoClock clock) {
+  RemoteCacheStore(
+      Topology topology, Downstream downstream, NearCacheQuota quota, NanoClock clock) {
     this.topology = topology;
     this.downstream = downstream;
+    this.quota = quota;
     this.clock = clock;
     this.readings = new ClockReading[topology.cacheNodes()];
   }
@@ -101,8 +105,9 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
   }
 
   private CacheLookup<Availability> recordMiss(int key, Miss miss) {
-    readings[Placement.getCacheNode(key, topology)] =
-        new ClockReading(miss.token(), clock.nanoTime());
+    int cacheIndex = Placement.getCacheNode(key, topology);
+    quota.recordEntryCount(cacheIndex, miss.entryCount());
+    readings[cacheIndex] = new ClockReading(miss.token(), clock.nanoTime());
     staleFeeds.set(getFeedIndex(key), !miss.feedCurrent());
     return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry());
   }

@@ -8,23 +8,28 @@ import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.AvailabilityCache;
 import dev.marisol.services.availability.AvailabilityTable;
+import dev.marisol.services.availability.CacheHolder;
+import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.EvictionPolicy;
 import dev.marisol.services.availability.FeedPoller;
 import dev.marisol.services.availability.FrequencyEviction;
 import dev.marisol.services.availability.LruEviction;
+import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Eviction;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
 
 /** A node of the look-aside availability cache. Lookups pass its stage; fills do not. */
-public final class CacheService implements Service {
+public final class CacheService implements Service, CacheHolder {
+  private final PopularityEstimator popularity;
   private final AvailabilityTable table;
   private final AvailabilityCache cache;
   private final FeedPoller poller;
@@ -39,7 +44,9 @@ public final class CacheService implements Service {
     poller = new FeedPoller(settings, nodeIndex, environment, metrics);
     int maxEntries = settings.cache().maxEntries();
     boolean countsReads = settings.cache().eviction() == Eviction.FREQUENCY;
-    PopularityEstimator popularity = new PopularityEstimator(countsReads ? maxEntries : 1);
+    popularity =
+        new PopularityEstimator(
+            countsReads ? new CacheLayout(settings).countTrackedKeys(Tier.CACHE) : 1);
     EvictionPolicy eviction =
         countsReads
             ? new FrequencyEviction(() -> maxEntries, popularity)
@@ -53,8 +60,10 @@ public final class CacheService implements Service {
             (request, context, responder) -> responder.reply(cache.get(((Get) request).key())));
   }
 
-  public AvailabilityTable getCache() {
-    return table;
+  @Override
+  public void resetCaches(WarmState state) {
+    state.restoreCounts(popularity);
+    table.reset(state);
   }
 
   @Override

@@ -118,7 +118,11 @@ public class Endpoint implements Caller, RpcClient.Listener {
       return availability.plusAge(roundTripNanos);
     }
     if (reply instanceof Miss miss && miss.expired() != null) {
-      return new Miss(miss.token(), miss.expired().plusAge(roundTripNanos), miss.feedCurrent());
+      return new Miss(
+          miss.token(),
+          miss.expired().plusAge(roundTripNanos),
+          miss.feedCurrent(),
+          miss.entryCount());
     }
     return reply;
   }

@@ -8,7 +8,11 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.availability.CacheHolder;
+import dev.marisol.services.availability.CacheLayout;
+import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.call.CallStacks;
+import dev.marisol.services.call.Destination;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
@@ -20,9 +24,10 @@ import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
+import org.jspecify.annotations.Nullable;
 
 /** The entry tier: gives a request its deadline and priority, and passes it to a booking node. */
-public final class GatewayService implements Service {
+public final class GatewayService implements Service, CacheHolder {
   /** The policies that differ between controls off and on. */
   public record Controls(
       CallStacks calls,
@@ -37,10 +42,16 @@ public final class GatewayService implements Service {
   private final Metrics metrics;
   private final BookingTierClient bookingTier;
   private final CapacityAdvertiser advertiser;
+  private final Destination filteredBookingTier;
+  private final @Nullable GatewayNearCache nearCache;
   private final RequestHandler riderHandler;
 
   public GatewayService(
-      ChainSettings settings, Environment environment, ServiceStage stage, Controls controls) {
+      ChainSettings settings,
+      int nodeIndex,
+      Environment environment,
+      ServiceStage stage,
+      Controls controls) {
 
     this.settings = settings;
     this.loop = environment.loop();
@@ -48,21 +59,31 @@ public final class GatewayService implements Service {
     this.metrics = controls.calls().getEndpoints().metrics();
     this.bookingTier = new BookingTierClient(settings.topology(), controls);
 
-    this.advertiser = new CapacityAdvertiser(settings.topology(), environment);
+    this.advertiser = new CapacityAdvertiser(settings, environment);
+    this.filteredBookingTier = controls.calls().wrapBookingTier(bookingTier);
+    this.nearCache =
+        new CacheLayout(settings).countGatewayEntries() == 0
+            ? null
+            : new GatewayNearCache(settings, nodeIndex, environment, filteredBookingTier, metrics);
     this.riderHandler =
         controls
             .calls()
-            .wrapHandler(
-                controls
-                    .pool()
-                    .wrap(
-                        new StagedHandler(
-                            stage, controls.calls().wrapBookingTier(bookingTier)::call)));
+            .wrapHandler(controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
   }
 
   @Override
   public void start() {
     bookingTier.start();
+    if (nearCache != null) {
+      nearCache.start();
+    }
+  }
+
+  @Override
+  public void resetCaches(WarmState state) {
+    if (nearCache != null) {
+      nearCache.resetCaches(state);
+    }
   }
 
   @Override
@@ -73,6 +94,14 @@ public final class GatewayService implements Service {
       advertiser.readCapacity(responder);
     } else {
       responder.reply(Refusal.UNAVAILABLE);
+    }
+  }
+
+  private void executeRequest(Message request, RequestContext context, Responder responder) {
+    if (nearCache != null && request instanceof RiderRequest.ReadAvailability) {
+      nearCache.handle(request, context, responder);
+    } else {
+      filteredBookingTier.call(request, context, responder);
     }
   }
 
@@ -92,7 +121,7 @@ public final class GatewayService implements Service {
         context,
         reply -> {
           Message checked = isTooOld(reply, startNanos) ? Refusal.STALE : reply;
-          advertiser.recordOutcome(!(checked instanceof Refusal));
+          advertiser.recordOutcome(request, !(checked instanceof Refusal));
           countReply(checked, startNanos);
           responder.reply(checked);
         });

@@ -16,8 +16,9 @@ public sealed interface CacheMessage extends Message {
    *
    * @param expired an entry past its TTL that is still within the staleness bound
    * @param feedCurrent whether the cache can keep a fill of this key fresh
+   * @param entryCount the entries that the cache holds, expired ones included
    */
-  record Miss(FillToken token, @Nullable Availability expired, boolean feedCurrent)
+  record Miss(FillToken token, @Nullable Availability expired, boolean feedCurrent, int entryCount)
       implements CacheMessage {}
 
   /**

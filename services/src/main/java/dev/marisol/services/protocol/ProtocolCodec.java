@@ -1,5 +1,6 @@
 package dev.marisol.services.protocol;
 
+import dev.marisol.controls.cache.KeyGroup;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.services.protocol.CacheMessage.Fill;
@@ -15,8 +16,10 @@ import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
 import dev.marisol.services.protocol.StatusMessage.Ping;
+import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
+import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
@@ -71,7 +74,8 @@ public final class ProtocolCodec implements MessageCodec {
             new Miss(
                 readToken(input),
                 input.readBoolean() ? readAvailability(input) : null,
-                input.readBoolean())),
+                input.readBoolean(),
+                input.readInt())),
     new Format<>(
         Fill.class,
         (message, output) ->
@@ -118,12 +122,12 @@ public final class ProtocolCodec implements MessageCodec {
     new Format<>(Changes.class, ProtocolCodec::writeChanges, ProtocolCodec::readChanges),
     new Format<>(
         PollRelay.class,
-        (message, output) -> writeByShard(message.versions(), output, output::writeLong),
-        input -> new PollRelay(readByShard(input, input::readLong))),
+        (message, output) -> writeList(message.versions(), output, output::writeLong),
+        input -> new PollRelay(readList(input, input::readLong))),
     new Format<>(
         RelayedChanges.class,
         (message, output) ->
-            writeByShard(
+            writeList(
                 message.shards(),
                 output,
                 relayed ->
@@ -132,7 +136,7 @@ public final class ProtocolCodec implements MessageCodec {
                         output.writeShort(relayed.shard()).writeLong(relayed.ageNanos()))),
         input ->
             new RelayedChanges(
-                readByShard(
+                readList(
                     input,
                     () ->
                         new ShardChanges(
@@ -174,6 +178,18 @@ public final class ProtocolCodec implements MessageCodec {
         (message, output) ->
             output.writeDouble(message.arrivalRate()).writeDouble(message.capacity()),
         input -> new LoadReport(input.readDouble(), input.readDouble())),
+    new Format<>(ReadPopularity.class, (message, output) -> {}, input -> new ReadPopularity()),
+    new Format<>(
+        PopularityReport.class,
+        (message, output) ->
+            writeList(
+                message.groups(),
+                output.writeInt(message.nearEntryCount()),
+                group -> output.writeDouble(group.keyCount()).writeDouble(group.readShare())),
+        input ->
+            new PopularityReport(
+                input.readInt(),
+                readList(input, () -> new KeyGroup(input.readDouble(), input.readDouble())))),
     new Format<>(ReadCapacity.class, (message, output) -> {}, input -> new ReadCapacity()),
     new Format<>(
         Capacity.class,
@@ -234,7 +250,7 @@ public final class ProtocolCodec implements MessageCodec {
     if (expired != null) {
       writeAvailability(expired, output);
     }
-    output.writeBoolean(miss.feedCurrent());
+    output.writeBoolean(miss.feedCurrent()).writeInt(miss.entryCount());
   }
 
   private static void writeChanges(Changes changes, ByteBuf output) {
@@ -258,12 +274,12 @@ public final class ProtocolCodec implements MessageCodec {
     return new Changes(fromVersion, sales);
   }
 
-  private static <T> void writeByShard(List<T> elements, ByteBuf output, Consumer<T> writer) {
+  private static <T> void writeList(List<T> elements, ByteBuf output, Consumer<T> writer) {
     output.writeShort(elements.size());
     elements.forEach(writer);
   }
 
-  private static <T> List<T> readByShard(ByteBuf input, Supplier<T> reader) {
+  private static <T> List<T> readList(ByteBuf input, Supplier<T> reader) {
     List<T> elements = new ArrayList<>();
     for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
       elements.add(reader.get());

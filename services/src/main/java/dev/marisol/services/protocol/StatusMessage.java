@@ -1,6 +1,8 @@
 package dev.marisol.services.protocol;
 
+import dev.marisol.controls.cache.KeyGroup;
 import dev.marisol.runtime.Message;
+import java.util.List;
 
 /** Health and capacity traffic, which is never queued or shed. */
 public sealed interface StatusMessage extends Message {
@@ -17,6 +19,14 @@ public sealed interface StatusMessage extends Message {
    * @param capacity requests per second that it measures it could serve, or 0 before any work
    */
   record LoadReport(double arrivalRate, double capacity) implements StatusMessage {}
+
+  /** Answered by a booking node, with {@link PopularityReport}. */
+  record ReadPopularity() implements StatusMessage {}
+
+  /**
+   * How a booking node's reads spread over its keys. It has no groups unless the node ranks them.
+   */
+  record PopularityReport(int nearEntryCount, List<KeyGroup> groups) implements StatusMessage {}
 
   /** Answered by a gateway, with {@link Capacity}. */
   record ReadCapacity() implements StatusMessage {}

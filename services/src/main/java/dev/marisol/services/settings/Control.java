@@ -12,6 +12,7 @@ public enum Control {
   REFILL_PACING,
   FAILOVER,
   DEFERRED_EXPIRY,
+  NEAR_CACHE,
   /**
    * The usual alternative to {@link #DEFERRED_EXPIRY}: part of {@code industry}, not of {@code on}.
    */

@@ -3,6 +3,7 @@ package dev.marisol.services.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.controls.cache.KeyGroup;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
@@ -17,8 +18,10 @@ import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
 import dev.marisol.services.protocol.StatusMessage.Ping;
+import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
+import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
@@ -48,8 +51,8 @@ class ProtocolCodecTest {
           AVAILABILITY,
           new ReadAvailability(1),
           new Get(2),
-          new Miss(TOKEN, null, true),
-          new Miss(TOKEN, AVAILABILITY, false),
+          new Miss(TOKEN, null, true, 0),
+          new Miss(TOKEN, AVAILABILITY, false, 9),
           new Fill(3, TOKEN, SOLD, 4, 5),
           Refusal.OUTCOME_UNKNOWN,
           new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT),
@@ -73,6 +76,8 @@ class ProtocolCodecTest {
           new Ping(),
           new ReadLoad(),
           new LoadReport(1.5, 2.5),
+          new ReadPopularity(),
+          new PopularityReport(1, List.of(new KeyGroup(2.5, 0.5))),
           new ReadCapacity(),
           new Capacity(11));
 

@@ -57,7 +57,7 @@ public final class ProcessCluster implements ClusterControl {
     settings = scenario.toChainSettings(controls);
     topology = scenario.topology();
     disks = new NodeDisks(directory);
-    preload = new CachePreload(scenario);
+    preload = new CachePreload(scenario, controls);
     requestRate = scenario.workload().rateProfile().getMaxRate();
     localNodeCount = listLocalNodes().size();
     // Restarts share the cores with the load, yet a tier of hundreds must be back within seconds.
@@ -166,9 +166,7 @@ public final class ProcessCluster implements ClusterControl {
 
   @Override
   public void preloadCache(int node, Runnable onLoaded) {
-    CachePreload.Entries entries = preload.getEntries(node);
-    sendCommand(
-        node, new NodeCommand.PreloadCache(entries.keys(), entries.remainingTtlNanos()), onLoaded);
+    sendCommand(node, new NodeCommand.PreloadCache(preload.getState(node)), onLoaded);
   }
 
   @Override

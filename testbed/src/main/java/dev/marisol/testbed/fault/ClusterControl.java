@@ -40,10 +40,10 @@ public interface ClusterControl {
   /** Makes a gateway accept or refuse shadow trains. */
   void setWarmUp(int node, boolean enabled, Runnable onApplied);
 
-  /** Empties a cache node. */
+  /** Empties a node's caches. */
   void flushCache(int node, Runnable onFlushed);
 
-  /** Fills a cache node with its seeded steady-state entries. */
+  /** Replaces the contents of a node's caches by its seeded steady state. */
   void preloadCache(int node, Runnable onLoaded);
 
   /** Copies a store replica's disk, for a later start with {@link DiskImage#SAVED}. */

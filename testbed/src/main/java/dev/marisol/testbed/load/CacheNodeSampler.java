@@ -1,13 +1,16 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.services.availability.WarmState;
 import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Samples the stationary state of a cache node under Poisson reads. Only eviction removes an entry,
@@ -16,28 +19,42 @@ import java.util.stream.IntStream;
 record CacheNodeSampler(
     KeyDistribution distribution, double readRate, Scenario.Cache cache, RandomGenerator random) {
   /** Returns the entries of the node that owns {@code ownKeys}, least recently read first. */
-  CachePreload.Entries sampleEntries(IntList ownKeys) {
-    double[] idleSeconds =
-        ownKeys.intStream().mapToDouble(key -> random.nextExponential() / getRate(key)).toArray();
+  WarmState sampleMostRecent(IntList ownKeys) {
+    double[] idleSeconds = ownKeys.intStream().mapToDouble(this::sampleIdleSeconds).toArray();
     int[] order = IntStream.range(0, idleSeconds.length).toArray();
     IntArrays.quickSort(
         order, (left, right) -> Double.compare(idleSeconds[left], idleSeconds[right]));
     int entryCount = Math.min(order.length, cache.maxEntries());
     double evictionSeconds =
         entryCount < order.length ? idleSeconds[order[entryCount]] : Double.POSITIVE_INFINITY;
-    CachePreload.Entries entries =
-        new CachePreload.Entries(new IntArrayList(), new LongArrayList());
+    IntList keys = new IntArrayList();
+    LongArrayList ttlNanos = new LongArrayList();
     for (int rank = entryCount - 1; rank >= 0; rank--) {
       int key = ownKeys.getInt(order[rank]);
-      double ttlSeconds =
-          sampleTtlAtLastRead(getRate(key), evictionSeconds) - idleSeconds[order[rank]];
-      entries.keys().add(key);
-      // How long ago an entry expired matters only within the staleness bound.
-      entries
-          .remainingTtlNanos()
-          .add(Math.max((long) (ttlSeconds * 1e9), -cache.maxStaleness().toNanos()));
+      keys.add(key);
+      ttlNanos.add(sampleTtlNanos(key, idleSeconds[order[rank]], evictionSeconds));
     }
-    return entries;
+    return new WarmState(keys, ttlNanos, List.of(), List.of());
+  }
+
+  /** Returns the entries of a node that evicts by {@code counts}. */
+  WarmState sampleMostFrequent(ReadCountSample counts) {
+    IntList keys = counts.keys().subList(0, Math.min(counts.keys().size(), cache.maxEntries()));
+    LongStream ttlNanos =
+        keys.intStream()
+            .mapToLong(
+                key -> sampleTtlNanos(key, sampleIdleSeconds(key), Double.POSITIVE_INFINITY));
+    return counts.toState(keys, LongArrayList.toList(ttlNanos));
+  }
+
+  private double sampleIdleSeconds(int key) {
+    return random.nextExponential() / getRate(key);
+  }
+
+  private long sampleTtlNanos(int key, double idleSeconds, double evictionSeconds) {
+    double ttlSeconds = sampleTtlAtLastRead(getRate(key), evictionSeconds) - idleSeconds;
+    // How long ago an entry expired matters only within the staleness bound.
+    return Math.max((long) (ttlSeconds * 1e9), -cache.maxStaleness().toNanos());
   }
 
   /**

@@ -1,46 +1,151 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.controls.routing.EndpointSelector;
+import dev.marisol.services.availability.CacheLayout;
+import dev.marisol.services.availability.NearCacheQuota;
+import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Control;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.Scenario;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
-/** A seeded sample of the cache tier's steady state at the scenario's initial rate. */
+/**
+ * A seeded sample of every node's entries and popularity counts in the steady state, at the
+ * scenario's initial rate. The cache tier's sample is the same for all control sets.
+ */
 public final class CachePreload {
+  private final ChainSettings settings;
   private final Topology topology;
-  private final List<Entries> entriesByCacheNode;
+  private final CacheLayout layout;
+  private final KeyDistribution distribution;
+  private final double readRate;
+  private final SplittableRandom random;
+  private final Map<Integer, WarmState> statesByNode = new HashMap<>();
+  private final Int2LongMap ttlNanosByKey = new Int2LongOpenHashMap();
 
-  /** The entries of one cache node, as parallel lists. An expired entry has a negative TTL. */
-  public record Entries(IntArrayList keys, LongArrayList remainingTtlNanos) {}
-
-  public CachePreload(Scenario scenario) {
+  public CachePreload(Scenario scenario, ControlSet controls) {
+    settings = scenario.toChainSettings(controls);
     topology = scenario.topology();
-    KeyDistribution distribution = scenario.createKeyDistribution();
-    double readRate =
+    layout = new CacheLayout(settings);
+    distribution = scenario.createKeyDistribution();
+    readRate =
         scenario.workload().rateProfile().getRate(0) * (1 - scenario.workload().bookingShare());
-    List<IntArrayList> keysByNode =
-        Stream.generate(IntArrayList::new).limit(topology.cacheNodes()).toList();
-    for (int key = 0; key < scenario.inventory().countKeys(); key++) {
-      if (readRate * distribution.getProbability(key) > 0) {
-        keysByNode.get(Placement.getCacheNode(key, topology)).add(key);
-      }
+    random = new SplittableRandom(LoadSeeds.getPreloadSeed(scenario));
+    sampleCacheTier(scenario.cache());
+    if (controls.has(Control.NEAR_CACHE)) {
+      statesByNode.values().forEach(this::indexEntries);
     }
-    CacheNodeSampler sampler =
-        new CacheNodeSampler(
-            distribution,
-            readRate,
-            scenario.cache(),
-            new SplittableRandom(LoadSeeds.getPreloadSeed(scenario)));
-    entriesByCacheNode = keysByNode.stream().map(sampler::sampleEntries).toList();
+    if (layout.countGatewayEntries() > 0) {
+      sampleGateways();
+    }
+    if (controls.has(Control.NEAR_CACHE) || controls.has(Control.PRIORITY)) {
+      sampleBookingTier(scenario.cache());
+    }
   }
 
-  /** Returns the entries of the cache node whose node index is {@code nodeIndex}. */
-  public Entries getEntries(int nodeIndex) {
-    return entriesByCacheNode.get(topology.getTierIndex(nodeIndex));
+  public WarmState getState(int nodeIndex) {
+    return statesByNode.getOrDefault(nodeIndex, WarmState.EMPTY);
+  }
+
+  private void sampleCacheTier(Scenario.Cache cache) {
+    CacheNodeSampler sampler = new CacheNodeSampler(distribution, readRate, cache, random);
+    int nodeIndex = topology.getFirstIndex(Tier.CACHE);
+    for (IntList keys :
+        partitionKeys(topology.cacheNodes(), key -> Placement.getCacheNode(key, topology))) {
+      statesByNode.put(
+          nodeIndex++,
+          switch (cache.eviction()) {
+            case LRU -> sampler.sampleMostRecent(keys);
+            case FREQUENCY ->
+                sampler.sampleMostFrequent(
+                    sampleCounts(Tier.CACHE, keys, distribution::getProbability));
+          });
+    }
+  }
+
+  private void sampleGateways() {
+    IntList keys = partitionKeys(1, key -> 0).get(0);
+    WarmState state =
+        copyMostRead(
+            sampleCounts(Tier.GATEWAY, keys, distribution::getProbability),
+            layout.countGatewayEntries());
+    for (int nodeIndex = 0; nodeIndex < topology.gateways(); nodeIndex++) {
+      statesByNode.put(nodeIndex, state);
+    }
+  }
+
+  private void sampleBookingTier(Scenario.Cache cache) {
+    // A key that the gateways hold arrives once per gateway and lifetime.
+    Set<Integer> gatewayKeys = new HashSet<>(getState(0).keys());
+    double refillShare =
+        topology.gateways() / (readRate * cache.getEntryLifetime().toNanos() / 1e9);
+    IntToDoubleFunction weight =
+        key ->
+            Math.min(distribution.getProbability(key), gatewayKeys.contains(key) ? refillShare : 1);
+    int groupSize = layout.hasKeyAffinity() ? 1 : EndpointSelector.MAX_CELL_SIZE;
+    List<IntArrayList> keysByGroup =
+        partitionKeys(
+            topology.bookingNodes(), key -> Placement.getBookingNode(key, topology) / groupSize);
+    for (int index = 0; index < topology.bookingNodes(); index++) {
+      int nodeIndex = topology.getFirstIndex(Tier.BOOKING) + index;
+      NearCacheQuota quota = new NearCacheQuota(settings, nodeIndex);
+      for (int cacheIndex = 0; cacheIndex < topology.cacheNodes(); cacheIndex++) {
+        quota.recordEntryCount(
+            cacheIndex, getState(topology.getFirstIndex(Tier.CACHE) + cacheIndex).keys().size());
+      }
+      statesByNode.put(
+          nodeIndex,
+          copyMostRead(
+              sampleCounts(Tier.BOOKING, keysByGroup.get(index / groupSize), weight),
+              quota.getMaxEntries()));
+    }
+  }
+
+  private void indexEntries(WarmState state) {
+    for (int index = 0; index < state.keys().size(); index++) {
+      ttlNanosByKey.put((int) state.keys().get(index), (long) state.remainingTtlNanos().get(index));
+    }
+  }
+
+  /** Returns a near cache of the most read of the indexed entries. */
+  private WarmState copyMostRead(ReadCountSample counts, int maxEntries) {
+    IntList keys =
+        IntArrayList.toList(
+            counts.keys().intStream().filter(ttlNanosByKey::containsKey).limit(maxEntries));
+    return counts.toState(
+        keys, LongArrayList.toList(keys.intStream().mapToLong(ttlNanosByKey::get)));
+  }
+
+  private ReadCountSample sampleCounts(Tier tier, IntList keys, IntToDoubleFunction weight) {
+    return ReadCountSample.of(keys, weight, layout.countTrackedKeys(tier), random);
+  }
+
+  /** Groups the keys that are ever read. */
+  private List<IntArrayList> partitionKeys(int groupCount, IntUnaryOperator getGroup) {
+    List<IntArrayList> groups = Stream.generate(IntArrayList::new).limit(groupCount).toList();
+    for (int key = 0; key < settings.inventory().countKeys(); key++) {
+      if (readRate * distribution.getProbability(key) > 0) {
+        groups.get(getGroup.applyAsInt(key)).add(key);
+      }
+    }
+    return groups;
   }
 }

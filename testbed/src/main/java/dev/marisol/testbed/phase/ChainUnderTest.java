@@ -98,9 +98,12 @@ public final class ChainUnderTest implements SystemUnderTest {
   private CompletableFuture<?> prepareMeasurement() {
     return nodes
         .commandNodes(listNodesWithOldDisk(), cluster::saveDisk)
-        .thenCompose(done -> nodes.commandTier(Tier.CACHE, cluster::flushCache))
         .thenCompose(done -> context.hosts().waitForHosts("preload"))
-        .thenCompose(done -> nodes.commandTier(Tier.CACHE, cluster::preloadCache))
+        .thenCompose(
+            done ->
+                nodes.commandNodes(
+                    IntStream.range(0, scenario.topology().getFirstIndex(Tier.STORE)),
+                    cluster::preloadCache))
         .thenCompose(done -> context.hosts().waitForHosts("start"));
   }
 

@@ -24,6 +24,7 @@ public final class ShippedScenarios {
           "store-slowdown-eviction",
           "surge-eviction",
           "cold-cache",
+          "cold-start",
           "leader-failover",
           "bookings-overload",
           "retry-storm",

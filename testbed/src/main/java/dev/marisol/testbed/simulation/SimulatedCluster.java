@@ -120,10 +120,7 @@ final class SimulatedCluster implements ClusterControl {
 
   @Override
   public void preloadCache(int node, Runnable onLoaded) {
-    CachePreload.Entries entries = preload.getEntries(node);
-    int[] keys = entries.keys().toIntArray();
-    long[] remainingTtlNanos = entries.remainingTtlNanos().toLongArray();
-    runCommand(node, running -> running.preloadCache(keys, remainingTtlNanos), onLoaded);
+    runCommand(node, running -> running.preloadCache(preload.getState(node)), onLoaded);
   }
 
   @Override

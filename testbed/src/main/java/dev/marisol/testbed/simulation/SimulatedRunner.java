@@ -60,7 +60,7 @@ public final class SimulatedRunner implements ChainRunner {
           new SimulatedCluster(
               world,
               scenario.toChainSettings(controls),
-              new CachePreload(scenario),
+              new CachePreload(scenario, controls),
               hooks,
               recorder::recordSample);
       cluster.startAllNodes();

@@ -3,35 +3,69 @@ package dev.marisol.testbed.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.scenario.KeyDistribution;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CachePreloadTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{}",
+        "cache: {max_entries: 2000}",
+        "cache: {max_entries: 2000, eviction: frequency}"
+      })
+  void nearCachesHoldAQuarterOfTheSameCacheTier(String yaml) {
+    Scenario scenario = ScenarioDocument.parse(yaml, "test").withAssignment("scale=0.1").resolve();
+    CachePreload on = new CachePreload(scenario, ControlSet.ON);
+    CachePreload off = new CachePreload(scenario, ControlSet.OFF);
+    List<Integer> cachedKeys = listKeys(on, scenario.topology(), Tier.CACHE);
+    List<Integer> nearKeys = listKeys(on, scenario.topology(), Tier.BOOKING);
+
+    assertThat(listKeys(off, scenario.topology(), Tier.CACHE)).isEqualTo(cachedKeys);
+    assertThat(listKeys(off, scenario.topology(), Tier.BOOKING)).isEmpty();
+    assertThat(nearKeys)
+        .hasSizeBetween(cachedKeys.size() / 4 - 8, cachedKeys.size() / 4)
+        .allMatch(Set.copyOf(cachedKeys)::contains);
+  }
+
+  private static List<Integer> listKeys(CachePreload preload, Topology topology, Tier tier) {
+    return IntStream.range(0, topology.countNodes(tier))
+        .boxed()
+        .flatMap(index -> preload.getState(topology.getFirstIndex(tier) + index).keys().stream())
+        .toList();
+  }
+
   @Test
   void defaultScenarioStartsAtTheSteadyHitRatioWithUniformLifetimes() {
     Scenario scenario = ScenarioDocument.parse("{}", "test").resolve();
     Topology topology = scenario.topology();
     KeyDistribution keys = scenario.createKeyDistribution();
-    CachePreload preload = new CachePreload(scenario);
+    CachePreload preload = new CachePreload(scenario, ControlSet.OFF);
     double hitRatio = 0;
     int entryCount = 0;
     LongSummaryStatistics lifetimes = new LongSummaryStatistics();
     for (int cacheNode = 0; cacheNode < topology.cacheNodes(); cacheNode++) {
-      CachePreload.Entries entries =
-          preload.getEntries(topology.getFirstIndex(Tier.CACHE) + cacheNode);
-      assertThat(entries.keys().intStream().map(key -> Placement.getCacheNode(key, topology)))
+      WarmState entries = preload.getState(topology.getFirstIndex(Tier.CACHE) + cacheNode);
+      assertThat(entries.keys().stream().map(key -> Placement.getCacheNode(key, topology)))
           .containsOnly(cacheNode);
       entryCount += entries.keys().size();
       for (int index = 0; index < entries.keys().size(); index++) {
-        long ttlNanos = entries.remainingTtlNanos().getLong(index);
+        long ttlNanos = entries.remainingTtlNanos().get(index);
         if (ttlNanos > 0) {
-          hitRatio += keys.getProbability(entries.keys().getInt(index));
+          hitRatio += keys.getProbability(entries.keys().get(index));
           lifetimes.accept(ttlNanos);
         }
       }

@@ -2,6 +2,7 @@ package dev.marisol.testbed.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run starts in the steady state, so the time of a fault does not change its result. */
 class SteadyStartTest {
@@ -21,6 +24,16 @@ class SteadyStartTest {
     String fault = "type: slowdown, target: store, factor: 5, duration: 5s";
 
     assertThat(countLostRequests(3, fault)).isCloseTo(countLostRequests(150, fault), within(10L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lru", "frequency"})
+  void coldCacheLosesAsMuchEarlyAsLate(String eviction) throws Exception {
+    String fault = "type: restart, target: cache, duration: 5s";
+    String cache = "cache={ttl: 1h, max_entries: 24000, eviction: " + eviction + "}";
+
+    assertThat(countLostRequests(3, fault, cache))
+        .isCloseTo(countLostRequests(150, fault, cache), withinPercentage(15));
   }
 
   private long countLostRequests(int faultSeconds, String fault, String... assignments)

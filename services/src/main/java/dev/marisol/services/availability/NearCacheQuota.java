@@ -1,0 +1,52 @@
+package dev.marisol.services.availability;
+
+import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Topology;
+import java.util.Arrays;
+
+/**
+ * The size of one booking node's near cache: a quarter of the entries that the cache nodes have
+ * reported for its hash range, less its part of the gateways' entries. It does not shrink when a
+ * cache node loses its entries, since that is when the near cache is needed.
+ */
+public final class NearCacheQuota {
+  private final Topology topology;
+  private final int bookingIndex;
+  private final double gatewayEntryCount;
+  private final int[] entryCounts;
+  private double rangeEntryCount;
+  private int minEntryCount;
+
+  public NearCacheQuota(ChainSettings settings, int nodeIndex) {
+    topology = settings.topology();
+    bookingIndex = topology.getTierIndex(nodeIndex);
+    gatewayEntryCount =
+        (double) new CacheLayout(settings).countGatewayEntries()
+            * topology.gateways()
+            / topology.bookingNodes();
+    entryCounts = new int[topology.cacheNodes()];
+  }
+
+  public void recordEntryCount(int cacheIndex, int entryCount) {
+    if (entryCount > entryCounts[cacheIndex]) {
+      double cachesPerRange = (double) topology.cacheNodes() / topology.bookingNodes();
+      double overlap =
+          Math.min(cacheIndex + 1, (bookingIndex + 1) * cachesPerRange)
+              - Math.max(cacheIndex, bookingIndex * cachesPerRange);
+      rangeEntryCount += Math.max(0, overlap) * (entryCount - entryCounts[cacheIndex]);
+      entryCounts[cacheIndex] = entryCount;
+    }
+  }
+
+  public int getMaxEntries() {
+    return Math.max(
+        minEntryCount, (int) (CacheLayout.NEAR_SHARE * rangeEntryCount - gatewayEntryCount));
+  }
+
+  /** Forgets the reports, and allows {@code entryCount} until new ones allow more. */
+  public void reset(int entryCount) {
+    Arrays.fill(entryCounts, 0);
+    rangeEntryCount = 0;
+    minEntryCount = entryCount;
+  }
+}

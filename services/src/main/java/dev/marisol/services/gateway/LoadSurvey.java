@@ -1,0 +1,129 @@
+package dev.marisol.services.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.runtime.rpc.RpcClient;
+import dev.marisol.services.protocol.StatusMessage.LoadReport;
+import dev.marisol.services.protocol.StatusMessage.PopularityReport;
+import dev.marisol.services.protocol.StatusMessage.ReadLoad;
+import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One round of load reports from all nodes, and of popularity reports from some booking nodes. */
+final class LoadSurvey {
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Keys are hashed to booking nodes, so a few of them stand for all. */
+  private static final int MAX_SAMPLED_BOOKING_NODES = 16;
+
+  private final Topology topology;
+  private final Consumer<LoadSurvey> onDone;
+  private final LoadReport[] loads;
+  private final Map<Integer, PopularityReport> popularityByNode = new TreeMap<>();
+  private int openCount;
+
+  LoadSurvey(Topology topology, Consumer<LoadSurvey> onDone) {
+    this.topology = topology;
+    this.onDone = onDone;
+    this.loads = new LoadReport[topology.countNodes()];
+    Arrays.fill(loads, new LoadReport(0, 0));
+  }
+
+  /** Asks {@code clients}, which are indexed by node. */
+  void start(RpcClient[] clients) {
+    for (int nodeIndex = 0; nodeIndex < clients.length; nodeIndex++) {
+      askNode(clients, nodeIndex, new ReadLoad());
+    }
+    listNodes(Tier.BOOKING)
+        .limit(MAX_SAMPLED_BOOKING_NODES)
+        .forEach(nodeIndex -> askNode(clients, nodeIndex, new ReadPopularity()));
+  }
+
+  double getRequestRate() {
+    return sumTier(Tier.GATEWAY).arrivalRate();
+  }
+
+  /** Returns that of the busiest tier or shard. It exceeds 1 if more arrives than can be served. */
+  double getUtilization() {
+    // Only a shard's leader serves, so each replica counts alone.
+    return Stream.concat(
+            Stream.of(Tier.GATEWAY, Tier.BOOKING, Tier.CACHE).map(this::sumTier),
+            listNodes(Tier.STORE).mapToObj(nodeIndex -> loads[nodeIndex]))
+        .filter(load -> load.capacity() > 0)
+        .mapToDouble(load -> load.arrivalRate() / load.capacity())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the queries per second of all shards together, or 0 if no replica is serving. */
+  double getStoreCapacity() {
+    return topology.storeShards()
+        * listNodes(Tier.STORE)
+            .mapToObj(nodeIndex -> loads[nodeIndex])
+            .filter(load -> load.arrivalRate() > 0)
+            .mapToDouble(LoadReport::capacity)
+            .average()
+            .orElse(0);
+  }
+
+  List<RefillBound.RatedReport> listPopularityReports() {
+    return popularityByNode.entrySet().stream()
+        .map(
+            entry ->
+                new RefillBound.RatedReport(entry.getValue(), loads[entry.getKey()].arrivalRate()))
+        .toList();
+  }
+
+  private LoadReport sumTier(Tier tier) {
+    return new LoadReport(
+        listNodes(tier).mapToDouble(nodeIndex -> loads[nodeIndex].arrivalRate()).sum(),
+        listNodes(tier).mapToDouble(nodeIndex -> loads[nodeIndex].capacity()).sum());
+  }
+
+  private IntStream listNodes(Tier tier) {
+    return IntStream.range(
+        topology.getFirstIndex(tier), topology.getFirstIndex(tier) + topology.countNodes(tier));
+  }
+
+  private void askNode(RpcClient[] clients, int nodeIndex, Message request) {
+    openCount++;
+    clients[nodeIndex].call(
+        request,
+        RequestContext.DEFAULT,
+        TIMEOUT_NANOS,
+        new ReplyHandler() {
+          @Override
+          public void onReply(Message reply) {
+            if (reply instanceof LoadReport load) {
+              loads[nodeIndex] = load;
+            } else if (reply instanceof PopularityReport report && !report.groups().isEmpty()) {
+              popularityByNode.put(nodeIndex, report);
+            }
+            endCall();
+          }
+
+          @Override
+          public void onFailure(CallFailure failure) {
+            endCall();
+          }
+        });
+  }
+
+  private void endCall() {
+    if (--openCount == 0) {
+      onDone.accept(this);
+    }
+  }
+}

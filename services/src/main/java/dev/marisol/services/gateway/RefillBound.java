@@ -1,0 +1,75 @@
+package dev.marisol.services.gateway;
+
+import dev.marisol.controls.cache.Expiry;
+import dev.marisol.controls.cache.KeyGroup;
+import dev.marisol.controls.cache.RefillModel;
+import dev.marisol.services.availability.CacheLayout;
+import dev.marisol.services.protocol.StatusMessage.PopularityReport;
+import dev.marisol.services.settings.ChainSettings;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lowers a capacity until 80% of it recovers from an empty cache, as the recovery promise says. */
+record RefillBound(ChainSettings settings) {
+  private static final double PROMISED_LOAD_SHARE = 0.8;
+
+  /** The promise is 90% in every second, which needs a margin for random arrivals. */
+  private static final double ANSWERED_SHARE = 0.905;
+
+  /** Even when the near caches are lost too, recovery takes no longer than this or the window. */
+  private static final double COLD_START_SECONDS = 60;
+
+  /**
+   * Returns {@code capacity} or less.
+   *
+   * @param reports from a sample of the booking nodes
+   */
+  double limitCapacity(
+      double capacity, double storeCapacity, double bookingShare, List<RatedReport> reports) {
+    double totalRate = reports.stream().mapToDouble(RatedReport::requestRate).sum();
+    if (totalRate == 0 || storeCapacity == 0) {
+      return capacity;
+    }
+    double nodesPerReport = (double) settings.topology().bookingNodes() / reports.size();
+    List<KeyGroup> groups = new ArrayList<>();
+    double nearEntryCount = 0;
+    for (RatedReport rated : reports) {
+      nearEntryCount += nodesPerReport * rated.report().nearEntryCount();
+      for (KeyGroup group : rated.report().groups()) {
+        groups.add(
+            new KeyGroup(
+                nodesPerReport * group.keyCount(),
+                group.readShare() * rated.requestRate() / totalRate));
+      }
+    }
+    RefillModel model =
+        new RefillModel(
+            groups,
+            storeCapacity,
+            bookingShare,
+            (double) new CacheLayout(settings).getTierCapacity(),
+            getLifetimeSeconds());
+    double windowSeconds = settings.cache().recoveryWindowNanos() / 1e9;
+    double rate = PROMISED_LOAD_SHARE * capacity;
+    rate =
+        model.findMaxRate(
+            new RefillModel.Goal(ANSWERED_SHARE, windowSeconds, nearEntryCount), rate);
+    rate =
+        model.findMaxRate(
+            new RefillModel.Goal(ANSWERED_SHARE, Math.max(windowSeconds, COLD_START_SECONDS), 0),
+            rate);
+    return rate / PROMISED_LOAD_SHARE;
+  }
+
+  private double getLifetimeSeconds() {
+    ChainSettings.Cache cache = settings.cache();
+    double freshSeconds =
+        cache.changeFeed() ? Double.POSITIVE_INFINITY : cache.maxStalenessNanos() / 1e9;
+    return new CacheLayout(settings).getExpiry() == Expiry.STRICT
+        ? Math.min(freshSeconds, cache.ttlNanos() / 1e9)
+        : freshSeconds;
+  }
+
+  /** The report of one booking node, and its requests per second. */
+  record RatedReport(PopularityReport report, double requestRate) {}
+}
