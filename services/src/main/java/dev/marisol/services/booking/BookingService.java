@@ -11,8 +11,8 @@ import dev.marisol.services.availability.FeedPoller;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
-import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.Metrics;
@@ -42,7 +42,14 @@ public final class BookingService implements Service, CacheHolder {
     this.poller =
         new FeedPoller(settings, nodeIndex, environment, downstream.getShardClients(), metrics);
     this.reader =
-        new AvailabilityReader(settings, nodeIndex, environment, downstream, poller.getFeeds(), controls.limit(), metrics);
+        new AvailabilityReader(
+            settings,
+            nodeIndex,
+            environment,
+            downstream,
+            poller.getFeeds(),
+            controls.limit(),
+            metrics);
     this.soldOutTrains = new SoldOutTrains(this::callShard, metrics);
     this.riderHandler =
         controls
