@@ -14,7 +14,7 @@ Figures are from a 32-vCPU virtual machine with JDK 25, one run each. The host's
 
 Netty's handler keeps a stream object with property maps, two flow-control states, a queued write, and a buffer and a
 promise for each frame. `Http2Session` keeps one small object per stream and appends frames to the connection's batch.
-It does not schedule by priority, and does not check `Content-Length` against the body, which only a proxy needs.
+It does not schedule by priority.
 
 ## What each change gained
 
@@ -31,7 +31,19 @@ long as the list was never empty. These changes were measured together; the prof
 `Request-Sent-Ms` adds an entry to the HPACK table every millisecond. With the default 4,096 bytes, lookups in the
 encoder's table were 9% of a generator's samples, so the client limits its table to 512 bytes.
 
-## What remains
+## The session against Netty's handler
 
-At 450,000/s a generator spends 17% of its time computing the arrivals of all generators, and a gateway about a quarter
-in the kernel, an eighth in Netty's reader and HPACK, and a tenth on JSON and the path's regular expression.
+The figures above did not isolate the session. Commit 879d868 serves h2c with `Http2ConnectionHandler`, flushed once in
+each iteration, and the next commit has the same gateway with the session. One gateway of
+`marisol up --scale 10 --controls off` served cached reads to `h2load -c4 -m600`. Three alternating runs on a quiet
+32-core machine:
+
+| | gateway CPU per request | requests/s |
+|---|--:|--:|
+| Netty's handler | 9.75, 8.77 and 9.90 µs | 88,000 to 95,000 |
+| The session | 5.47, 5.91 and 6.06 µs | 118,000 to 127,000 |
+
+The session saves 39% of a gateway's CPU, so it stays. Its price was conformance: h2spec 2.6 in strict mode passed 131 of
+147 cases. Fifteen concerned stream states, trailers, required pseudo-headers and `Content-Length`. The last expects no
+HTTP/1.1 error after an invalid preface, so a first line that names no HTTP version now gets none. All 147 pass, and
+`Http2ServerSessionTest` covers each kind.

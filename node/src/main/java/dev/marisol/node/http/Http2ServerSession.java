@@ -21,11 +21,10 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +36,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
 
   private static final long STALL_NANOS = MILLISECONDS.toNanos(500);
   private static final int MIN_STALLED_BYTES = 64 << 10;
+  private static final int MAX_CONSECUTIVE_REFUSALS = 1000;
   private static final long UNDECLARED_LENGTH = -1;
 
   private static final Http2Headers CONTINUE_HEADERS =
@@ -50,11 +50,12 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private final Map<Integer, PartialRequest> partialRequests = new LinkedHashMap<>();
 
   /** Streams that this end answered or reset early. Their remaining input is not an error. */
-  private final Set<Integer> discardedStreamIds = new LinkedHashSet<>();
+  private final IntLinkedOpenHashSet discardedStreamIds = new IntLinkedOpenHashSet(0);
 
   private long partialRequestBytes;
   private long stalledAtMessageCount = -1;
   private long stalledSinceNanos;
+  private int refusedStreamCount;
   private long lastRequestNanos;
   private @Nullable Timer timer;
 
@@ -161,8 +162,12 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       discardInput(streamId);
       streams.close(streamId);
       writer.writeReset(streamId, Http2Error.REFUSED_STREAM);
+      if (++refusedStreamCount > MAX_CONSECUTIVE_REFUSALS) {
+        closeConnection(Http2Error.ENHANCE_YOUR_CALM);
+      }
       return;
     }
+    refusedStreamCount = 0;
     CharSequence method = headers.method();
     CharSequence path = headers.path();
     if (method == null || path == null || headers.scheme() == null) {
@@ -311,7 +316,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
 
   private void discardInput(int streamId) {
     if (discardedStreamIds.add(streamId) && discardedStreamIds.size() > MAX_DISCARDED_STREAMS) {
-      discardedStreamIds.remove(discardedStreamIds.iterator().next());
+      discardedStreamIds.removeFirstInt();
     }
   }
 

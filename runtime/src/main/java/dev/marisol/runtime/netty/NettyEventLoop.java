@@ -1,6 +1,5 @@
 package dev.marisol.runtime.netty;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.Timer;
@@ -21,18 +20,23 @@ import org.jspecify.annotations.Nullable;
  * request handler ends the loop and reaches the thread's uncaught exception handler.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-  /** A pause while the loop is blocked shows as lag only past the end of the wait. */
-  private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(250);
+  /** Long, since a thousand idle processes pay for each wake-up. */
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(60);
 
   /** Tasks that submit tasks may not keep the loop from its sockets. */
   private static final int MAX_NESTED_TASKS = 1024;
+
+  /** Keeps an iteration short when hundreds of connections have a backlog. */
+  private static final int REQUEST_BYTES_PER_POLL = 256 << 10;
 
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private final PollSchedule pollSchedule;
   private final TrafficMeter traffic;
-  private final ReceiveBufferAllocator receiveBuffers =
-      new ReceiveBufferAllocator(this::recordPartialRead);
+  private final ReceiveBufferAllocator requestBuffers =
+      new ReceiveBufferAllocator(REQUEST_BYTES_PER_POLL, this::recordPartialRead);
+  private final ReceiveBufferAllocator replyBuffers =
+      new ReceiveBufferAllocator(Long.MAX_VALUE, this::recordPartialRead);
   private final SendBufferPool sendBuffers = new SendBufferPool();
   private final TimerQueue timers = new TimerQueue();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -132,8 +136,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return ioLoop;
   }
 
-  ReceiveBufferAllocator getReceiveBuffers() {
-    return receiveBuffers;
+  ReceiveBufferAllocator getRequestBuffers() {
+    return requestBuffers;
+  }
+
+  ReceiveBufferAllocator getReplyBuffers() {
+    return replyBuffers;
   }
 
   SendBufferPool getSendBuffers() {
@@ -164,7 +172,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       while (!ioLoop.isTerminated()) {
         ioLoop.runNow();
       }
-      receiveBuffers.releaseBuffer();
+      requestBuffers.releaseBuffer();
+      replyBuffers.releaseBuffer();
       sendBuffers.freeBuffers();
     }
   }
@@ -187,6 +196,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     waiting = true;
     carriedLagNanos = hasUnreadInput ? lagNanos : 0;
     hasUnreadInput = false;
+    requestBuffers.startPoll();
     while (!tasksAfterPoll.isEmpty()) {
       tasks.add(tasksAfterPoll.remove());
     }

@@ -2,6 +2,7 @@ package dev.marisol.runtime.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 
 /**
@@ -12,12 +13,22 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
   /** A connection gets one read in a poll, so this bounds its share of an iteration. */
   private static final int CAPACITY = 64 << 10;
 
-  private final Runnable onFullRead;
-  private ByteBuf buffer = allocateBuffer();
+  private static final int MIN_READ_BYTES = 2048;
 
-  /** {@code onFullRead} runs after a read that may have left input in the socket. */
-  ReceiveBufferAllocator(Runnable onFullRead) {
+  private final long bytesPerPoll;
+  private final Runnable onFullRead;
+  private long readByteCount;
+  private ByteBuf buffer = Unpooled.directBuffer(CAPACITY);
+
+  /**
+   * Creates an allocator.
+   *
+   * @param bytesPerPoll past this total, each further connection gets only a small read
+   * @param onFullRead runs after a read that may have left input in the socket
+   */
+  ReceiveBufferAllocator(long bytesPerPoll, Runnable onFullRead) {
     super(1);
+    this.bytesPerPoll = bytesPerPoll;
     this.onFullRead = onFullRead;
   }
 
@@ -27,12 +38,13 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
     return new MaxMessageHandle() {
       @Override
       public ByteBuf allocate(ByteBufAllocator pool) {
-        return lendBuffer();
+        return lendBuffer(pool);
       }
 
       @Override
       public void lastBytesRead(int byteCount) {
         super.lastBytesRead(byteCount);
+        readByteCount += Math.max(0, byteCount);
         if (byteCount == attemptedBytesRead()) {
           onFullRead.run();
         }
@@ -45,20 +57,21 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
     };
   }
 
+  void startPoll() {
+    readByteCount = 0;
+  }
+
   void releaseBuffer() {
     buffer.release();
   }
 
-  private static ByteBuf allocateBuffer() {
-    return ByteBufAllocator.DEFAULT.directBuffer(CAPACITY);
-  }
-
-  private ByteBuf lendBuffer() {
+  private ByteBuf lendBuffer(ByteBufAllocator pool) {
     // A decoder that has read part of a message keeps the buffer.
     if (buffer.refCnt() > 1) {
       buffer.release();
-      buffer = allocateBuffer();
+      buffer = pool.directBuffer(CAPACITY);
     }
-    return buffer.clear().retain();
+    int start = readByteCount < bytesPerPoll ? 0 : buffer.capacity() - MIN_READ_BYTES;
+    return buffer.setIndex(start, start).retain();
   }
 }

@@ -1,7 +1,7 @@
 package dev.marisol.runtime.netty;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -18,7 +18,7 @@ final class SendBufferPool {
 
   ByteBuf acquireBuffer() {
     if (buffers.isEmpty()) {
-      return ByteBufAllocator.DEFAULT.directBuffer(INITIAL_CAPACITY);
+      return Unpooled.directBuffer(INITIAL_CAPACITY);
     }
     ByteBuf buffer = buffers.pop();
     pooledBytes -= buffer.capacity();

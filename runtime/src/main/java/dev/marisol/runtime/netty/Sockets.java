@@ -65,7 +65,7 @@ public final class Sockets {
                 new ServerChannelRecvByteBufAllocator()
                     .respectMaybeMoreData(false)
                     .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
-            .childOption(ChannelOption.RECVBUF_ALLOCATOR, loop.getReceiveBuffers())
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, loop.getRequestBuffers())
             .childHandler(
                 new Initializer(
                     channel -> {
@@ -107,7 +107,7 @@ public final class Sockets {
             .group(loop.getIoLoop())
             .channelFactory(factory)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, loop.getReceiveBuffers())
+            .option(ChannelOption.RECVBUF_ALLOCATOR, loop.getReplyBuffers())
             .handler(new Initializer(initializer))
             .connect(address);
     Channel channel = connect.channel();

@@ -106,7 +106,8 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     }
     if (output.isReadable()) {
       // A copy, since the pooled buffer may be far larger than the unsent part.
-      lastQueuedWrite = channel.pipeline().context(this).writeAndFlush(output.copy());
+      ByteBuf unsent = channel.alloc().directBuffer(output.readableBytes()).writeBytes(output);
+      lastQueuedWrite = channel.pipeline().context(this).writeAndFlush(unsent);
     }
     releaseBuffer();
   }

@@ -1,0 +1,47 @@
+# Many, idle and stalled connections
+
+**Problem.** The testbed's riders used only h2c, with one connection per generator and gateway. Ordinary clients broke a
+gateway in three ways that no run could show. Figures are from virtual machines with 8 or 32 EPYC cores and JDK 25, one
+run each.
+
+## Reconnections after a pause
+
+An HTTP/1.1 client closes its connection at a timeout, so during a pause every request opens a new one. A gateway
+accepted 502 connections/s: Netty's epoll transport stops after one `accept` unless its allocator is told that a short
+read proves nothing, and the loop polled 500 times a second. At 2,000 requests/s the accept queue never drained after a
+3 s pause, and goodput stayed at 0 with controls on.
+
+| change | gain |
+|---|---|
+| Up to 64 accepts in a poll, and another poll at once | `wrk -c200 -H 'Connection: close'`: 502 to 14,000 and 16,100 requests/s |
+| A request's age comes from `TCP_INFO` after a stall and on a new connection | Not measured alone. Before, every request read in the first iteration after a pause was taken to be as old as the pause, so fresh ones were refused as expired, and late. Time in the accept queue was not counted at all |
+| Input that waited over 50 ms on a connection that its client has closed is dropped unparsed | Not measured alone. The accept queue holds up to 4,096 such requests |
+
+Together, the same open-loop client is back at full goodput in the first 2 s after the pause, at 2,000 requests/s on one
+gateway. At 8,000 it gets 4,900 refusals in the next 8 s.
+
+The first runs with `rider.protocol: http1` were invalid, and the fault was the generator's. An attempt costs it 35 µs
+instead of 12, and 70 with a new connection. Once it lags it finds no idle connection and opens more. With one generator
+per 5,000 requests/s instead of 25,000, and short-lived connections during the warm-up, its worst lag fell from 427 ms at
+18,000 requests/s to 34 ms at 15,000.
+
+What remains: the kernel drops a SYN while the accept queue is full, and the client repeats it after 1 s. With 3,750
+uncooperative requests/s per gateway, 27 attempts sent just after the resume timed out, most likely for that reason.
+Cooperative riders avoid a silent gateway, and never fill its queue.
+
+## Clients that do not read
+
+Each limit was per connection, and 200 connections times 65,536 blocked streams exceeded the heap.
+
+| option | outcome |
+|---|---|
+| Smaller limits per connection | Not built. A generator needs the large ones, and 8,192 connections multiply any limit |
+| One budget of 64 MiB, enforced by closing the connections that hold most | Chosen. The gateway survives, but each round of 200 such clients still left 300 MiB of garbage in the old generation |
+| Also refusing new streams while flow control admits no response | Chosen. Those requests then cost the chain nothing |
+
+Output buffers now belong to the loop and not to a connection, which could keep 256 KiB while idle.
+
+## Idle connections
+
+At the connection limit the newest connection was closed, so 10,000 idle ones locked riders out. Now the one that has
+been longest without an executing request is closed. A stalled connection counts as idle.
