@@ -1,6 +1,8 @@
 # yaml-language-server: $schema=scenario.schema.json
 description: The chain has been collapsed for 20 s. Each variant is something that an operator tries.
-recovery_window: 40s
+# Every variant runs equally long, so that their losses compare.
+duration: 160s
+recovery_window: 20s
 faults:
   - {at: 20s, type: slowdown, target: store, factor: 5, duration: 5s}
 expect: {controls_off: collapsed}
@@ -19,18 +21,20 @@ variants:
   - name: throttle and release at once
     controls: "off"
     set:
-      actions: [{at: 45s, type: throttle, admit: 0.02, duration: 20s}]
+      actions: [{at: 45s, type: throttle, admit: 0, duration: 20s}]
   - name: throttle and release in steps
     controls: "off"
     set:
       expect.controls_off: recovered
       # A refused rider resends three times, so admitting 20% of attempts serves 59% of requests.
       actions:
-        - {at: 45s, type: throttle, admit: 0.02, duration: 15s}
-        - {at: 60s, type: throttle, admit: 0.05, duration: 10s}
-        - {at: 70s, type: throttle, admit: 0.1, duration: 10s}
-        - {at: 80s, type: throttle, admit: 0.2, duration: 10s}
-        - {at: 90s, type: throttle, admit: 0.35, duration: 10s}
+        - {at: 45s, type: throttle, admit: 0, duration: 20s}
+        - {at: 65s, type: throttle, admit: 0.02, duration: 10s}
+        - {at: 75s, type: throttle, admit: 0.04, duration: 10s}
+        - {at: 85s, type: throttle, admit: 0.07, duration: 10s}
+        - {at: 95s, type: throttle, admit: 0.12, duration: 10s}
+        - {at: 105s, type: throttle, admit: 0.2, duration: 10s}
+        - {at: 115s, type: throttle, admit: 0.35, duration: 10s}
   - name: switch the controls on
     controls: "off"
     set:

@@ -11,8 +11,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +42,7 @@ class UpCommandIT {
       String booking = waitForReply("PUT", "{\"rider\":42,\"seat\":12}");
       assertThat(booking).contains("\"seat\":12");
       assertRefusesBadRequests();
+      assertSwitchesControlsWithoutRestart(booking);
       assertReplacesLeaderWithEmptyDisk();
       assertRepairsShardWithKilledReplica();
 
@@ -70,6 +71,17 @@ class UpCommandIT {
     assertThat(sendRequest("POST", control, status).statusCode()).isEqualTo(200);
     assertThat(sendRequest("POST", control.resolve("guess"), status).statusCode()).isEqualTo(404);
     assertThat(sendRequest("GET", control.resolve("/"), "").body()).contains("<html");
+  }
+
+  private void assertSwitchesControlsWithoutRestart(String booking) throws Exception {
+    List<ClusterFile.Node> before = readClusterFile().nodes();
+    assertThat(runCommand(2, "controls", "rescue")).contains("switch to 'on'");
+    for (String controls : List.of("off", "industry", "on")) {
+      runCommand(0, "controls", controls);
+      assertThat(runCommand(0, "status")).contains("controls: " + controls);
+      assertThat(waitForReply("GET", "")).isEqualTo(booking);
+    }
+    assertThat(readClusterFile().nodes()).isEqualTo(before);
   }
 
   private void assertReplacesLeaderWithEmptyDisk() throws Exception {
