@@ -1,6 +1,7 @@
 name: redis-restart
 description: Redis is down for 5 s and returns empty.
-duration: 50s
+duration: 40s
+recovery_window: 12s
 service:
   url: http://127.0.0.1:8080
   warm_up: 15s

@@ -1,6 +1,7 @@
 name: surge
 description: Three times the load for 8 s.
-duration: 50s
+duration: 40s
+recovery_window: 12s
 service:
   url: http://127.0.0.1:8080
   warm_up: 15s

@@ -1,6 +1,7 @@
 name: table-lock
 description: Every query waits 5 s for a table lock.
-duration: 50s
+duration: 40s
+recovery_window: 12s
 service:
   url: http://127.0.0.1:8080
   warm_up: 15s

@@ -21,6 +21,10 @@ final class GatePermit implements Permit {
   final CompletableFuture<Permit> decision = new CompletableFuture<>();
   State state = State.WAITING;
   @Nullable Timer expiryTimer;
+  long startNanos;
+
+  /** The number of workers in use once it had started. */
+  int startConcurrency;
 
   /** While above 0, the request is inside another gate and holds no worker of this one. */
   int suspensionCount;

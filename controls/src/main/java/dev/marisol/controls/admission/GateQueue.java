@@ -89,7 +89,7 @@ final class GateQueue {
           partitions.addWorkers(permit.partition, permit.suspensionCount == 0 ? -1 : 0);
           if (isMeasured) {
             permit.controllerPermit.close();
-            sampler.recordCompletion(permit.partition, scheduler.nanoTime());
+            sampler.recordCompletion(permit, scheduler.nanoTime());
           } else {
             permit.controllerPermit.discard();
           }
@@ -153,6 +153,8 @@ final class GateQueue {
     permit.state = State.RUNNING;
     permit.controllerPermit.start();
     partitions.addWorkers(permit.partition, 1);
+    permit.startNanos = scheduler.nanoTime();
+    permit.startConcurrency = partitions.getWorkerCount();
     admittedCount++;
   }
 

@@ -1,11 +1,12 @@
 package dev.marisol.controls.admission;
 
 /**
- * Tells a gate that filled because its throughput fell from one that filled because demand rose.
- * Not thread-safe.
+ * Recognizes a gate that filled because contention lowered its throughput, and not because demand
+ * rose or the service became slower at any concurrency. Not thread-safe.
  */
 final class ThroughputDropDetector {
   private static final int HISTORY_COMPLETIONS = 256;
+  private static final double LOW_CONCURRENCY_SHARE = 0.75;
   private static final double MAX_GAIN = StrictMath.log(0.8);
 
   private ThroughputSample recent = ThroughputSample.EMPTY;
@@ -13,7 +14,13 @@ final class ThroughputDropDetector {
   private ThroughputSample sinceSaturation = ThroughputSample.EMPTY;
   private long lastCompletionNanos;
 
-  void recordCompletion(long nowNanos) {
+  /** The longest service time since saturation of a request that started well below the limit. */
+  private long maxLowConcurrencyNanos;
+
+  void recordCompletion(GatePermit permit, int limit, long nowNanos) {
+    if (permit.startConcurrency <= LOW_CONCURRENCY_SHARE * limit) {
+      maxLowConcurrencyNanos = Math.max(maxLowConcurrencyNanos, nowNanos - permit.startNanos);
+    }
     long intervalNanos = recent.completionCount() == 0 ? 0 : nowNanos - lastCompletionNanos;
     ThroughputSample completion = new ThroughputSample(1, (double) intervalNanos);
     recent = recent.addSample(completion).limitCount(HISTORY_COMPLETIONS);
@@ -23,11 +30,15 @@ final class ThroughputDropDetector {
 
   void recordSaturation() {
     beforeSaturation = recent;
+    maxLowConcurrencyNanos = 0;
     sinceSaturation = ThroughputSample.EMPTY;
   }
 
-  boolean hasDropped() {
-    return 4 * beforeSaturation.completionCount() >= HISTORY_COMPLETIONS
+  boolean hasDropped(int limit) {
+    double saturatedLatencyNanos =
+        limit * sinceSaturation.durationNanos() / sinceSaturation.completionCount();
+    return (double) maxLowConcurrencyNanos < LOW_CONCURRENCY_SHARE * saturatedLatencyNanos
+        && 4 * beforeSaturation.completionCount() >= HISTORY_COMPLETIONS
         && sinceSaturation.computeGain(beforeSaturation) < MAX_GAIN;
   }
 }

@@ -56,13 +56,13 @@ final class ThroughputSampler {
   }
 
   /** Records a completion, after its worker was released and before that is granted again. */
-  void recordCompletion(Partition partition, long nowNanos) {
-    dropDetector.recordCompletion(nowNanos);
+  void recordCompletion(GatePermit permit, long nowNanos) {
+    dropDetector.recordCompletion(permit, estimator.getLimit(), nowNanos);
     boolean isContended = partitions.getWaitingCount() > 0;
     if (isContended && (measuredPartitions.isEmpty() || ++uncheckedCount >= estimator.getLimit())) {
       selectPartitions(nowNanos);
     }
-    if (!measuredPartitions.contains(partition)) {
+    if (!measuredPartitions.contains(permit.partition)) {
       return;
     }
     if (warmUpCount > 0) {
@@ -115,7 +115,7 @@ final class ThroughputSampler {
       stopMeasurement();
       return;
     }
-    if (isFirstBatch && dropDetector.hasDropped()) {
+    if (isFirstBatch && dropDetector.hasDropped(estimator.getLimit())) {
       estimator.recordThroughputDrop();
     }
     isFirstBatch = false;
