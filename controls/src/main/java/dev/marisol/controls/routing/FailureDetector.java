@@ -2,6 +2,8 @@ package dev.marisol.controls.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
 import java.time.Duration;
@@ -115,6 +117,19 @@ public final class FailureDetector {
    */
   public long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  /**
+   * Returns {@code context} with a deadline that leaves time for the round trip, so that the
+   * endpoint refuses what it cannot answer in time.
+   */
+  public RequestContext reserveRoundTrip(RequestContext context) {
+    long reservedNanos = roundTripNanos;
+    Deadline deadline = context.deadline();
+    return reservedNanos < CHECK_NANOS || deadline.getTimeoutNanos() == Deadline.NEVER
+        ? context
+        : context.withDeadline(
+            deadline.withExpiry(deadline.getExpiryNanos() - reservedNanos - CHECK_NANOS / 2));
   }
 
   /** Probes now, and from now on keeps the health current while there are no calls. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.RequestContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,10 @@ class FailureDetectorTest implements FailureDetector.Target {
     assertThat(changes).containsExactly(Health.SUSPECT, Health.HEALTHY);
     assertThat(detector.getRoundTripNanos()).isEqualTo(MILLISECONDS.toNanos(400));
     assertThat(lossCount).isZero();
+    RequestContext context =
+        RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)));
+    assertThat(detector.reserveRoundTrip(context).deadline().getRemainingNanos())
+        .isEqualTo(MILLISECONDS.toNanos(595));
   }
 
   @Test

@@ -119,7 +119,14 @@ public final class CallStacks {
   }
 
   public Destination wrapShard(ShardClient shard, AdmissionPolicy limiter) {
-    return wrapDestination(shard, retryCharge, retries, timeout, new LimiterFilter(limiter, loop));
+    FailoverTimes failover = endpoints.failover();
+    CallFilter hedgeSuppression =
+        failover == null
+            ? null
+            : new HedgeSuppressionFilter(
+                shard, failover.getMinHedgeDelay(Tier.BOOKING).toNanos(), loop);
+    return wrapDestination(
+        shard, hedgeSuppression, retryCharge, retries, timeout, new LimiterFilter(limiter, loop));
   }
 
   /** Returns a shard for work that is not worth a second attempt. */

@@ -20,8 +20,11 @@ public interface Destination extends Caller {
    */
   Health getHealth();
 
-  /** Returns whether a second attempt would only join the queue in which the first waits. */
-  default boolean hasBacklog() {
+  /**
+   * Returns whether a second attempt would only meet the queue or the latency that delays the
+   * first.
+   */
+  default boolean isSlow() {
     return false;
   }
 

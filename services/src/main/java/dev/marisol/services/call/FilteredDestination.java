@@ -30,7 +30,7 @@ record FilteredDestination(CallFilter filter, Destination next) implements Desti
   }
 
   @Override
-  public boolean hasBacklog() {
-    return next.hasBacklog();
+  public boolean isSlow() {
+    return next.isSlow();
   }
 }

@@ -57,7 +57,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    super.call(request, context, timeoutNanos, handler);
+    super.call(request, detector.reserveRoundTrip(context), timeoutNanos, handler);
     detector.recordCall();
   }
 

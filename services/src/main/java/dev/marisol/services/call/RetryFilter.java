@@ -117,7 +117,7 @@ record RetryFilter(
     public boolean canHedge() {
       return !deadlines.isExpired(call.context(), loop.nanoTime())
           && next.getHealth() == Health.HEALTHY
-          && (mayBeLost || !next.hasBacklog());
+          && (mayBeLost || !next.isSlow());
     }
 
     @Override

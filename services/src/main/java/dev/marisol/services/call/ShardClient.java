@@ -128,9 +128,15 @@ public final class ShardClient extends HoldingDestination {
   }
 
   @Override
-  public boolean hasBacklog() {
+  public boolean isSlow() {
     Endpoint leader = findLeader();
-    return leader != null && leader.hasBacklog();
+    return isDelayed() || (leader != null && leader.hasBacklog());
+  }
+
+  /** Returns whether calls wait for a leader, or on a slow link to it. */
+  boolean isDelayed() {
+    Endpoint leader = findLeader();
+    return leader == null || leader.getRoundTripNanos() > SLOW_LEADER_MARGIN_NANOS;
   }
 
   /**

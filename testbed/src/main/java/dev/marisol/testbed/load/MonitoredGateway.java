@@ -1,5 +1,7 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.EndpointSelector;
@@ -18,6 +20,7 @@ import java.util.function.LongConsumer;
 /** Connects a gateway's client to a {@link FailureDetector}, which one generator's riders share. */
 final class MonitoredGateway implements Caller, FailureDetector.Target, EndpointSelector.Candidate {
   private final Caller client;
+  private final NanoClock clock;
   private final LongConsumer onRoundTrip;
   private final FailureDetector detector;
 
@@ -27,6 +30,7 @@ final class MonitoredGateway implements Caller, FailureDetector.Target, Endpoint
   MonitoredGateway(
       Caller client, FailoverTimes times, Scheduler scheduler, LongConsumer onRoundTrip) {
     this.client = client;
+    this.clock = scheduler;
     this.onRoundTrip = onRoundTrip;
     this.detector = times.createFailureDetector(scheduler, this);
   }
@@ -36,7 +40,12 @@ final class MonitoredGateway implements Caller, FailureDetector.Target, Endpoint
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     OpenCall call = new OpenCall(handler);
     calls.add(call);
-    client.call(request, context, timeoutNanos, call);
+    client.call(
+        request,
+        detector.reserveRoundTrip(
+            context.withDeadline(Deadline.of(clock, clock.nanoTime(), timeoutNanos))),
+        timeoutNanos,
+        call);
     detector.recordCall();
   }
 
