@@ -176,6 +176,42 @@ class ExemptionTest extends RunTest {
     assertStatus(SHED_LATENCY, expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.1, FAIL", "1, PASS"})
+  void exemptsQueueDelayOfSlowdownOnlyAtBusyNode(double utilization, PromiseStatus expected) {
+    run.storeUtilization = utilization;
+    run.addRequest(14_000).addRead(14_000, 14_900, Outcome.AVAILABILITY, 0);
+    addFault(FaultType.SLOWDOWN, "store-0-0", null, 15_000, 5000, 3, 0);
+    run.addFailedRead(15_500, 1000, Outcome.TIMED_OUT);
+
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, PASS", "151, FAIL"})
+  void addsDelayOfOneLinkInOneDirection(long roundTripMillis, PromiseStatus expected) {
+    addFault(FaultType.DELAY, "cache-0", "booking-0 booking-1", 15_000, 5000, 1, 100);
+    run.addFailedRead(18_000, roundTripMillis, Outcome.SHED);
+
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "2, 1", "3, 0"})
+  void addsDelayOfBookingNodeToNoMoreRefusalsThanItHadRequests(
+      long requestCount, long expectedLateCount) {
+    run.metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER", "REQUESTS");
+    for (long time = 0; time < RunBuilder.END_MILLIS; time += 100) {
+      long[] values = {0, 0, 0, time < 18_000 ? 0 : requestCount};
+      run.events.add(
+          new Event.NodeSample(time * MILLISECOND, findNodes("booking-0").get(0), 0, values));
+    }
+    addFault(FaultType.DELAY, "booking-0", null, 15_000, 5000, 1, 100);
+    List.of(18_000L, 18_100L, 18_200L).forEach(time -> run.addFailedRead(time, 200, Outcome.SHED));
+
+    assertThat(run.checkRun().refusals().lateFailures()).isEqualTo(expectedLateCount);
+  }
+
   /** A harmless fault is off the attempt's path, too small, or not in effect during the attempt. */
   @RepeatedTest(150)
   void harmlessFaultsNeverExemptLateFailure(RepetitionInfo repetition) {

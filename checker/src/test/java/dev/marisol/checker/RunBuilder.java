@@ -52,6 +52,7 @@ final class RunBuilder {
           new Node("cache-1", Tier.CACHE, 1));
 
   List<String> metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER");
+  String controls = "on";
   int readsPerSecond = 200;
   int bookingsPerSecond = 0;
   LongFunction<Outcome> readOutcomes = arrivalMillis -> Outcome.AVAILABILITY;
@@ -75,7 +76,7 @@ final class RunBuilder {
 
   private final Path directory;
   private final List<Write> writes = new ArrayList<>();
-  private final List<Event> events = new ArrayList<>();
+  final List<Event> events = new ArrayList<>();
   private long requestCount;
 
   RunBuilder(Path directory) {
@@ -233,7 +234,7 @@ final class RunBuilder {
   RunDescription createDescription() {
     return new RunDescription(
         "test",
-        "on",
+        controls,
         1,
         1,
         true,
@@ -309,7 +310,9 @@ final class RunBuilder {
       for (int node = 4; node <= 7; node++) {
         boolean working = node == 4 || (node == 7 && !secondShardIdle);
         long[] values = working ? leaderValues : new long[3];
-        log.writeEvent(new Event.NodeSample(time * MILLISECOND, node, 0, values));
+        log.writeEvent(
+            new Event.NodeSample(
+                time * MILLISECOND, node, 0, Arrays.copyOf(values, metricNames.size())));
       }
       queryCount += storeQueriesPerSecond.applyAsDouble(time) / 10;
     }

@@ -77,9 +77,15 @@ class ShedLatencyTest extends RunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12000, 20500, PASS", "12000, 21000, FAIL", "20000, 13000, FAIL"})
-  void appliesFromRecoveryOnlyIfActionFoundChainFailing(
-      long outageStartMillis, long lateMillis, PromiseStatus expected) {
+  @CsvSource({
+    "off, 12000, 20500, PASS",
+    "off, 12000, 21000, FAIL",
+    "off, 20000, 13000, FAIL",
+    "on, 12000, 20500, FAIL"
+  })
+  void appliesFromRecoveryOnlyIfActionFoundChainFailingWithoutItsControls(
+      String controls, long outageStartMillis, long lateMillis, PromiseStatus expected) {
+    run.controls = controls;
     run.addAction(19_000, 19_000);
     run.readOutcomes =
         time ->

@@ -88,6 +88,7 @@ class VerdictTest extends RunTest {
 
   @Test
   void countsRecoveryFromFirstActionAndWindowFromLast() {
+    run.controls = "off";
     run.addAction(18_000, 18_000);
     run.addAction(20_000, 24_000);
     run.storeQueriesPerSecond = time -> time > 12_000 && time < 29_000 ? 1000 : 20;

@@ -1,11 +1,14 @@
 package dev.marisol.checker.exemption;
 
+import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.samples.ClusterSamples;
 import dev.marisol.checker.samples.SampledMetric;
+import dev.marisol.checker.samples.Series;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Finds the nodes that an attempt can have passed. Immutable. */
@@ -37,6 +40,31 @@ final class ChainLayout {
     }
     List<Integer> nodes = samples.getNodes(Tier.CACHE);
     return attempt.cache() == Attempt.UNKNOWN_CACHE ? nodes : List.of(nodes.get(attempt.cache()));
+  }
+
+  /**
+   * Returns the requests that {@code nodes} got in {@code interval}, or infinity without samples.
+   */
+  double countRequests(BitSet nodes, Interval interval) {
+    return nodes.stream()
+        .mapToDouble(node -> measureIncrease(node, SampledMetric.REQUESTS, interval))
+        .sum();
+  }
+
+  /** Returns whether one of {@code nodes} may have been busy for half of {@code interval}. */
+  boolean mayHaveQueue(List<Integer> nodes, Interval interval) {
+    return nodes.stream()
+        .anyMatch(
+            node ->
+                2 * measureIncrease(node, SampledMetric.BUSY_NANOS, interval)
+                    >= interval.endNanos() - interval.startNanos());
+  }
+
+  private double measureIncrease(int node, SampledMetric counter, Interval interval) {
+    Series series = samples.getSeries(node, counter);
+    return series.isSampledAt(interval.endNanos())
+        ? series.getIncrease(interval)
+        : Double.POSITIVE_INFINITY;
   }
 
   List<Integer> getReplicas(Attempt attempt) {

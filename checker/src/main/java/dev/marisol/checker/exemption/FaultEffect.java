@@ -2,9 +2,12 @@ package dev.marisol.checker.exemption;
 
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
+import java.util.BitSet;
+import java.util.Collections;
 
 /** How much time one fault can add to an attempt on its path, and until when it is undetectable. */
 final class FaultEffect {
@@ -17,6 +20,12 @@ final class FaultEffect {
   /** The leader and a follower may each wait for the sync in progress, and then for their own. */
   private static final int SYNCS_PER_BOOKING = 4;
 
+  /** The service times that a request can spend at a node without a queue. */
+  private static final int IDLE_SERVICE_TIMES = 10;
+
+  /** A node's counters include an event within two sample periods. */
+  private static final long SAMPLE_LAG_NANOS = 200 * Nanos.MILLISECOND;
+
   private static final long NOT_OBSERVED = Fault.NOT_REMOVED;
 
   final Fault fault;
@@ -27,6 +36,11 @@ final class FaultEffect {
 
   private final long timeoutNanos;
   private final long priorLatencyNanos;
+  private final long serviceNanos;
+  private final ChainLayout layout;
+
+  /** The refusals, sent after detection, that were prompt only if they passed this delay. */
+  private long delayedRefusalCount;
 
   /** When the fault could first be observed. */
   private long observedNanos;
@@ -39,6 +53,8 @@ final class FaultEffect {
   FaultEffect(Fault fault, RunDescription run, ChainLayout layout, long priorLatencyNanos) {
     this.fault = fault;
     this.priorLatencyNanos = priorLatencyNanos;
+    this.layout = layout;
+    serviceNanos = findServiceNanos(fault, run);
     scope = new FaultScope(fault, layout);
     timeoutNanos = run.riderTimeoutNanos();
     endNanos = findEndNanos(fault, run);
@@ -78,13 +94,18 @@ final class FaultEffect {
               + (long)
                   Math.min(
                       (double) run.riderTimeoutNanos(),
-                      fault.factor()
-                          * run.tiers().stream()
-                              .mapToLong(RunDescription.TierSettings::serviceTimeNanos)
-                              .max()
-                              .orElse(0));
+                      fault.factor() * findServiceNanos(fault, run));
       case FLUSH, SURGE, RELEASE, ERROR -> fault.endNanos();
     };
+  }
+
+  /** Returns the longest mean service time of the fault's targets. */
+  private static long findServiceNanos(Fault fault, RunDescription run) {
+    return run.tiers().stream()
+        .filter(tier -> !Collections.disjoint(run.findNodes(tier.tier()), fault.nodes()))
+        .mapToLong(RunDescription.TierSettings::serviceTimeNanos)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether no attempt that ends at {@code timeNanos} or later can overlap the effect. */
@@ -116,16 +137,47 @@ final class FaultEffect {
       case SLOWDOWN ->
           (long)
               (Math.max(0, fault.factor() - 1)
-                  * Math.min((double) priorLatencyNanos, exposedNanos / fault.factor()));
+                  * Math.min((double) findSlowedNanos(attempt), exposedNanos / fault.factor()));
       case FLUSH, SURGE, RELEASE, ERROR -> 0;
     };
   }
 
+  /** Returns the time that a slowdown multiplies: a wait in a queue, or else only a service. */
+  private long findSlowedNanos(Attempt attempt) {
+    long startNanos = Math.max(attempt.sendNanos(), fault.startNanos());
+    Interval exposed = new Interval(startNanos, startNanos + Math.max(0, getOverlapNanos(attempt)));
+    return layout.mayHaveQueue(fault.nodes(), exposed)
+        ? priorLatencyNanos
+        : Math.min(priorLatencyNanos, IDLE_SERVICE_TIMES * serviceNanos);
+  }
+
+  /**
+   * Returns whether {@code attempt} can have passed one of {@code bookingNodes}. After detection, a
+   * delay accounts for no more refusals than those nodes got requests.
+   */
+  boolean mayHavePassed(BitSet bookingNodes, Attempt attempt) {
+    return isUndetected(attempt)
+        || delayedRefusalCount
+            < layout.countRequests(
+                bookingNodes,
+                new Interval(getDetectionNanos(), attempt.endNanos() + SAMPLE_LAG_NANOS));
+  }
+
+  void countDelayedRefusal(Attempt attempt) {
+    if (!isUndetected(attempt)) {
+      delayedRefusalCount++;
+    }
+  }
+
   /** Returns whether {@code attempt} was sent before the chain had to have detected the fault. */
   boolean isUndetected(Attempt attempt) {
+    return attempt.sendNanos() <= getDetectionNanos();
+  }
+
+  private long getDetectionNanos() {
     // An added latency is measured only when one delayed operation completes or times out.
     long measurementNanos = Math.min(fault.latencyNanos(), timeoutNanos);
-    return attempt.sendNanos() <= observedNanos + DETECTION_NANOS + measurementNanos;
+    return observedNanos + DETECTION_NANOS + measurementNanos;
   }
 
   /** Returns whether a replica's return with a damaged disk can have forced an election. */

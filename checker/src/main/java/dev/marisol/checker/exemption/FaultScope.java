@@ -105,7 +105,7 @@ final class FaultScope {
   boolean affectsMessage(int sender, int receiver) {
     if (!fromNodes.isEmpty()) {
       return (isTarget(sender) && fromNodes.get(receiver))
-          || (isTarget(receiver) && fromNodes.get(sender));
+          || (fault.type() != FaultType.DELAY && isTarget(receiver) && fromNodes.get(sender));
     }
     return fault.type() == FaultType.PARTITION
         ? isTarget(sender) != isTarget(receiver)

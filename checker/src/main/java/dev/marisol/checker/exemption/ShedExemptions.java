@@ -34,7 +34,12 @@ public final class ShedExemptions {
   /** The most that faults can add while a gateway has an unaffected booking node to turn to. */
   private static final long REROUTE_NANOS = 250 * Nanos.MILLISECOND;
 
-  private record ExposedFault(FaultEffect effect, FaultScope.Exposure exposure, long addedNanos) {}
+  private record ExposedFault(FaultEffect effect, FaultScope.Exposure exposure, long addedNanos) {
+    boolean mayHaveDelayed(Attempt attempt) {
+      return effect.fault.type() == FaultType.DELAY
+          && (exposure.commonCount() > 0 || effect.mayHavePassed(exposure.bookingNodes(), attempt));
+    }
+  }
 
   private final RunDescription run;
   private final ChainLayout layout;
@@ -96,13 +101,16 @@ public final class ShedExemptions {
       return Timeliness.LATE;
     }
     List<ExposedFault> onPath = findFaultsOnPath(attempt, booking);
-    long transitNanos =
-        refused ? sumAddedNanos(onPath, effect -> effect.fault.type() == FaultType.DELAY) : 0;
-    if (refused && attempt.getRoundTripNanos() <= BOUND_NANOS + transitNanos) {
+    List<ExposedFault> delays =
+        onPath.stream().filter(exposed -> exposed.mayHaveDelayed(attempt)).toList();
+    if (refused
+        && attempt.getRoundTripNanos() <= BOUND_NANOS + sumAddedNanos(onPath, delays::contains)) {
+      delays.forEach(exposed -> exposed.effect().countDelayedRefusal(attempt));
       return Timeliness.PROMPT;
     }
     long addedNanos =
-        sumAddedNanos(onPath, effect -> isUndetectable(effect, attempt)) + sumRejoinNanos(attempt);
+        sumAddedNanos(onPath, exposed -> isUndetectable(exposed.effect(), attempt))
+            + sumRejoinNanos(attempt);
     long durationNanos =
         attempt.endNanos() - (refused ? findDecisionNanos(attempt, onPath) : attempt.sendNanos());
     // The faults must account for half of the duration, or for all of it beyond the bound.
@@ -154,11 +162,11 @@ public final class ShedExemptions {
   }
 
   /** Returns the most time that the {@code selected} faults can have added together. */
-  private long sumAddedNanos(List<ExposedFault> onPath, Predicate<FaultEffect> selected) {
+  private long sumAddedNanos(List<ExposedFault> onPath, Predicate<ExposedFault> selected) {
     long unavoidableNanos = 0;
     long avoidableNanos = 0;
     for (ExposedFault exposed : onPath) {
-      if (selected.test(exposed.effect())) {
+      if (selected.test(exposed)) {
         long addedNanos = exposed.addedNanos();
         if (exposed.exposure().commonCount() > 0 || impairsBookingTier(onPath, addedNanos)) {
           unavoidableNanos += addedNanos;

@@ -107,10 +107,17 @@ public final class RecoveryCheck {
 
   /**
    * Returns the time from which {@code shed_latency} and {@code amplification} apply: 0, or, if
-   * actions rescued a failing chain, the end of its first recovered second.
+   * actions rescued a failing chain, the end of its first recovered second. Controls that stay the
+   * same answer for the whole run, whatever an operator does.
    */
   public long getPromiseStartNanos() {
-    if (events.actions().isEmpty() || recoveryNanos.isEmpty()) {
+    String controls = events.run().controls();
+    boolean keepsControls =
+        !controls.equals("off")
+            && events.actions().stream()
+                .allMatch(
+                    action -> action.controls() == null || action.controls().equals(controls));
+    if (keepsControls || events.actions().isEmpty() || recoveryNanos.isEmpty()) {
       return 0;
     }
     long actionNanos = events.actions().get(0).startNanos();
