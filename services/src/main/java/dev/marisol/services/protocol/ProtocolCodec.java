@@ -148,8 +148,8 @@ public final class ProtocolCodec implements MessageCodec {
     new Format<>(ReadLeader.class, (message, output) -> {}, input -> new ReadLeader()),
     new Format<>(
         LeaderStatus.class,
-        (message, output) -> output.writeByte(message.leaderReplica()).writeInt(message.term()),
-        input -> new LeaderStatus(input.readByte(), input.readInt())),
+        (message, output) -> output.writeByte(message.leaderReplica()).writeInt(message.term()).writeLong(message.commitNanos()),
+        input -> new LeaderStatus(input.readByte(), input.readInt(), input.readLong())),
     new Format<>(
         LeaderComplaint.class,
         (message, output) -> output.writeInt(message.term()),

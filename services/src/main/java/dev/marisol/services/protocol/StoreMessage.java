@@ -17,8 +17,10 @@ public sealed interface StoreMessage extends Message {
   /**
    * A replica's view. A replica names itself only once it takes queries. A new leader also sends it
    * to the other replicas.
+   *
+   * @param commitNanos how long a leader expects its next commit to take, or 0
    */
-  record LeaderStatus(int leaderReplica, int term) implements StoreMessage {}
+  record LeaderStatus(int leaderReplica, int term, long commitNanos) implements StoreMessage {}
 
   /**
    * A caller's report that a follower answers it while the leader of {@code term} is silent or much

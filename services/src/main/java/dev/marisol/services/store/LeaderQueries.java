@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.controls.RequestContext;
@@ -26,11 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes queries on the query loop during one period of leadership. */
 final class LeaderQueries {
+  private static final double MIN_PROBED_TIMEOUT_SHARE = 0.9;
+
   private final Leader leader;
   private final EventLoop queryLoop;
   private final EventLoop replicationLoop;
   private final ServiceStage stage;
   private final LeaderAssessment assessment;
+  private final Supplier<StoreControls> controls;
+  private final CommitLatencyEstimator commitLatency;
   private final ReadBarrier barrier;
   private final Set<Query> queriesInService = new LinkedHashSet<>();
   private final Set<Query> pendingBookings = new LinkedHashSet<>();
@@ -44,7 +49,9 @@ final class LeaderQueries {
       EventLoop replicationLoop,
       ServiceStage stage,
       LeaderAssessment assessment,
-      Consumer<Runnable> hedgeRoundStarter) {
+      Consumer<Runnable> hedgeRoundStarter, Supplier<StoreControls> controls) {
+ this.controls = controls;
+ this.commitLatency = new CommitLatencyEstimator(queryLoop, leader::getRemainingSyncNanos);
     this.leader = leader;
     this.queryLoop = queryLoop;
     this.replicationLoop = replicationLoop;
@@ -57,9 +64,19 @@ final class LeaderQueries {
     return assessment;
   }
 
+  /** Returns how long a booking would take to commit, or 0 if no control acts on that. */
+  long predictCommitNanos() {
+    return controls.get().refusesLateBookings() ? commitLatency.predictLatencyNanos() : 0;
+  }
+
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
     assessment.recordAcceptedRequest();
-    stage.submit(request, context, new Query(request, responder));
+    boolean isLate = request instanceof BookSeat && predictCommitNanos() > Math.max(0, context.deadline().getRemainingNanos());
+    if (isLate) {
+      stage.shedWork(context, new Query(request, responder));
+    } else {
+      stage.submit(request, context, new Query(request, responder));
+    }
   }
 
   void pollChanges(PollChanges poll, RequestContext context, Responder responder) {
@@ -93,6 +110,7 @@ final class LeaderQueries {
   private void replicateBooking(BookSeat request, Query query) {
     long startNanos = queryLoop.nanoTime();
     pendingBookings.add(query);
+ CommitLatencyEstimator.Commit commit = commitLatency.startCommit();
     Consumer<Message> onResult =
         result ->
             finishReplication(
@@ -100,8 +118,21 @@ final class LeaderQueries {
                 () -> {
                   pendingBookings.remove(query);
                   query.sendReply(result);
+ finishCommit(commit);
                 });
     replicationLoop.execute(() -> leader.bookSeat(request, onResult));
+  }
+
+  /** While bookings may be refused, empty entries show when commits are fast again. */
+  private void finishCommit(CommitLatencyEstimator.Commit commit) {
+    commit.finish();
+    // A reply takes up to as long as a round, and a caller adds that before it refuses.
+    long latencyNanos = predictCommitNanos();
+    if (redirect == null && latencyNanos > controls.get().timing().tickNanos() && !commitLatency.hasPendingCommits() && latencyNanos + barrier.getRoundNanos() > MIN_PROBED_TIMEOUT_SHARE * (double) controls.get().riderTimeoutNanos()) {
+      CommitLatencyEstimator.Commit probe = commitLatency.startCommit();
+      long startNanos = queryLoop.nanoTime();
+      replicationLoop.execute(() -> leader.commitProbe(() -> finishReplication(startNanos, () -> finishCommit(probe))));
+    }
   }
 
   private void finishReplication(long startNanos, Runnable continuation) {

@@ -42,6 +42,7 @@ final class ReadBarrier {
   private long startedRound;
   private long confirmedRound;
   private long lastStartNanos;
+  private long roundNanos;
 
   /**
    * {@code roundStarter} starts a round and runs its argument on {@code loop} on success. {@code
@@ -58,6 +59,11 @@ final class ReadBarrier {
   long getNextRound() {
     return startedRound + 1;
   }
+
+  /** Returns the duration of the last confirmed round. */
+  long getRoundNanos() {
+ return roundNanos;
+}
 
   void awaitRound(Read read) {
     if (read.getRound() <= confirmedRound) {
@@ -93,26 +99,28 @@ final class ReadBarrier {
     boolean isPreviousPending = confirmedRound < startedRound;
     long round = ++startedRound;
     startTimer = null;
-    lastStartNanos = loop.nanoTime();
-    roundStarter.accept(() -> confirmRound(round));
+    long startNanos = loop.nanoTime();
+    lastStartNanos = startNanos;
+    roundStarter.accept(() -> confirmRound(round, startNanos));
     if (isPreviousPending) {
-      hedgeRound(round);
+      hedgeRound(round, startNanos);
     } else {
-      loop.schedule(MAX_ROUND_INTERVAL_NANOS, () -> hedgeRound(round));
+      loop.schedule(MAX_ROUND_INTERVAL_NANOS, () -> hedgeRound(round, startNanos));
     }
   }
 
-  private void hedgeRound(long round) {
+  private void hedgeRound(long round, long startNanos) {
     if (round > confirmedRound) {
-      hedgeStarter.accept(() -> confirmRound(round));
+      hedgeStarter.accept(() -> confirmRound(round, startNanos));
     }
   }
 
-  private void confirmRound(long round) {
+  private void confirmRound(long round, long startNanos) {
     if (round <= confirmedRound) {
       return;
     }
     confirmedRound = round;
+ roundNanos = loop.nanoTime() - startNanos;
     if (startTimer != null) {
       startTimer.cancel();
       startTimer = null;

@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import dev.marisol.services.store.replication.ReplicaTiming;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.services.settings.ChainSettings;
@@ -10,9 +11,9 @@ import dev.marisol.services.settings.Control;
  *
  * @param transfersLeadership whether leadership moves to a follower that serves callers better
  * @param listsSoldOutBookings whether a conflict on a sold-out train carries its booking ids
- * @param tickNanos the unit of every heartbeat interval and election timeout
+ * @param refusesLateBookings whether a booking that would commit after its deadline is shed
  */
-record StoreControls(boolean transfersLeadership, boolean listsSoldOutBookings, long tickNanos) {
+record StoreControls(boolean transfersLeadership, boolean listsSoldOutBookings, boolean refusesLateBookings, long riderTimeoutNanos, ReplicaTiming timing) {
   private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(25);
 
   /** Keeps the leader timeout above the heartbeat interval of a replica with the longest tick. */
@@ -21,6 +22,9 @@ record StoreControls(boolean transfersLeadership, boolean listsSoldOutBookings, 
   /** A lost leader is replaced within about a fifth of the rider's timeout. */
   private static final int TICKS_PER_RIDER_TIMEOUT = 40;
 
+  /** Callers with {@code failover} find a successor themselves, and work that is returned while the links are only slow costs them two more round trips. */
+  private static final int SUSPENSION_DELAY_TICKS = TICKS_PER_RIDER_TIMEOUT;
+
   static StoreControls of(ChainSettings settings) {
     boolean hasFailover = settings.controls().has(Control.FAILOVER);
     long tickNanos =
@@ -28,6 +32,6 @@ record StoreControls(boolean transfersLeadership, boolean listsSoldOutBookings, 
     return new StoreControls(
         hasFailover,
         settings.controls().has(Control.COALESCING),
-        hasFailover ? Math.min(tickNanos, MAX_TICK_NANOS) : MAX_TICK_NANOS);
+        settings.controls().has(Control.ADMISSION), settings.riderTimeoutNanos(), hasFailover ? new ReplicaTiming(Math.min(tickNanos, MAX_TICK_NANOS), SUSPENSION_DELAY_TICKS) : new ReplicaTiming(MAX_TICK_NANOS, 0));
   }
 }

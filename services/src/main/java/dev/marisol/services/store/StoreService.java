@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import dev.marisol.services.store.replication.ReplicaTiming;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.controls.RequestContext;
@@ -115,7 +116,7 @@ public final class StoreService implements Service {
               replication,
               new SplittableRandom(environment.random().nextLong()),
               snapshotInterval,
-              this::getTickNanos,
+              this::getTiming,
               status -> queryLoop.execute(() -> applyStatus(status)));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -145,7 +146,7 @@ public final class StoreService implements Service {
     if (request instanceof RiderRequest query) {
       handleQuery(query, context, responder);
     } else if (request instanceof ReadLeader) {
-      responder.reply(new LeaderStatus(redirect.leaderReplica(), term));
+      responder.reply(new LeaderStatus(redirect.leaderReplica(), term, leaderQueries == null ? 0 : leaderQueries.predictCommitNanos()));
     } else if (request instanceof ConfirmTerm confirmation) {
       responder.reply(termConfirmation.answerRequest(confirmation));
     } else if (request instanceof LeaderStatus announcement) {
@@ -219,8 +220,12 @@ public final class StoreService implements Service {
         () -> replica.measureLatency(nanos -> queryLoop.execute(() -> onMeasured.accept(nanos))));
   }
 
+  private ReplicaTiming getTiming() {
+ return controls.timing();
+}
+
   private long getTickNanos() {
-    return controls.tickNanos();
+    return getTiming().tickNanos();
   }
 
   /** Gateways validate requests; this keeps a faulty caller's request out of the log. */
@@ -284,9 +289,9 @@ public final class StoreService implements Service {
             replicationLoop,
             stage,
             assessment,
-            onConfirmed -> termConfirmation.confirmTerm(leaderTerm, onConfirmed));
+            onConfirmed -> termConfirmation.confirmTerm(leaderTerm, onConfirmed), () -> controls);
     assessLeadership(leaderQueries);
-    otherReplicas.broadcast(new LeaderStatus(identity.replica(), term));
+    otherReplicas.broadcast(new LeaderStatus(identity.replica(), term, 0));
   }
 
   private void assessLeadership(LeaderQueries queries) {

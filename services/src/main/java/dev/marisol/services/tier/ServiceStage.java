@@ -31,6 +31,11 @@ public interface ServiceStage {
 
   void submit(Message request, RequestContext context, Work work);
 
+  /** Refuses work for a reason that the stage does not know, at the cost of any other refusal. */
+  default void shedWork(RequestContext context, Work work) {
+    work.onRefused(Refusal.SHED);
+  }
+
   /** Serves a change feed poll ahead of the queue, without admission. */
   default void submitPoll(RequestContext context, Work work) {
     work.onServed();

@@ -151,6 +151,13 @@ public final class WorkerStage implements NodeStage {
   }
 
   @Override
+  public void shedWork(RequestContext context, Work work) {
+    finishDueJobs();
+    metrics.increment(Metric.REQUESTS);
+    refuseWork(work, context, Metric.SHED);
+  }
+
+  @Override
   public void submitPoll(RequestContext context, Work work) {
     if (costs.pollCost() == 0) {
       work.onServed();

@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.SplittableRandom;
@@ -12,7 +13,7 @@ enum FaultSchedule {
   MIXED,
   /** See {@link RecoveryFaults}. */
   RECOVERY,
-  /** One of the others, with {@code failover} and a transfer about every 150 ms. */
+  /** One of the others, with {@code failover}, slow disks and a transfer about every 150 ms. */
   TRANSFER;
 
   /** Runs {@code seed} under a checked workload, and returns the number of simulated events. */
@@ -43,12 +44,15 @@ enum FaultSchedule {
   private static void requestTransfers(
       SimulatedShard shard, SplittableRandom random, BooleanSupplier isStopped) {
     if (isStopped.getAsBoolean()) {
+IntStream.range(0, shard.replicaCount).forEach(replica -> shard.getDisk(replica).setLatency(0));
       return;
     }
     for (int replica = 0; replica < shard.replicaCount; replica++) {
       shard.transferLeadership(
           replica, (replica + random.nextInt(1, shard.replicaCount)) % shard.replicaCount);
     }
+    long syncMillis = random.nextInt(8) == 0 ? random.nextInt(300) : 0;
+    shard.getDisk(random.nextInt(shard.replicaCount)).setLatency(MILLISECONDS.toNanos(syncMillis));
     shard
         .world
         .getLoop()

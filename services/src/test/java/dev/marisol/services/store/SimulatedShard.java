@@ -131,7 +131,7 @@ final class SimulatedShard {
   }
 
   void enableFailover(long riderTimeoutMillis) {
-    controls = ControlSet.parse("off-with-failover");
+    controls = ControlSet.parse("off-with-failover+admission");
     riderTimeoutNanos = MILLISECONDS.toNanos(riderTimeoutMillis);
     Arrays.stream(services).forEach(service -> service.setControls(createSettings()));
   }

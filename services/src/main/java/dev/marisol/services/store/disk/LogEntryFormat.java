@@ -10,11 +10,11 @@ import io.netty.buffer.ByteBuf;
 public final class LogEntryFormat {
   /** The operations other than {@link BookSeat}. */
   public enum Marker {
-    /** The first entry of a leader's term. */
-    NEW_TERM
+    /** The first entry of a leader's term, or a probe of the commit latency. */
+    EMPTY
   }
 
-  private static final byte NEW_TERM_TAG = 0;
+  private static final byte EMPTY_TAG = 0;
   private static final byte BOOK_SEAT_TAG = 1;
 
   private LogEntryFormat() {}
@@ -26,7 +26,7 @@ public final class LogEntryFormat {
     } else if (entry.getOperation() instanceof Marker marker) {
       output.writeByte(
           switch (marker) {
-            case NEW_TERM -> NEW_TERM_TAG;
+            case EMPTY -> EMPTY_TAG;
           });
     } else {
       throw new IllegalArgumentException("no format for the operation " + entry.getOperation());
@@ -44,7 +44,7 @@ public final class LogEntryFormat {
   private static Object readOperation(ByteBuf input) {
     byte tag = input.readByte();
     return switch (tag) {
-      case NEW_TERM_TAG -> Marker.NEW_TERM;
+      case EMPTY_TAG -> Marker.EMPTY;
       case BOOK_SEAT_TAG -> BookingFormat.readRequest(input);
       default -> throw new IllegalArgumentException("unknown operation tag " + tag);
     };

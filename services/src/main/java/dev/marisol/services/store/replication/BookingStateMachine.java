@@ -58,6 +58,6 @@ final class BookingStateMachine implements StateMachine {
 
   @Override
   public Object getNewTermOperation() {
-    return LogEntryFormat.Marker.NEW_TERM;
+    return LogEntryFormat.Marker.EMPTY;
   }
 }

@@ -130,7 +130,7 @@ final class Elections {
     }
   }
 
-  /** Campaigns without a pre-vote, since the leader has stopped serving for that purpose. */
+  /** Campaigns without a pre-vote, since the leader has stopped appending for that purpose. */
   void handleTakeOver(TakeOver request) {
     if (request.term() == state.term() && request.position().equals(log.getLastPosition())) {
       becomeCandidate();

@@ -73,8 +73,9 @@ final class Followers {
   private int hedgeTicks = HEDGE_DURATION_TICKS;
   private long tickCount;
   private boolean hasRecentQuorum = true;
-  private int suspendedTicks;
+  private long ticksWithoutQuorum;
   private boolean isPipelineScheduled;
+  private boolean isBatching;
 
   Followers(
       RaftNodeImpl node,
@@ -98,12 +99,12 @@ final class Followers {
   }
 
   boolean isSuspended() {
-    return suspendedTicks > 0;
+    return ticksWithoutQuorum > context.timing().get().suspensionDelayTicks();
   }
 
-  /** Returns whether the suspension has lasted so long that a successor may need this pre-vote. */
+  /** Returns whether the quorum has been silent so long that a successor may need this pre-vote. */
   boolean hasLostQuorum() {
-    return suspendedTicks > QUORUM_LOSS_TICKS;
+    return ticksWithoutQuorum > QUORUM_LOSS_TICKS;
   }
 
   /** Returns whether {@code member} responds, and one request would bring it up to date. */
@@ -119,7 +120,7 @@ final class Followers {
   }
 
   void endTerm() {
-    suspendedTicks = 0;
+    ticksWithoutQuorum = 0;
     hasRecentQuorum = true;
     rounds.cancelRounds();
   }
@@ -132,10 +133,10 @@ final class Followers {
     tickCount++;
     hedgeTicks = Math.max(0, hedgeTicks - 1);
     hasRecentQuorum = hasQuorumWithin(RECENT_RESPONSE_TICKS + extraTicks);
-    suspendedTicks =
+    ticksWithoutQuorum =
         hasQuorumWithin(QUORUM_TIMEOUT_TICKS + extraTicks)
             ? 0
-            : Math.min(suspendedTicks, QUORUM_LOSS_TICKS) + 1;
+            : ticksWithoutQuorum + 1;
     for (Follower follower : followers.values()) {
       // Slow syncs make ticks rare.
       if (follower.sentSinceTick && extraTicks == 0) {
@@ -153,7 +154,7 @@ final class Followers {
     // Without a flow control number, a request only announces the commit index.
     boolean awaited = request.getFlowControlSequenceNumber() != 0;
     if (follower.resending
-        || (awaited && (isActive(follower) || entryCount >= CATCH_UP_BATCH_SIZE))) {
+        || (awaited && !isBatching && (isActive(follower) || entryCount >= CATCH_UP_BATCH_SIZE))) {
       follower.sentSinceTick = true;
       follower.lastSentIndex = request.getPreviousLogIndex() + entryCount;
       sendRequest(follower, new Append(request, hasRecentQuorum));
@@ -171,6 +172,16 @@ final class Followers {
     if (!isPipelineScheduled && followers.values().stream().anyMatch(this::hasHeldEntries)) {
       isPipelineScheduled = true;
       context.loop().schedule(HEDGE_DELAY_NANOS, this::sendHeldEntries);
+    }
+  }
+
+  /** Sends every follower all the entries that {@code appends} adds in one request. */
+  void sendAsOneRequest(Runnable appends) {
+    isBatching = true;
+    appends.run();
+    isBatching = false;
+    if (isLeading()) {
+      followers.keySet().forEach(this::sendNewEntries);
     }
   }
 

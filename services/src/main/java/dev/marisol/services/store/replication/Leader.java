@@ -25,6 +25,12 @@ public interface Leader {
    */
   void confirmLeadership(Runnable onConfirmed);
 
+  /** Commits an empty entry, and runs {@code onFinished} whatever the outcome. */
+  void commitProbe(Runnable onFinished);
+
+  /** Returns how long a new entry waits for the sync in progress. Thread-safe. */
+  long getRemainingSyncNanos();
+
   /** Makes {@code replica} the leader, unless it is silent or far behind. */
   void transferLeadership(int replica);
 }

@@ -1,5 +1,7 @@
 package dev.marisol.services.store.replication;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.store.replication.ReplicationMessage.Response;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
@@ -22,11 +24,14 @@ final class RaftCalls {
   private final RaftNodeImpl node;
   private final Members members;
   private final RestartDetector restarts;
+  private final RaftStoreAdapter store;
+  private final Map<Member, Long> syncNanosByMember = new HashMap<>();
   private final Executor sessionExecutor;
 
   /** {@code sessionExecutor} runs a task at once, or drops it if the session has ended. */
   RaftCalls(
-      RaftNodeImpl node, Members members, RestartDetector restarts, Executor sessionExecutor) {
+      RaftNodeImpl node, Members members, RestartDetector restarts, RaftStoreAdapter store, Executor sessionExecutor) {
+ this.store = store;
     this.node = node;
     this.members = members;
     this.restarts = restarts;
@@ -46,6 +51,7 @@ final class RaftCalls {
                   if (response.term() > node.state().term()) {
                     node.toFollower(response.term());
                   }
+syncNanosByMember.put(member, response.syncNanos());
                   restarts.recordGeneration(member, response.generation());
                   if (term == node.state().term()) {
                     handler.onResponse(response.result(), epoch == restarts.getEpoch());
@@ -53,7 +59,12 @@ final class RaftCalls {
                 }));
   }
 
+  /** Returns the sync time that {@code member} last reported. */
+  long getSyncNanos(Member member) {
+ return syncNanosByMember.getOrDefault(member, 0L);
+}
+
   void sendResponse(Responder responder, Result result) {
-    responder.reply(new Response(restarts.getGeneration(), node.state().term(), result));
+    responder.reply(new Response(restarts.getGeneration(), node.state().term(), store.getSyncNanos(), result));
   }
 }

@@ -1,5 +1,8 @@
 package dev.marisol.services.store.replication;
 
+import java.util.List;
+import java.util.ArrayList;
+import dev.marisol.services.store.disk.LogEntryFormat;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
@@ -54,9 +57,14 @@ final class RaftSession implements Leader {
   private final Followers followers;
   private final LeadershipTransfer transfer;
   private final MessageRouter router;
+  private final Proposals proposals;
   private ReplicaStatus status = ReplicaStatus.withoutLeader(0);
   private int leadingTerm = NOT_LEADING;
   private boolean running;
+  private volatile boolean hasUncommittedEntries;
+
+  /** How much longer than this replica the followers that complete a majority take to sync. */
+  private volatile long followerExcessSyncNanos;
 
   RaftSession(
       ReplicaContext context,
@@ -82,7 +90,7 @@ final class RaftSession implements Leader {
             this::scheduleFlush,
             context.snapshotInterval());
     restarts = new RestartDetector(gate.getDiskState().incarnation(), this::discardPromises);
-    calls = new RaftCalls(node, context.members(), restarts, task -> runStep(task::run));
+    calls = new RaftCalls(node, context.members(), restarts, store, task -> runStep(task::run));
     campaignTimer = new CampaignTimer(context.identity(), context.random());
     elections =
         new Elections(node, directory.getLog(), context, calls, campaignTimer, requiredPosition);
@@ -90,6 +98,7 @@ final class RaftSession implements Leader {
         new SnapshotTransfer(directory, restoredState.getInitialGroupMembers());
     followers = new Followers(node, context, calls, snapshotTransfer);
     transfer = new LeadershipTransfer(context.members(), followers, directory.getLog());
+    proposals = new Proposals(node, context, store, followers, transfer, task -> runStep(task::run));
     router =
         new MessageRouter(
             node.state(),
@@ -117,6 +126,10 @@ final class RaftSession implements Leader {
     return elections.isRecovered();
   }
 
+  @Override public long getRemainingSyncNanos() {
+ return store.getRemainingSyncNanos() + (hasUncommittedEntries ? followerExcessSyncNanos : 0);
+}
+
   boolean hasLeader() {
     return status.leaderReplica() != StoreMessage.NO_LEADER;
   }
@@ -129,6 +142,7 @@ final class RaftSession implements Leader {
         elections.lowerRequiredPosition(bounds.position());
       }
     }
+    followerExcessSyncNanos = context.members().getOthers().stream().mapToLong(member -> calls.getSyncNanos(member) - store.getSyncNanos()).sorted().limit(context.identity().getMajority() - 1L).reduce(0, Math::max);
     transfer.onTick();
     // A sync blocks a replica, and the others' disks may be as slow as this one's.
     int extraTicks = context.countTicks(2 * store.getLastSyncNanos());
@@ -170,12 +184,12 @@ final class RaftSession implements Leader {
       calls.sendRequest(
           member,
           new ReadTerm(),
-          (result, isCountable) -> {
+          (result, isCountable) -> context.loop().schedule(calls.getSyncNanos(member), () -> {
             responders.add(member);
             if (responders.size() + 1 == context.identity().getMajority()) {
               onMeasured.accept(context.loop().nanoTime() - startNanos + store.getSyncNanos());
             }
-          });
+          }));
     }
   }
 
@@ -185,17 +199,13 @@ final class RaftSession implements Leader {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the failure.
   public void bookSeat(BookSeat request, Consumer<Message> onResult) {
-    if (status.leader() == null) {
-      onResult.accept(new NotLeader(status.leaderReplica()));
-      return;
-    }
-    node.<Message>replicate(request)
-        .whenComplete(
-            (result, failure) ->
-                onResult.accept(failure == null ? result.getResult() : Refusal.OUTCOME_UNKNOWN));
-    runStep(followers::onEntryAppended);
+    proposeOperation(request, result -> onResult.accept((Message) result));
+  }
+
+  @Override
+  public void commitProbe(Runnable onFinished) {
+    proposeOperation(LogEntryFormat.Marker.EMPTY, result -> onFinished.run());
   }
 
   @Override
@@ -215,6 +225,14 @@ final class RaftSession implements Leader {
 
   private void scheduleFlush() {
     context.loop().schedule(0, () -> runStep(this::flushLog));
+  }
+
+  private void proposeOperation(Object operation, Consumer<Object> onResult) {
+    if (status.leader() == null) {
+      onResult.accept(new NotLeader(status.leaderReplica()));
+    } else {
+      runStep(() -> proposals.proposeOperation(operation, onResult));
+    }
   }
 
   private void discardPromises() {
@@ -272,6 +290,7 @@ final class RaftSession implements Leader {
       followers.endTerm();
       transfer.endTransfer();
     }
+    hasUncommittedEntries = node.state().commitIndex() < node.state().log().lastLogOrSnapshotIndex();
     transfer.advanceTransfer(node.state().commitIndex());
     if (followers.isSuspended()) {
       // Lets callers resend their bookings to a successor.
@@ -282,10 +301,12 @@ final class RaftSession implements Leader {
     int leaderReplica = Member.getReplica(node.state().leader());
     if (!running
         || followers.isSuspended()
-        || transfer.isInProgress()
         || (followers.isLeading() && !node.canQueryLinearizable())) {
       leaderReplica = StoreMessage.NO_LEADER;
     }
+    if (leaderReplica != self) {
+ proposals.refuseProposals(new NotLeader(leaderReplica));
+}
     if (term != status.term() || leaderReplica != status.leaderReplica()) {
       status = new ReplicaStatus(term, leaderReplica, leaderReplica == self ? this : null);
       onStatus.accept(status);

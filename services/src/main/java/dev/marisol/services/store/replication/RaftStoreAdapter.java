@@ -28,11 +28,13 @@ final class RaftStoreAdapter implements RaftStore {
   private final RaftLogFile log;
   private final EventLoop loop;
   private boolean isFlushDeferred;
+  private volatile long expectedSyncEndNanos;
   private long lastSyncNanos;
   private long previousSyncNanos;
 
   RaftStoreAdapter(DataDirectory directory, EventLoop loop) {
     this.loop = loop;
+ this.expectedSyncEndNanos = loop.nanoTime();
     this.directory = directory;
     this.log = directory.getLog();
   }
@@ -41,6 +43,11 @@ final class RaftStoreAdapter implements RaftStore {
   long getSyncNanos() {
     return Math.min(lastSyncNanos, previousSyncNanos);
   }
+
+  /** Thread-safe. */
+  long getRemainingSyncNanos() {
+ return Math.max(0, expectedSyncEndNanos - loop.nanoTime());
+}
 
   long getLastSyncNanos() {
     return lastSyncNanos;
@@ -117,9 +124,11 @@ final class RaftStoreAdapter implements RaftStore {
   public void flush() throws IOException {
     if (!isFlushDeferred && !log.isSynced()) {
       long startNanos = loop.nanoTime();
+      expectedSyncEndNanos = startNanos + lastSyncNanos;
       log.sync();
       previousSyncNanos = lastSyncNanos;
       lastSyncNanos = loop.nanoTime() - startNanos;
+ expectedSyncEndNanos = startNanos + getSyncNanos();
     }
   }
 

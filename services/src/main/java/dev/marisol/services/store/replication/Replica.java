@@ -15,7 +15,7 @@ import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +48,7 @@ public final class Replica {
    * Loads the data directory.
    *
    * @param random for the exclusive use of the replication loop
-   * @param tickNanos the unit of every timeout in this package; called on the replication loop
+   * @param timing called on the replication loop
    * @param statusListener called on the replication loop
    * @throws DataDirectoryException if the replica must not start from this directory
    */
@@ -58,7 +58,7 @@ public final class Replica {
       Environment.Replication environment,
       RandomGenerator random,
       int snapshotInterval,
-      LongSupplier tickNanos,
+      Supplier<ReplicaTiming> timing,
       Consumer<ReplicaStatus> statusListener)
       throws IOException {
     this.environment = environment;
@@ -69,7 +69,7 @@ public final class Replica {
     Members members = new Members(identity, topology, environment, random, this::suspectLeader);
     this.context =
         new ReplicaContext(
-            identity, environment.loop(), members, random, snapshotInterval, tickNanos);
+            identity, environment.loop(), members, random, snapshotInterval, timing);
   }
 
   /** Starts listening and probing. Called on the replication loop. */
@@ -122,7 +122,7 @@ public final class Replica {
   }
 
   private void onTick() {
-    context.loop().schedule(context.tickNanos().getAsLong(), this::onTick);
+    context.loop().schedule(context.timing().get().tickNanos(), this::onTick);
     isRecovered = session != null && session.isRecovered();
     if (retryDelayTicks > 0) {
       retryDelayTicks--;

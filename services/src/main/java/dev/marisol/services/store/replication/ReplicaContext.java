@@ -2,7 +2,7 @@ package dev.marisol.services.store.replication;
 
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.store.disk.ReplicaIdentity;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,8 +16,8 @@ record ReplicaContext(
     Members members,
     RandomGenerator random,
     int snapshotInterval,
-    LongSupplier tickNanos) {
+    Supplier<ReplicaTiming> timing) {
   int countTicks(long durationNanos) {
-    return (int) (durationNanos / tickNanos.getAsLong());
+    return (int) (durationNanos / timing.get().tickNanos());
   }
 }

@@ -61,8 +61,9 @@ sealed interface ReplicationMessage extends Message {
    * The reply of a replica that runs Raft.
    *
    * @param generation see {@link RestartDetector}
+   * @param syncNanos how long the replica's syncs have lately taken
    */
-  record Response(long generation, int term, Result result) implements ReplicationMessage {}
+  record Response(long generation, int term, long syncNanos, Result result) implements ReplicationMessage {}
 
   /** The part of a {@link Response} that depends on the request. */
   sealed interface Result {}

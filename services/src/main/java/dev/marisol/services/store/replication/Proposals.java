@@ -1,0 +1,85 @@
+package dev.marisol.services.store.replication;
+
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.StoreMessage.NotLeader;
+import io.microraft.impl.RaftNodeImpl;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Appends a leader's operations to its log. It holds them during a leadership transfer, and briefly
+ * after a slow sync. The responses that are about to arrive are then not blocked by the next sync,
+ * and the batch travels in one request, so that all replicas sync it at the same time.
+ */
+final class Proposals {
+  private static final int SYNC_TO_PAUSE_RATIO = 32;
+
+  private record Proposal(Object operation, Consumer<Object> onResult) {}
+
+  private final RaftNodeImpl node;
+  private final ReplicaContext context;
+  private final RaftStoreAdapter store;
+  private final Followers followers;
+  private final LeadershipTransfer transfer;
+  private final Executor sessionExecutor;
+  private final List<Proposal> heldProposals = new ArrayList<>();
+
+  Proposals(
+      RaftNodeImpl node,
+      ReplicaContext context,
+      RaftStoreAdapter store,
+      Followers followers,
+      LeadershipTransfer transfer,
+      Executor sessionExecutor) {
+    this.node = node;
+    this.context = context;
+    this.store = store;
+    this.followers = followers;
+    this.transfer = transfer;
+    this.sessionExecutor = sessionExecutor;
+  }
+
+  /** {@code onResult} gets the operation's result, {@link NotLeader} or an unknown outcome. */
+  void proposeOperation(Object operation, Consumer<Object> onResult) {
+    Proposal proposal = new Proposal(operation, onResult);
+    if (!heldProposals.isEmpty()) {
+      heldProposals.add(proposal);
+    } else if (transfer.isInProgress() || context.countTicks(store.getLastSyncNanos()) > 0) {
+      heldProposals.add(proposal);
+      scheduleBatch(store.getLastSyncNanos() / SYNC_TO_PAUSE_RATIO);
+    } else {
+      appendProposal(proposal);
+      followers.onEntryAppended();
+    }
+  }
+
+  /** Must be called when the replica stops serving. */
+  void refuseProposals(NotLeader redirect) {
+    heldProposals.forEach(proposal -> proposal.onResult().accept(redirect));
+    heldProposals.clear();
+  }
+
+  private void scheduleBatch(long delayNanos) {
+    context.loop().schedule(delayNanos, () -> sessionExecutor.execute(this::appendBatch));
+  }
+
+  private void appendBatch() {
+    if (transfer.isInProgress()) {
+      scheduleBatch(context.timing().get().tickNanos());
+    } else if (!heldProposals.isEmpty()) {
+      List<Proposal> batch = List.copyOf(heldProposals);
+      heldProposals.clear();
+      followers.sendAsOneRequest(() -> batch.forEach(this::appendProposal));
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the failure.
+  private void appendProposal(Proposal proposal) {
+    node.replicate(proposal.operation())
+        .whenComplete(
+            (result, failure) ->
+                proposal.onResult().accept(failure == null ? result.getResult() : Refusal.OUTCOME_UNKNOWN));
+  }
+}
