@@ -64,7 +64,7 @@ final class SyntheticPeer implements RequestHandler {
     } else if (request instanceof PollChanges) {
       responder.reply(new Changes(0, List.of()));
     } else if (request instanceof ReadLeader) {
-      responder.reply(new LeaderStatus(0, 1, 0));
+      responder.reply(new LeaderStatus(0, 1, 0, 0));
     } else {
       responder.reply(request);
     }

@@ -12,6 +12,8 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
@@ -56,6 +58,8 @@ public final class ShardClient extends HoldingDestination {
   private final long searchNanos;
   private int leaderReplica = StoreMessage.NO_LEADER;
   private int leaderTerm;
+  private long commitNanos;
+  private long readNanos;
   private long confirmedNanos;
   private long discoveryEndNanos;
   private boolean isSearching;
@@ -183,6 +187,10 @@ public final class ShardClient extends HoldingDestination {
   @Override
   protected void sendToEndpoint(Call call, ReplyHandler handler) {
     int replica = leaderReplica;
+    if (call.request() instanceof RiderRequest && wouldBeLate(call)) {
+      loop.execute(() -> handler.onReply(Refusal.SHED));
+      return;
+    }
     replicas[replica].call(
         call.request(),
         call.context(),
@@ -206,6 +214,22 @@ public final class ShardClient extends HoldingDestination {
             super.onFailure(failure);
           }
         });
+  }
+
+  /**
+   * Over a slow link the leader's own refusal would be late too. Searches then renew its estimate.
+   */
+  private boolean wouldBeLate(Call call) {
+    long roundTripNanos = getRoundTripNanos(leaderReplica);
+    long replicationNanos =
+        call.request() instanceof BookSeat ? Math.max(commitNanos, readNanos) : readNanos;
+    return replicationNanos > 0
+        && roundTripNanos > SLOW_LEADER_MARGIN_NANOS
+        && roundTripNanos + replicationNanos > call.context().deadline().getRemainingNanos();
+  }
+
+  private long getRoundTripNanos(int replica) {
+    return Math.min(replicas[replica].getRoundTripNanos(), statusRoundTripNanos[replica]);
   }
 
   private void searchIfLeaderless() {
@@ -258,6 +282,8 @@ public final class ShardClient extends HoldingDestination {
         replicas[replica].send(new LeaderComplaint(status.term()));
       }
     } else if (status.term() >= leaderTerm) {
+      commitNanos = status.commitNanos();
+      readNanos = status.readNanos();
       confirmLeader(replica, status.term());
     }
   }
@@ -265,7 +291,7 @@ public final class ShardClient extends HoldingDestination {
   private boolean isMuchWorse(int replica, long followerRoundTripNanos) {
     Endpoint leader = replicas[replica];
     return leader.getHealth() != Health.HEALTHY
-        || Math.min(leader.getRoundTripNanos(), statusRoundTripNanos[replica])
+        || getRoundTripNanos(replica)
             > SLOW_LEADER_FACTOR * followerRoundTripNanos + SLOW_LEADER_MARGIN_NANOS;
   }
 

@@ -148,8 +148,15 @@ public final class ProtocolCodec implements MessageCodec {
     new Format<>(ReadLeader.class, (message, output) -> {}, input -> new ReadLeader()),
     new Format<>(
         LeaderStatus.class,
-        (message, output) -> output.writeByte(message.leaderReplica()).writeInt(message.term()).writeLong(message.commitNanos()),
-        input -> new LeaderStatus(input.readByte(), input.readInt(), input.readLong())),
+        (message, output) ->
+            output
+                .writeByte(message.leaderReplica())
+                .writeInt(message.term())
+                .writeLong(message.commitNanos())
+                .writeLong(message.readNanos()),
+        input ->
+            new LeaderStatus(
+                input.readByte(), input.readInt(), input.readLong(), input.readLong())),
     new Format<>(
         LeaderComplaint.class,
         (message, output) -> output.writeInt(message.term()),

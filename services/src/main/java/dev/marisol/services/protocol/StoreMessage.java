@@ -19,8 +19,10 @@ public sealed interface StoreMessage extends Message {
    * to the other replicas.
    *
    * @param commitNanos how long a leader expects its next commit to take, or 0
+   * @param readNanos the same for its next ReadIndex round
    */
-  record LeaderStatus(int leaderReplica, int term, long commitNanos) implements StoreMessage {}
+  record LeaderStatus(int leaderReplica, int term, long commitNanos, long readNanos)
+      implements StoreMessage {}
 
   /**
    * A caller's report that a follower answers it while the leader of {@code term} is silent or much

@@ -55,8 +55,16 @@ final class CommitLatencyEstimator {
     return !pendingCommits.isEmpty();
   }
 
+  long getAgeNanos() {
+    return clock.nanoTime() - batchStartNanos;
+  }
+
   long predictLatencyNanos() {
-    long overdueNanos = pendingCommits.isEmpty() ? 0 : pendingCommits.iterator().next().getLatencyNanos();
-    return Math.round(MARGIN * (double) (remainingSyncNanos.getAsLong() + Math.max(batchLatencyNanos, overdueNanos)));
+    long overdueNanos =
+        pendingCommits.isEmpty() ? 0 : pendingCommits.iterator().next().getLatencyNanos();
+    return Math.round(
+        MARGIN
+            * (double)
+                (remainingSyncNanos.getAsLong() + Math.max(batchLatencyNanos, overdueNanos)));
   }
 }

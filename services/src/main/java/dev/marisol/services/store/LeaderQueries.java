@@ -1,9 +1,10 @@
 package dev.marisol.services.store;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
@@ -12,6 +13,7 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
+import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.store.leadership.LeaderAssessment;
@@ -23,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes queries on the query loop during one period of leadership. */
@@ -49,9 +52,10 @@ final class LeaderQueries {
       EventLoop replicationLoop,
       ServiceStage stage,
       LeaderAssessment assessment,
-      Consumer<Runnable> hedgeRoundStarter, Supplier<StoreControls> controls) {
- this.controls = controls;
- this.commitLatency = new CommitLatencyEstimator(queryLoop, leader::getRemainingSyncNanos);
+      Consumer<Runnable> hedgeRoundStarter,
+      Supplier<StoreControls> controls) {
+    this.controls = controls;
+    this.commitLatency = new CommitLatencyEstimator(queryLoop, leader::getRemainingSyncNanos);
     this.leader = leader;
     this.queryLoop = queryLoop;
     this.replicationLoop = replicationLoop;
@@ -64,24 +68,33 @@ final class LeaderQueries {
     return assessment;
   }
 
-  /** Returns how long a booking would take to commit, or 0 if no control acts on that. */
-  long predictCommitNanos() {
-    return controls.get().refusesLateBookings() ? commitLatency.predictLatencyNanos() : 0;
+  /** Reports the estimates, and renews slow ones: a caller that acts on them sends no queries. */
+  LeaderStatus createStatus(int replica, int term) {
+    if (!controls.get().refusesLateQueries()) {
+      return new LeaderStatus(replica, term, 0, 0);
+    }
+    if (barrier.getRoundNanos() > controls.get().timing().tickNanos()) {
+      barrier.startRoundIfIdle();
+    }
+    if (commitLatency.getAgeNanos() > controls.get().riderTimeoutNanos()) {
+      probeSlowCommits();
+    }
+    return new LeaderStatus(replica, term, predictCommitNanos(), barrier.getRoundNanos());
   }
 
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
     assessment.recordAcceptedRequest();
-    boolean isLate = request instanceof BookSeat && predictCommitNanos() > Math.max(0, context.deadline().getRemainingNanos());
-    if (isLate) {
-      stage.shedWork(context, new Query(request, responder));
+    Query query = new Query(request, context, responder);
+    if (query.wouldCommitLate()) {
+      stage.shedWork(context, query);
     } else {
-      stage.submit(request, context, new Query(request, responder));
+      stage.submit(request, context, query);
     }
   }
 
   void pollChanges(PollChanges poll, RequestContext context, Responder responder) {
     assessment.recordAcceptedRequest();
-    stage.submitPoll(context, new Query(poll, responder));
+    stage.submitPoll(context, new Query(poll, context, responder));
   }
 
   void transferLeadership(int successor) {
@@ -110,7 +123,7 @@ final class LeaderQueries {
   private void replicateBooking(BookSeat request, Query query) {
     long startNanos = queryLoop.nanoTime();
     pendingBookings.add(query);
- CommitLatencyEstimator.Commit commit = commitLatency.startCommit();
+    CommitLatencyEstimator.Commit commit = commitLatency.startCommit();
     Consumer<Message> onResult =
         result ->
             finishReplication(
@@ -118,7 +131,7 @@ final class LeaderQueries {
                 () -> {
                   pendingBookings.remove(query);
                   query.sendReply(result);
- finishCommit(commit);
+                  finishCommit(commit);
                 });
     replicationLoop.execute(() -> leader.bookSeat(request, onResult));
   }
@@ -127,12 +140,26 @@ final class LeaderQueries {
   private void finishCommit(CommitLatencyEstimator.Commit commit) {
     commit.finish();
     // A reply takes up to as long as a round, and a caller adds that before it refuses.
-    long latencyNanos = predictCommitNanos();
-    if (redirect == null && latencyNanos > controls.get().timing().tickNanos() && !commitLatency.hasPendingCommits() && latencyNanos + barrier.getRoundNanos() > MIN_PROBED_TIMEOUT_SHARE * (double) controls.get().riderTimeoutNanos()) {
+    if (predictCommitNanos() + barrier.getRoundNanos()
+        > MIN_PROBED_TIMEOUT_SHARE * (double) controls.get().riderTimeoutNanos()) {
+      probeSlowCommits();
+    }
+  }
+
+  private void probeSlowCommits() {
+    if (redirect == null
+        && predictCommitNanos() > controls.get().timing().tickNanos()
+        && !commitLatency.hasPendingCommits()) {
       CommitLatencyEstimator.Commit probe = commitLatency.startCommit();
       long startNanos = queryLoop.nanoTime();
-      replicationLoop.execute(() -> leader.commitProbe(() -> finishReplication(startNanos, () -> finishCommit(probe))));
+      replicationLoop.execute(
+          () -> leader.commitProbe(() -> finishReplication(startNanos, () -> finishCommit(probe))));
     }
+  }
+
+  /** Returns how long a booking would take to commit, or 0 if no control acts on that. */
+  private long predictCommitNanos() {
+    return controls.get().refusesLateQueries() ? commitLatency.predictLatencyNanos() : 0;
   }
 
   private void finishReplication(long startNanos, Runnable continuation) {
@@ -145,12 +172,14 @@ final class LeaderQueries {
 
   private final class Query implements ServiceStage.Work, ReadBarrier.Read {
     private final Message request;
+    private final Deadline deadline;
     private final long round = barrier.getNextRound();
     private Responder responder;
     private ServiceTimes.@Nullable Service service;
     private boolean isAnswered;
 
-    Query(Message request, Responder responder) {
+    Query(Message request, RequestContext context, Responder responder) {
+      this.deadline = context.deadline();
       this.request = request;
       this.responder = responder;
     }
@@ -181,6 +210,12 @@ final class LeaderQueries {
         sendReply(redirect);
         return;
       }
+      // A sync may have begun since the arrival. A refusal that is no longer prompt gains nothing.
+      if (wouldCommitLate()
+          && deadline.getElapsedNanos() < QueueDelayLimit.DEFAULT.promptShedTime().toNanos()) {
+        sendReply(Refusal.SHED);
+        return;
+      }
       responder = stage.trackDownstream(responder);
       if (!(request instanceof BookSeat booking)) {
         barrier.awaitRound(this);
@@ -206,6 +241,11 @@ final class LeaderQueries {
     @Override
     public void onRefused(Refusal refusal) {
       sendReply(redirect == null ? refusal : redirect);
+    }
+
+    boolean wouldCommitLate() {
+      return request instanceof BookSeat
+          && predictCommitNanos() > Math.max(0, deadline.getRemainingNanos());
     }
 
     void sendReply(Message reply) {

@@ -43,6 +43,7 @@ final class ReadBarrier {
   private long confirmedRound;
   private long lastStartNanos;
   private long roundNanos;
+  private long waitStartNanos;
 
   /**
    * {@code roundStarter} starts a round and runs its argument on {@code loop} on success. {@code
@@ -60,10 +61,17 @@ final class ReadBarrier {
     return startedRound + 1;
   }
 
-  /** Returns the duration of the last confirmed round. */
+  /** Returns the duration of the last confirmed round, or the longer wait for the next. */
   long getRoundNanos() {
- return roundNanos;
-}
+    return Math.max(
+        roundNanos, confirmedRound < startedRound ? loop.nanoTime() - waitStartNanos : 0);
+  }
+
+  void startRoundIfIdle() {
+    if (confirmedRound == startedRound && startTimer == null) {
+      scheduleRound();
+    }
+  }
 
   void awaitRound(Read read) {
     if (read.getRound() <= confirmedRound) {
@@ -105,6 +113,7 @@ final class ReadBarrier {
     if (isPreviousPending) {
       hedgeRound(round, startNanos);
     } else {
+      waitStartNanos = startNanos;
       loop.schedule(MAX_ROUND_INTERVAL_NANOS, () -> hedgeRound(round, startNanos));
     }
   }
@@ -120,7 +129,8 @@ final class ReadBarrier {
       return;
     }
     confirmedRound = round;
- roundNanos = loop.nanoTime() - startNanos;
+    waitStartNanos = loop.nanoTime();
+    roundNanos = loop.nanoTime() - startNanos;
     if (startTimer != null) {
       startTimer.cancel();
       startTimer = null;

@@ -1,19 +1,24 @@
 package dev.marisol.services.store;
 
-import dev.marisol.services.store.replication.ReplicaTiming;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
+import dev.marisol.services.store.replication.ReplicaTiming;
 
 /**
  * What the control set changes in a replica.
  *
  * @param transfersLeadership whether leadership moves to a follower that serves callers better
  * @param listsSoldOutBookings whether a conflict on a sold-out train carries its booking ids
- * @param refusesLateBookings whether a booking that would commit after its deadline is shed
+ * @param refusesLateQueries whether a query that replication would make late is shed
  */
-record StoreControls(boolean transfersLeadership, boolean listsSoldOutBookings, boolean refusesLateBookings, long riderTimeoutNanos, ReplicaTiming timing) {
+record StoreControls(
+    boolean transfersLeadership,
+    boolean listsSoldOutBookings,
+    boolean refusesLateQueries,
+    long riderTimeoutNanos,
+    ReplicaTiming timing) {
   private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(25);
 
   /** Keeps the leader timeout above the heartbeat interval of a replica with the longest tick. */
@@ -22,7 +27,10 @@ record StoreControls(boolean transfersLeadership, boolean listsSoldOutBookings, 
   /** A lost leader is replaced within about a fifth of the rider's timeout. */
   private static final int TICKS_PER_RIDER_TIMEOUT = 40;
 
-  /** Callers with {@code failover} find a successor themselves, and work that is returned while the links are only slow costs them two more round trips. */
+  /**
+   * Callers with {@code failover} find a successor themselves, and work that is returned while the
+   * links are only slow costs them two more round trips.
+   */
   private static final int SUSPENSION_DELAY_TICKS = TICKS_PER_RIDER_TIMEOUT;
 
   static StoreControls of(ChainSettings settings) {
@@ -32,6 +40,10 @@ record StoreControls(boolean transfersLeadership, boolean listsSoldOutBookings, 
     return new StoreControls(
         hasFailover,
         settings.controls().has(Control.COALESCING),
-        settings.controls().has(Control.ADMISSION), settings.riderTimeoutNanos(), hasFailover ? new ReplicaTiming(Math.min(tickNanos, MAX_TICK_NANOS), SUSPENSION_DELAY_TICKS) : new ReplicaTiming(MAX_TICK_NANOS, 0));
+        settings.controls().has(Control.ADMISSION),
+        settings.riderTimeoutNanos(),
+        hasFailover
+            ? new ReplicaTiming(Math.min(tickNanos, MAX_TICK_NANOS), SUSPENSION_DELAY_TICKS)
+            : new ReplicaTiming(MAX_TICK_NANOS, 0));
   }
 }

@@ -1,6 +1,5 @@
 package dev.marisol.services.store;
 
-import dev.marisol.services.store.replication.ReplicaTiming;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.controls.RequestContext;
@@ -36,6 +35,7 @@ import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.store.replication.Replica;
 import dev.marisol.services.store.replication.ReplicaStatus;
+import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
@@ -146,7 +146,10 @@ public final class StoreService implements Service {
     if (request instanceof RiderRequest query) {
       handleQuery(query, context, responder);
     } else if (request instanceof ReadLeader) {
-      responder.reply(new LeaderStatus(redirect.leaderReplica(), term, leaderQueries == null ? 0 : leaderQueries.predictCommitNanos()));
+      responder.reply(
+          leaderQueries == null
+              ? new LeaderStatus(redirect.leaderReplica(), term, 0, 0)
+              : leaderQueries.createStatus(identity.replica(), term));
     } else if (request instanceof ConfirmTerm confirmation) {
       responder.reply(termConfirmation.answerRequest(confirmation));
     } else if (request instanceof LeaderStatus announcement) {
@@ -221,8 +224,8 @@ public final class StoreService implements Service {
   }
 
   private ReplicaTiming getTiming() {
- return controls.timing();
-}
+    return controls.timing();
+  }
 
   private long getTickNanos() {
     return getTiming().tickNanos();
@@ -289,9 +292,10 @@ public final class StoreService implements Service {
             replicationLoop,
             stage,
             assessment,
-            onConfirmed -> termConfirmation.confirmTerm(leaderTerm, onConfirmed), () -> controls);
+            onConfirmed -> termConfirmation.confirmTerm(leaderTerm, onConfirmed),
+            () -> controls);
     assessLeadership(leaderQueries);
-    otherReplicas.broadcast(new LeaderStatus(identity.replica(), term, 0));
+    otherReplicas.broadcast(new LeaderStatus(identity.replica(), term, 0, 0));
   }
 
   private void assessLeadership(LeaderQueries queries) {

@@ -1,11 +1,11 @@
 package dev.marisol.services.store;
 
-import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** The kinds of seeded fault schedule for one shard. */
 enum FaultSchedule {
@@ -44,7 +44,8 @@ enum FaultSchedule {
   private static void requestTransfers(
       SimulatedShard shard, SplittableRandom random, BooleanSupplier isStopped) {
     if (isStopped.getAsBoolean()) {
-IntStream.range(0, shard.replicaCount).forEach(replica -> shard.getDisk(replica).setLatency(0));
+      IntStream.range(0, shard.replicaCount)
+          .forEach(replica -> shard.getDisk(replica).setAddedLatency(0));
       return;
     }
     for (int replica = 0; replica < shard.replicaCount; replica++) {
@@ -52,7 +53,9 @@ IntStream.range(0, shard.replicaCount).forEach(replica -> shard.getDisk(replica)
           replica, (replica + random.nextInt(1, shard.replicaCount)) % shard.replicaCount);
     }
     long syncMillis = random.nextInt(8) == 0 ? random.nextInt(300) : 0;
-    shard.getDisk(random.nextInt(shard.replicaCount)).setLatency(MILLISECONDS.toNanos(syncMillis));
+    shard
+        .getDisk(random.nextInt(shard.replicaCount))
+        .setAddedLatency(MILLISECONDS.toNanos(syncMillis));
     shard
         .world
         .getLoop()

@@ -2,6 +2,7 @@ package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,11 +88,7 @@ final class RecoveryFaults {
   }
 
   private void restartReplica(int replica) {
-    if (damagedReplicas.removeIf(shard.invariants::isRecovered)) {
-      // The simulation shows the end of a task at once, but a kill can undo its syncs until they
-      // end.
-      shard.runForMillis(5);
-    }
+    damagedReplicas.removeIf(damaged -> shard.getMetric(damaged, Metric.STORE_RECOVERING) == 0);
     boolean isDamaged =
         (damagedReplicas.contains(replica) || damagedReplicas.size() < shard.replicaCount / 2)
             && random.nextInt(8) > 0;

@@ -43,7 +43,7 @@ class StoreServiceTest {
         .isEqualTo(new Availability(SeatMap.createEmpty(600).withSold(9), 0, 1));
     assertThat(shard.call(leader, new PollChanges(0)))
         .isEqualTo(new Changes(0, List.of(new Sale(4, 9))));
-    assertThat(shard.call(leader, new ReadLeader())).isEqualTo(new LeaderStatus(leader, 1, 0));
+    assertThat(shard.call(leader, new ReadLeader())).isEqualTo(new LeaderStatus(leader, 1, 0, 0));
     assertThat(shard.getMetric(leader, Metric.STORE_ARRIVALS)).isEqualTo(3);
     assertThat(shard.getMetric(leader, Metric.STORE_DISK_BYTES))
         .isEqualTo(shard.getDisk(leader).getUsedBytes());

@@ -76,6 +76,29 @@ class StoreIncidentsTest {
     assertThat(simulateIncident(keys, "on").chain().longestBookingGapMs().get(0)).isLessThan(500);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"slow_disk, latency: 400ms", "delay, latency: 200ms"})
+  void losesNothingWhileCommitsFitInTimeout(String fault) throws Exception {
+    RunResult result =
+        simulateIncident(createFault("target: store, type: " + fault, "uniform"), "on");
+    assertThat(result.loss().lostRequests()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "type: slow_disk, target: store, latency: 1500ms",
+        "type: slow_disk, target: [store-0-1, store-0-2], latency: 700ms",
+        "type: delay, target: store, latency: 400ms"
+      })
+  void refusesBookingsPromptlyWhileCommitsAreTooSlow(String fault) throws Exception {
+    RunResult result = simulateIncident(createFault(fault, "uniform"), "on");
+    assertThat(result.getPromise(Promise.SHED_LATENCY).status())
+        .as("%s", result.getPromise(Promise.SHED_LATENCY))
+        .isEqualTo(PromiseStatus.PASS);
+    assertThat(result.chain().longestBookingGapMs().get(0)).isLessThan(7000);
+  }
+
   @Test
   void answersDoomedBookingsBeyondStoreCapacity() throws Exception {
     String keys = createFault("type: surge, factor: 8, train: 7, share: 0.9", "uniform");

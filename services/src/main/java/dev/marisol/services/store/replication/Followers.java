@@ -134,9 +134,7 @@ final class Followers {
     hedgeTicks = Math.max(0, hedgeTicks - 1);
     hasRecentQuorum = hasQuorumWithin(RECENT_RESPONSE_TICKS + extraTicks);
     ticksWithoutQuorum =
-        hasQuorumWithin(QUORUM_TIMEOUT_TICKS + extraTicks)
-            ? 0
-            : ticksWithoutQuorum + 1;
+        hasQuorumWithin(QUORUM_TIMEOUT_TICKS + extraTicks) ? 0 : ticksWithoutQuorum + 1;
     for (Follower follower : followers.values()) {
       // Slow syncs make ticks rare.
       if (follower.sentSinceTick && extraTicks == 0) {

@@ -5,8 +5,9 @@ import dev.marisol.services.store.replication.ReplicationMessage.TakeOver;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands leadership to a follower. The leader stops appending, sends the rest of its log and tells the
- * follower to campaign, which is an ordinary election. The leader appends again if none follows.
+ * Hands leadership to a follower. The leader stops appending, sends the rest of its log and tells
+ * the follower to campaign, which is an ordinary election. The leader appends again if none
+ * follows.
  */
 final class LeadershipTransfer {
   private static final int TIMEOUT_TICKS = 8;

@@ -80,6 +80,8 @@ final class Proposals {
     node.replicate(proposal.operation())
         .whenComplete(
             (result, failure) ->
-                proposal.onResult().accept(failure == null ? result.getResult() : Refusal.OUTCOME_UNKNOWN));
+                proposal
+                    .onResult()
+                    .accept(failure == null ? result.getResult() : Refusal.OUTCOME_UNKNOWN));
   }
 }

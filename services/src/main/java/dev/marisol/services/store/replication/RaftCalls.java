@@ -1,11 +1,11 @@
 package dev.marisol.services.store.replication;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.store.replication.ReplicationMessage.Response;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
 import io.microraft.impl.RaftNodeImpl;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 
 /** The one path of a {@link RaftSession}'s requests and responses. */
@@ -30,8 +30,12 @@ final class RaftCalls {
 
   /** {@code sessionExecutor} runs a task at once, or drops it if the session has ended. */
   RaftCalls(
-      RaftNodeImpl node, Members members, RestartDetector restarts, RaftStoreAdapter store, Executor sessionExecutor) {
- this.store = store;
+      RaftNodeImpl node,
+      Members members,
+      RestartDetector restarts,
+      RaftStoreAdapter store,
+      Executor sessionExecutor) {
+    this.store = store;
     this.node = node;
     this.members = members;
     this.restarts = restarts;
@@ -51,7 +55,7 @@ final class RaftCalls {
                   if (response.term() > node.state().term()) {
                     node.toFollower(response.term());
                   }
-syncNanosByMember.put(member, response.syncNanos());
+                  syncNanosByMember.put(member, response.syncNanos());
                   restarts.recordGeneration(member, response.generation());
                   if (term == node.state().term()) {
                     handler.onResponse(response.result(), epoch == restarts.getEpoch());
@@ -61,10 +65,11 @@ syncNanosByMember.put(member, response.syncNanos());
 
   /** Returns the sync time that {@code member} last reported. */
   long getSyncNanos(Member member) {
- return syncNanosByMember.getOrDefault(member, 0L);
-}
+    return syncNanosByMember.getOrDefault(member, 0L);
+  }
 
   void sendResponse(Responder responder, Result result) {
-    responder.reply(new Response(restarts.getGeneration(), node.state().term(), store.getSyncNanos(), result));
+    responder.reply(
+        new Response(restarts.getGeneration(), node.state().term(), store.getSyncNanos(), result));
   }
 }

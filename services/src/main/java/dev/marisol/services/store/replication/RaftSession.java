@@ -1,15 +1,12 @@
 package dev.marisol.services.store.replication;
 
-import java.util.List;
-import java.util.ArrayList;
-import dev.marisol.services.store.disk.LogEntryFormat;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.store.disk.DataDirectory;
+import dev.marisol.services.store.disk.LogEntryFormat;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.ledger.BookingLedger;
@@ -98,7 +95,8 @@ final class RaftSession implements Leader {
         new SnapshotTransfer(directory, restoredState.getInitialGroupMembers());
     followers = new Followers(node, context, calls, snapshotTransfer);
     transfer = new LeadershipTransfer(context.members(), followers, directory.getLog());
-    proposals = new Proposals(node, context, store, followers, transfer, task -> runStep(task::run));
+    proposals =
+        new Proposals(node, context, store, followers, transfer, task -> runStep(task::run));
     router =
         new MessageRouter(
             node.state(),
@@ -126,9 +124,10 @@ final class RaftSession implements Leader {
     return elections.isRecovered();
   }
 
-  @Override public long getRemainingSyncNanos() {
- return store.getRemainingSyncNanos() + (hasUncommittedEntries ? followerExcessSyncNanos : 0);
-}
+  @Override
+  public long getRemainingSyncNanos() {
+    return store.getRemainingSyncNanos() + (hasUncommittedEntries ? followerExcessSyncNanos : 0);
+  }
 
   boolean hasLeader() {
     return status.leaderReplica() != StoreMessage.NO_LEADER;
@@ -142,7 +141,12 @@ final class RaftSession implements Leader {
         elections.lowerRequiredPosition(bounds.position());
       }
     }
-    followerExcessSyncNanos = context.members().getOthers().stream().mapToLong(member -> calls.getSyncNanos(member) - store.getSyncNanos()).sorted().limit(context.identity().getMajority() - 1L).reduce(0, Math::max);
+    followerExcessSyncNanos =
+        context.members().getOthers().stream()
+            .mapToLong(member -> calls.getSyncNanos(member) - store.getSyncNanos())
+            .sorted()
+            .limit(context.identity().getMajority() - 1L)
+            .reduce(0, Math::max);
     transfer.onTick();
     // A sync blocks a replica, and the others' disks may be as slow as this one's.
     int extraTicks = context.countTicks(2 * store.getLastSyncNanos());
@@ -184,12 +188,18 @@ final class RaftSession implements Leader {
       calls.sendRequest(
           member,
           new ReadTerm(),
-          (result, isCountable) -> context.loop().schedule(calls.getSyncNanos(member), () -> {
-            responders.add(member);
-            if (responders.size() + 1 == context.identity().getMajority()) {
-              onMeasured.accept(context.loop().nanoTime() - startNanos + store.getSyncNanos());
-            }
-          }));
+          (result, isCountable) ->
+              context
+                  .loop()
+                  .schedule(
+                      calls.getSyncNanos(member),
+                      () -> {
+                        responders.add(member);
+                        if (responders.size() + 1 == context.identity().getMajority()) {
+                          onMeasured.accept(
+                              context.loop().nanoTime() - startNanos + store.getSyncNanos());
+                        }
+                      }));
     }
   }
 
@@ -290,7 +300,8 @@ final class RaftSession implements Leader {
       followers.endTerm();
       transfer.endTransfer();
     }
-    hasUncommittedEntries = node.state().commitIndex() < node.state().log().lastLogOrSnapshotIndex();
+    hasUncommittedEntries =
+        node.state().commitIndex() < node.state().log().lastLogOrSnapshotIndex();
     transfer.advanceTransfer(node.state().commitIndex());
     if (followers.isSuspended()) {
       // Lets callers resend their bookings to a successor.
@@ -305,8 +316,8 @@ final class RaftSession implements Leader {
       leaderReplica = StoreMessage.NO_LEADER;
     }
     if (leaderReplica != self) {
- proposals.refuseProposals(new NotLeader(leaderReplica));
-}
+      proposals.refuseProposals(new NotLeader(leaderReplica));
+    }
     if (term != status.term() || leaderReplica != status.leaderReplica()) {
       status = new ReplicaStatus(term, leaderReplica, leaderReplica == self ? this : null);
       onStatus.accept(status);

@@ -34,7 +34,7 @@ final class RaftStoreAdapter implements RaftStore {
 
   RaftStoreAdapter(DataDirectory directory, EventLoop loop) {
     this.loop = loop;
- this.expectedSyncEndNanos = loop.nanoTime();
+    this.expectedSyncEndNanos = loop.nanoTime();
     this.directory = directory;
     this.log = directory.getLog();
   }
@@ -46,8 +46,8 @@ final class RaftStoreAdapter implements RaftStore {
 
   /** Thread-safe. */
   long getRemainingSyncNanos() {
- return Math.max(0, expectedSyncEndNanos - loop.nanoTime());
-}
+    return Math.max(0, expectedSyncEndNanos - loop.nanoTime());
+  }
 
   long getLastSyncNanos() {
     return lastSyncNanos;
@@ -128,7 +128,7 @@ final class RaftStoreAdapter implements RaftStore {
       log.sync();
       previousSyncNanos = lastSyncNanos;
       lastSyncNanos = loop.nanoTime() - startNanos;
- expectedSyncEndNanos = startNanos + getSyncNanos();
+      expectedSyncEndNanos = startNanos + getSyncNanos();
     }
   }
 

@@ -68,8 +68,7 @@ public final class Replica {
     this.directory = DataDirectory.load(environment.storage(), identity);
     Members members = new Members(identity, topology, environment, random, this::suspectLeader);
     this.context =
-        new ReplicaContext(
-            identity, environment.loop(), members, random, snapshotInterval, timing);
+        new ReplicaContext(identity, environment.loop(), members, random, snapshotInterval, timing);
   }
 
   /** Starts listening and probing. Called on the replication loop. */

@@ -56,7 +56,11 @@ public final class ReplicationCodec implements MessageCodec {
       RaftMessageFormat.writeMessage(append.request(), output.writeByte(APPEND));
       output.writeBoolean(append.hasQuorum());
     } else if (message instanceof Response response) {
-      output.writeByte(RESPONSE).writeLong(response.generation()).writeInt(response.term()).writeLong(response.syncNanos());
+      output
+          .writeByte(RESPONSE)
+          .writeLong(response.generation())
+          .writeInt(response.term())
+          .writeLong(response.syncNanos());
       writeResult(response.result(), output);
     } else if (message instanceof ReadTerm) {
       output.writeByte(READ_TERM);
@@ -85,7 +89,8 @@ public final class ReplicationCodec implements MessageCodec {
     return switch (tag) {
       case APPEND ->
           new Append(readMessage(AppendEntriesRequest.class, input), input.readBoolean());
-      case RESPONSE -> new Response(input.readLong(), input.readInt(), input.readLong(), readResult(input));
+      case RESPONSE ->
+          new Response(input.readLong(), input.readInt(), input.readLong(), readResult(input));
       case READ_TERM -> new ReadTerm();
       case SNAPSHOT_OFFER -> readOffer(input);
       case REQUEST_VOTE ->

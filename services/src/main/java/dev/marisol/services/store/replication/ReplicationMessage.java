@@ -63,7 +63,8 @@ sealed interface ReplicationMessage extends Message {
    * @param generation see {@link RestartDetector}
    * @param syncNanos how long the replica's syncs have lately taken
    */
-  record Response(long generation, int term, long syncNanos, Result result) implements ReplicationMessage {}
+  record Response(long generation, int term, long syncNanos, Result result)
+      implements ReplicationMessage {}
 
   /** The part of a {@link Response} that depends on the request. */
   sealed interface Result {}
