@@ -33,8 +33,9 @@ import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 
-@Timeout(120)
+@Timeout(60)
 class StarterTest {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -54,6 +55,11 @@ class StarterTest {
     @GetMapping("/priority/*")
     int getPriority() {
       return RequestContext.getCurrent().priority().level();
+    }
+
+    @GetMapping("/events")
+    SseEmitter openEventStream() {
+      return new SseEmitter(-1L);
     }
 
     @GetMapping("/elapsed")
@@ -104,6 +110,16 @@ class StarterTest {
     assertThat(readMeter("limit", "http")).isEqualTo(20);
     application.getBean(Application.class).uploadEnd.countDown();
     assertThat(uploads).allMatch(upload -> upload.join().statusCode() == 200);
+  }
+
+  @Test
+  void idleEventStreamHoldsNoWorker() throws Exception {
+    WorkerGate gate = startApplication();
+
+    var stream = sendRequest("/events", 100_000);
+
+    waitUntil(() -> gate.getAdmittedCount() == 1 && gate.getRunningCount() == 0);
+    assertThat(stream).isNotDone();
   }
 
   @Test

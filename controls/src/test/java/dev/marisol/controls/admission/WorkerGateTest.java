@@ -14,11 +14,14 @@ import dev.marisol.controls.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -126,6 +129,44 @@ class WorkerGateTest {
     assertThat(gate.getWaitingCount()).isEqualTo(1);
     holder.close();
     assertThat(next).isCompletedWithValueMatching(Permit::isGranted);
+  }
+
+  @Property(tries = 100, seed = "1")
+  void noSequenceOfOperationsLosesAWorkerOrAWaiter(@ForAll long seed, @ForAll boolean isFixed) {
+    Random random = new Random(seed);
+    ConcurrencyLimit limit = isFixed ? ConcurrencyLimit.ofFixed(4) : new ConcurrencyLimit(1, 4, 50);
+    WorkerGate shared = WorkerGate.builder().limit(limit).scheduler(clock).build();
+    List<CompletableFuture<Permit>> decisions = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      RequestContext context =
+          DEFAULT
+              .withPriority(new Priority(127 * random.nextInt(3)))
+              .withDeadline(
+                  random.nextBoolean()
+                      ? Deadline.NONE
+                      : clock.createDeadline(Duration.ofMillis(random.nextInt(200))));
+      CompletableFuture<Permit> decision =
+          shared.acquireAsync(new AdmissionRequest(context, "route-" + random.nextInt(4), 0));
+      decisions.add(decision);
+      var unused = decision.thenAccept(permit -> holdPermit(permit, random));
+      decisions.get(Math.max(0, index - random.nextInt(100))).cancel(false);
+      assertThat(shared.getRunningCount()).isLessThanOrEqualTo(limit.max());
+      clock.advance(Duration.ofMillis(random.nextInt(4)));
+    }
+    clock.advance(Duration.ofMinutes(1));
+
+    assertThat(decisions).allMatch(CompletableFuture::isDone);
+    for (int index = 0; index < Math.max(1, shared.getLimit() - 1); index++) {
+      assertThat(shared.acquireAsync(DEFAULT)).isCompletedWithValueMatching(Permit::isGranted);
+    }
+  }
+
+  private void holdPermit(Permit permit, Random random) {
+    try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
+      clock.schedule(random.nextInt(10_000_000), CurrentPermit.suspend()::close);
+    }
+    clock.schedule(
+        random.nextInt(30_000_000), random.nextBoolean() ? permit::close : permit::discard);
   }
 
   @Test

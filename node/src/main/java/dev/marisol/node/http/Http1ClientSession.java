@@ -69,6 +69,7 @@ final class Http1ClientSession extends SimpleChannelInboundHandler<HttpObject> {
             address,
             socket -> {
               WriteBatcher.install(loop, socket, HttpLimits.MAX_BUFFERED_BYTES);
+              Sockets.shortenFinTimeout(socket);
               tlsInitializer.accept(socket);
               socket.pipeline().addLast(new HttpClientCodec(DECODER_CONFIG, false, false), this);
             },

@@ -21,6 +21,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,10 @@ public final class Sockets {
 
   /** Bounds the share of an iteration that new connections take. */
   private static final int MAX_ACCEPTS_PER_POLL = 64;
+
+  /** Linux's timeout, in seconds, for a closed socket whose peer has not closed its side. */
+  private static final ChannelOption<Integer> TCP_LINGER2 =
+      new IntegerUnixChannelOption("TCP_LINGER2", /* level= */ 6, /* optname= */ 8);
 
   /** Why a connection that this process opened has ended. */
   public enum CloseCause {
@@ -122,6 +127,16 @@ public final class Sockets {
           }
         });
     return channel;
+  }
+
+  /**
+   * Frees the local port of {@code channel} 1 s after its close instead of 60 s, if the server does
+   * not close its side. A stalled server would otherwise hold most ephemeral ports, and each
+   * connect would scan them for milliseconds. The server still receives the request. No effect
+   * without epoll.
+   */
+  public static void shortenFinTimeout(Channel channel) {
+    channel.config().setOption(TCP_LINGER2, 1);
   }
 
   public static boolean supportsUnixSockets() {
