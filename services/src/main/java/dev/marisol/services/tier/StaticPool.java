@@ -25,7 +25,7 @@ public final class StaticPool implements ConcurrencyPool {
   private final Metrics metrics;
   private final ArrayDeque<Waiter> queue = new ArrayDeque<>();
   private int activeCount;
-  private boolean isDraining;
+  private boolean isDraining; private boolean isEnabled = true;
 
   public StaticPool(ChainSettings.Stage settings, EventLoop loop, Metrics metrics) {
     this.settings = settings;
@@ -33,7 +33,10 @@ public final class StaticPool implements ConcurrencyPool {
     this.metrics = metrics;
   }
 
-  @Override
+  /** A pool that admission control has replaced refuses its queue and every later retry. */
+public void setEnabled(boolean enabled) { isEnabled = enabled; drainQueue(); }
+
+@Override
   public RequestHandler wrap(RequestHandler handler) {
     return (request, context, responder) ->
         enqueueWaiter(
@@ -94,7 +97,7 @@ public final class StaticPool implements ConcurrencyPool {
     }
     isDraining = true;
     while (!queue.isEmpty()) {
-      boolean isExpired =
+      boolean isExpired = !isEnabled ||
           nowNanos - queue.element().arrivalNanos > settings.queueTimeoutNanos()
               || queue.size() > WorkerStage.MAX_QUEUE_LENGTH;
       if (!isExpired && activeCount >= settings.maxConcurrency()) {
