@@ -39,7 +39,7 @@ enum JvmProfile {
   }
 
   static JvmProfile selectProfile(
-      ChainSettings settings, Tier tier, double requestRate, int localNodeCount) {
+      ChainSettings settings, Tier tier, double requestRate, int localNodeCount, boolean isRescued) {
     Topology topology = settings.topology();
     double nodeRate =
         tier == Tier.STORE
@@ -52,7 +52,7 @@ enum JvmProfile {
       return COMPACT;
     } else if (settings.bookingStage().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE) {
       return tier == Tier.CACHE ? BUSY : LARGE_HEAP;
-    }
+    } else if (isRescued && isBusy && tier == Tier.GATEWAY) { return LARGE_HEAP; }
     return isBusy ? BUSY : tier == Tier.STORE ? REPLICA : LIGHT;
   }
 

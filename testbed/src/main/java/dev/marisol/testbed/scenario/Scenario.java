@@ -149,7 +149,10 @@ public record Scenario(
     return required.compareTo(duration) > 0 ? required : duration;
   }
 
-  /** Returns the control sets that the actions switch to. */
+  /** Returns whether a run that starts with {@code controls} later switches to others. */
+public boolean switchesControls(ControlSet controls) { return controls.equals(ControlSet.RESCUE) || streamSwitchedControls().findAny().isPresent(); }
+
+/** Returns the control sets that the actions switch to. */
   public Stream<ControlSet> streamSwitchedControls() {
     return actions.stream()
         .filter(Action.SetControls.class::isInstance)

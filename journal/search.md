@@ -1,0 +1,39 @@
+# The incident search
+
+## Problem
+
+The controls lost nothing on the faults that they were tuned on, and hundreds of thousands of requests on others. Finding
+those by hand does not scale. The goal was 200 random incidents at 45,000 requests/s, each with controls on and off, in
+two minutes on 32 cores. That is 19 core-seconds an incident.
+
+## Where the time goes
+
+A profile of the simulation is flat: no method has more than 5% of the samples. So the search saves virtual time instead.
+
+| choice | effect |
+|---|---|
+| The first fault at 5 s, and a 3 s recovery window unless `recovery` fails | About 24 s of virtual time instead of 95 s |
+| No baseline run when the controls lose nothing | Skipped in 132 of 200 incidents |
+| The baseline stops once it has lost as much as the controls | A collapse, the slowest thing to simulate, usually ends within seconds. The ranking needs only the loss above the baseline's, which is then 0 |
+
+The price of the last two is that a search has no total for the baseline. A second search with `--controls off` gives it.
+
+Four machines of 8 cores ran 50 incidents each in 98, 71, 70 and 80 s, which is 11.5 core-seconds an incident (commit 679789d).
+
+Stopping a run as soon as live goodput looks healthy, as the sweep does, was rejected: the safety promises need the
+read-back, and a second collapse would be missed.
+
+## Drawing a chain
+
+Drawing each setting independently gives many chains that are overloaded before any fault, and their runs are invalid.
+The store is therefore sized last, from the predicted load on its busiest shard. `scale` does not serve to vary the rate:
+at 100 requests/s it leaves 3 trains, a pool of 1, and shards whose one worker takes half a second. None of the first
+100 varied incidents was invalid.
+
+## Shrinking
+
+The shrinker is greedy over a fixed list of steps. It tries several at once and takes the first in list order, so the result
+does not depend on `--jobs`.
+
+A wrong guess: taking back every variation would give the simplest file. Taking back `rate` turned an incident at 4,100
+requests/s into one at 45,000, which is shorter to read and ten times slower to replay. The rate now stays.
