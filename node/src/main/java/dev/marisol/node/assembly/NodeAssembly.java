@@ -42,7 +42,8 @@ public final class NodeAssembly {
   private final QueueDelayLimit limit;
   private final DeadlinePolicy deadlines;
   private final Metrics metrics;
-  private final StaticPool staticPool; private final ConcurrencyPool pool;
+  private final StaticPool staticPool;
+  private final ConcurrencyPool pool;
 
   /** {@code metrics} and {@code staticPool} outlast a switch of controls, unlike an assembly. */
   NodeAssembly(
@@ -51,7 +52,8 @@ public final class NodeAssembly {
       Environment environment,
       Metrics metrics,
       StaticPool staticPool) {
-    this.metrics = metrics; this.staticPool = staticPool;
+    this.metrics = metrics;
+    this.staticPool = staticPool;
     this.settings = settings;
     this.nodeIndex = nodeIndex;
     this.tier = settings.topology().getTier(nodeIndex);
@@ -77,7 +79,8 @@ public final class NodeAssembly {
     return node;
   }
 
-  void applyControls(ControlledStage stage) { staticPool.setEnabled(pool == staticPool);
+  void applyControls(ControlledStage stage) {
+    staticPool.setEnabled(pool == staticPool);
     stage.setControls(controls.has(Control.ADMISSION), peer, deadlines);
   }
 

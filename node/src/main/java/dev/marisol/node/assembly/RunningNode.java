@@ -62,8 +62,10 @@ public final class RunningNode implements RequestHandler {
   }
 
   /**
-   * Switches to the controls, timeouts, retries and TTL of {@code newSettings}. Queues stay, unless the new controls replace the static pool. A gateway or booking node finishes the requests that it holds with their old timeouts and retries.
- */
+   * Switches to the controls, timeouts, retries and TTL of {@code newSettings}. Queues stay, unless
+   * the new controls replace the static pool. A gateway or booking node finishes the requests that
+   * it holds with their old timeouts and retries.
+   */
   public void setControls(ChainSettings newSettings) {
     if (newSettings.equals(settings)) {
       return;

@@ -47,11 +47,17 @@ public final class JvmCommand {
    * others use it once it exists, which shortens their restarts.
    *
    * @param requestRate the nominal requests per second of the whole chain
- * @param isRescued whether the run switches controls, which copying pauses would delay; see journal/rescue.md
+   * @param isRescued whether the run switches controls, which copying pauses would delay; see
+   *     journal/rescue.md
    */
   public static List<String> buildNodeCommand(
-      ChainSettings settings, Tier tier, double requestRate, int localNodeCount, boolean isRescued) {
-    JvmProfile profile = JvmProfile.selectProfile(settings, tier, requestRate, localNodeCount, isRescued);
+      ChainSettings settings,
+      Tier tier,
+      double requestRate,
+      int localNodeCount,
+      boolean isRescued) {
+    JvmProfile profile =
+        JvmProfile.selectProfile(settings, tier, requestRate, localNodeCount, isRescued);
     List<String> options = new ArrayList<>(profile.listOptions());
     if (profile == JvmProfile.COMPACT) {
       options.addAll(Archive.OPTIONS.join());

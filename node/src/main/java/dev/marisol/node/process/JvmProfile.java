@@ -39,7 +39,11 @@ enum JvmProfile {
   }
 
   static JvmProfile selectProfile(
-      ChainSettings settings, Tier tier, double requestRate, int localNodeCount, boolean isRescued) {
+      ChainSettings settings,
+      Tier tier,
+      double requestRate,
+      int localNodeCount,
+      boolean isRescued) {
     Topology topology = settings.topology();
     double nodeRate =
         tier == Tier.STORE
@@ -52,7 +56,9 @@ enum JvmProfile {
       return COMPACT;
     } else if (settings.bookingStage().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE) {
       return tier == Tier.CACHE ? BUSY : LARGE_HEAP;
-    } else if (isRescued && isBusy && tier == Tier.GATEWAY) { return LARGE_HEAP; }
+    } else if (isRescued && isBusy && tier == Tier.GATEWAY) {
+      return LARGE_HEAP;
+    }
     return isBusy ? BUSY : tier == Tier.STORE ? REPLICA : LIGHT;
   }
 

@@ -93,7 +93,11 @@ class NodeMainIT {
   private Process startNode(int nodeIndex) throws IOException {
     List<String> command =
         JvmCommand.buildNodeCommand(
-            SETTINGS, SETTINGS.topology().getTier(nodeIndex), 1, addresses.size(), /* isRescued= */ false);
+            SETTINGS,
+            SETTINGS.topology().getTier(nodeIndex),
+            1,
+            addresses.size(),
+            /* isRescued= */ false);
     Process process =
         new ProcessBuilder(command)
             .redirectError(ProcessBuilder.Redirect.appendTo(directory.resolve("log").toFile()))

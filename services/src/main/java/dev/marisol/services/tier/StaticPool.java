@@ -25,7 +25,8 @@ public final class StaticPool implements ConcurrencyPool {
   private final Metrics metrics;
   private final ArrayDeque<Waiter> queue = new ArrayDeque<>();
   private int activeCount;
-  private boolean isDraining; private boolean isEnabled = true;
+  private boolean isDraining;
+  private boolean isEnabled = true;
 
   public StaticPool(ChainSettings.Stage settings, EventLoop loop, Metrics metrics) {
     this.settings = settings;
@@ -34,9 +35,12 @@ public final class StaticPool implements ConcurrencyPool {
   }
 
   /** A pool that admission control has replaced refuses its queue and every later retry. */
-public void setEnabled(boolean enabled) { isEnabled = enabled; drainQueue(); }
+  public void setEnabled(boolean enabled) {
+    isEnabled = enabled;
+    drainQueue();
+  }
 
-@Override
+  @Override
   public RequestHandler wrap(RequestHandler handler) {
     return (request, context, responder) ->
         enqueueWaiter(
@@ -97,8 +101,9 @@ public void setEnabled(boolean enabled) { isEnabled = enabled; drainQueue(); }
     }
     isDraining = true;
     while (!queue.isEmpty()) {
-      boolean isExpired = !isEnabled ||
-          nowNanos - queue.element().arrivalNanos > settings.queueTimeoutNanos()
+      boolean isExpired =
+          !isEnabled
+              || nowNanos - queue.element().arrivalNanos > settings.queueTimeoutNanos()
               || queue.size() > WorkerStage.MAX_QUEUE_LENGTH;
       if (!isExpired && activeCount >= settings.maxConcurrency()) {
         break;

@@ -39,7 +39,8 @@ public final class ProcessCluster implements ClusterControl {
   private final NodeDisks disks;
   private final CachePreload preload;
   private final int localNodeCount;
-  private final double requestRate; private final boolean isRescued;
+  private final double requestRate;
+  private final boolean isRescued;
   private final StartLimiter restarts;
   private final Map<Integer, ChildProcess> processesByNode = new ConcurrentSkipListMap<>();
   private ChainSettings settings;
@@ -59,7 +60,8 @@ public final class ProcessCluster implements ClusterControl {
     disks = new NodeDisks(directory);
     preload = new CachePreload(scenario, controls);
     requestRate = scenario.workload().rateProfile().getMaxRate();
-    localNodeCount = listLocalNodes().size(); isRescued = scenario.switchesControls(controls);
+    localNodeCount = listLocalNodes().size();
+    isRescued = scenario.switchesControls(controls);
     // Restarts share the cores with the load, yet a tier of hundreds must be back within seconds.
     restarts = new StartLimiter(Math.max(1, Math.max(CORE_COUNT / 4, localNodeCount / 16)));
   }

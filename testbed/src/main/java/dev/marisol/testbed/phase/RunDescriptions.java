@@ -31,7 +31,7 @@ public final class RunDescriptions {
     Trigger trigger = scenario.trigger();
     Topology topology = scenario.topology();
     boolean isRescue = controls.equals(ControlSet.RESCUE);
-    
+
     ChainSettings settings = scenario.toChainSettings(controls);
     // A service has only its URLs, which stand where the gateways do.
     boolean isChain = scenario.service() == null;
@@ -54,7 +54,8 @@ public final class RunDescriptions {
         scenario.inventory().seats(),
         settings.riderTimeoutNanos(),
         // Riders keep the behavior of the first control set when the nodes switch to another.
-        scenario.rider().cooperative() && (controls.hasCooperativeRiders() || !scenario.switchesControls(controls)),
+        scenario.rider().cooperative()
+            && (controls.hasCooperativeRiders() || !scenario.switchesControls(controls)),
         settings.cache().maxStalenessNanos(),
         scenario.recoveryWindow().toNanos(),
         predictFinalQueryRatio(scenario),

@@ -150,9 +150,11 @@ public record Scenario(
   }
 
   /** Returns whether a run that starts with {@code controls} later switches to others. */
-public boolean switchesControls(ControlSet controls) { return controls.equals(ControlSet.RESCUE) || streamSwitchedControls().findAny().isPresent(); }
+  public boolean switchesControls(ControlSet controls) {
+    return controls.equals(ControlSet.RESCUE) || streamSwitchedControls().findAny().isPresent();
+  }
 
-/** Returns the control sets that the actions switch to. */
+  /** Returns the control sets that the actions switch to. */
   public Stream<ControlSet> streamSwitchedControls() {
     return actions.stream()
         .filter(Action.SetControls.class::isInstance)
