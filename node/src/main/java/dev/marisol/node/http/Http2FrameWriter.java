@@ -32,7 +32,7 @@ final class Http2FrameWriter {
     this.batcher = batcher;
   }
 
-  /** Applies the peer's {@code SETTINGS_HEADER_TABLE_SIZE}, up to the default size. */
+  /** Applies the remote end's {@code SETTINGS_HEADER_TABLE_SIZE}, up to the default size. */
   void limitHeaderTable(long maxBytes) throws Http2Exception {
     headersEncoder.maxHeaderTableSize(Math.min(maxBytes, Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE));
   }

@@ -34,7 +34,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   private final DefaultHttp2FrameReader reader =
       new DefaultHttp2FrameReader(createHeadersDecoder());
   private final FrameListener listener = new FrameListener();
-  private boolean hasPeerSettings;
+  private boolean hasRemoteSettings;
   private int consumedByteCount;
 
   Http2Session(Channel channel, WriteBatcher batcher, boolean isServer) {
@@ -135,7 +135,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
         int padding,
         boolean endOfStream)
         throws Http2Exception {
-      if (!hasPeerSettings) {
+      if (!hasRemoteSettings) {
         throw connectionError(PROTOCOL_ERROR, "SETTINGS must precede stream %d", streamId);
       }
       onHeaders(streamId, headers, endOfStream);
@@ -190,7 +190,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
     @Override
     public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings)
         throws Http2Exception {
-      hasPeerSettings = true;
+      hasRemoteSettings = true;
       writer.writeSettingsAck();
       applySettings(settings);
     }

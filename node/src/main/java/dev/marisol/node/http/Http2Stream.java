@@ -4,7 +4,7 @@ package dev.marisol.node.http;
 class Http2Stream {
   final int id;
 
-  /** The send window less the peer's initial window size, which may change at any time. */
+  /** The send window less the remote end's initial window size, which may change at any time. */
   long windowDelta;
 
   byte[] outgoingBody = Request.NO_BODY;

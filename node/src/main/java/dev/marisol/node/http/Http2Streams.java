@@ -78,7 +78,9 @@ final class Http2Streams<S extends Http2Stream> {
     return lastStreamId;
   }
 
-  /** Sends a whole request or response. What the peer's windows do not admit is sent later. */
+  /**
+   * Sends a whole request or response. What the remote end's windows do not admit is sent later.
+   */
   void sendMessage(S stream, Http2Headers headers, byte[] body) {
     writer.writeHeaders(stream.id, headers, body.length == 0);
     stream.outgoingBody = body;

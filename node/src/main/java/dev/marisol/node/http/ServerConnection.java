@@ -95,7 +95,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
             ? InputState.FRESH
             : InputState.readFrom(channel);
     // Executing the requests of clients that timed out during a pause would prolong the outage.
-    boolean isAbandoned = state.isPeerClosed() && state.ageNanos() > MAX_NORMAL_LAG_NANOS;
+    boolean isAbandoned = state.isRemoteClosed() && state.ageNanos() > MAX_NORMAL_LAG_NANOS;
     if (isAbandoned || (!hasInput && !mayBeHttp(input))) {
       input.release();
       Sockets.close(channel);

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param addresses every node of the run, by node index
  * @param bindHost the local address on which this node listens
- * @param token the secret that peers must present on the RPC and Raft ports
+ * @param token the secret that remote ends must present on the RPC and Raft ports
  * @param dataDirectory a store replica's directory; other tiers ignore it
  * @param selfWarmUp whether the node runs its request path in-process before it listens. A node
  *     that joins a loaded chain needs this; one that gets warm-up traffic does not

@@ -102,7 +102,7 @@ final class NodeRuntime {
             addresses.size(),
             resolver.apply(launch.bindHost(), port.applyAsInt(local)),
             addresses.stream()
-                    .map(peer -> resolver.apply(peer.host(), port.applyAsInt(peer)))
+                    .map(remote -> resolver.apply(remote.host(), port.applyAsInt(remote)))
                     .toList()
                 ::get,
             launch.token());

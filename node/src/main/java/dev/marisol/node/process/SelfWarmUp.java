@@ -30,7 +30,7 @@ import java.util.function.Function;
 /**
  * Loads, links and compiles a tier's request path before the node listens, so that its first real
  * requests do not stall. A temporary node serves synthetic requests over private loopback sockets,
- * with {@link SyntheticPeer} as all of its peers. No state carries over to the real node.
+ * with {@link SyntheticPeer} as all of its remote ends. No state carries over to the real node.
  */
 final class SelfWarmUp {
   private static final Topology TOPOLOGY = new Topology(1, 1, 1, 1, 1);
@@ -58,10 +58,10 @@ final class SelfWarmUp {
   }
 
   private int runTraffic(Tier tier, long maxTrafficNanos) {
-    SyntheticPeer peer = new SyntheticPeer(loop, settings.inventory());
-    NettyTransport peerTransport = createTransport(ANY_PORT);
-    loop.runAndWait(() -> new RpcServer(loop, peer, () -> 0).listen(peerTransport));
-    NettyTransport transport = createTransport(peerTransport.waitUntilListening());
+    SyntheticPeer remote = new SyntheticPeer(loop, settings.inventory());
+    NettyTransport remoteTransport = createTransport(ANY_PORT);
+    loop.runAndWait(() -> new RpcServer(loop, remote, () -> 0).listen(remoteTransport));
+    NettyTransport transport = createTransport(remoteTransport.waitUntilListening());
     Environment environment = createEnvironment(transport);
     RunningNode node =
         loop.callAndWait(
@@ -70,7 +70,7 @@ final class SelfWarmUp {
         tier == Tier.GATEWAY
             ? createRiderClient(node)
             : new RpcClient(createEnvironment(createTransport(transport.waitUntilListening())), 0);
-    return loop.callAndWait(() -> peer.sendRequests(caller, tier, maxTrafficNanos)).join();
+    return loop.callAndWait(() -> remote.sendRequests(caller, tier, maxTrafficNanos)).join();
   }
 
   private Caller createRiderClient(RunningNode node) {
@@ -80,15 +80,16 @@ final class SelfWarmUp {
     return new RiderHttpClient(loop, address, settings.inventory());
   }
 
-  private NettyTransport createTransport(SocketAddress peerAddress) {
-    var transportSettings = new NettyTransport.Settings(0, 1, ANY_PORT, peer -> peerAddress, token);
+  private NettyTransport createTransport(SocketAddress remoteAddress) {
+    var transportSettings =
+        new NettyTransport.Settings(0, 1, ANY_PORT, remote -> remoteAddress, token);
     return new NettyTransport(
         loop, new ProtocolCodec(), new NetworkFaults(loop), transportSettings);
   }
 
-  /** Returns an environment in which every node index names the transport's one peer. */
+  /** Returns an environment in which every node index names the transport's one remote end. */
   private Environment createEnvironment(NettyTransport transport) {
-    Transport singlePeer =
+    Transport singleRemote =
         new Transport() {
           @Override
           public void listen(Function<Connection, ConnectionHandler> acceptor) {
@@ -101,7 +102,7 @@ final class SelfWarmUp {
             transport.connect(0, onOpen, onFailure);
           }
         };
-    return new Environment(loop, singlePeer, new SplittableRandom(), null);
+    return new Environment(loop, singleRemote, new SplittableRandom(), null);
   }
 
   private static ChainSettings replaceTopology(ChainSettings settings) {

@@ -31,14 +31,15 @@ final class Handshake {
     }
   }
 
-  void write(int peerIndex, ByteBuf output) {
-    output.writeInt(FORMAT).writeInt(localIndex).writeInt(peerIndex).writeBytes(token);
+  void write(int remoteIndex, ByteBuf output) {
+    output.writeInt(FORMAT).writeInt(localIndex).writeInt(remoteIndex).writeBytes(token);
   }
 
   /**
-   * Verifies a peer's handshake and returns its node index.
+   * Verifies a remote end's handshake and returns its node index.
    *
-   * @throws IllegalArgumentException if the peer is not a node of this run that dialed this node
+   * @throws IllegalArgumentException if the remote end is not a node of this run that dialed this
+   *     node
    */
   int verify(ByteBuf input) {
     int format = input.readInt();
@@ -48,7 +49,7 @@ final class Handshake {
       throw new IllegalArgumentException("unknown wire format " + Integer.toHexString(format));
     }
     if (!MessageDigest.isEqual(token, ByteBufUtil.getBytes(input))) {
-      throw new IllegalArgumentException("the peer's token differs from this run's");
+      throw new IllegalArgumentException("the remote end's token differs from this run's");
     }
     if (sourceIndex < 0 || sourceIndex >= nodeCount || destinationIndex != localIndex) {
       throw new IllegalArgumentException(

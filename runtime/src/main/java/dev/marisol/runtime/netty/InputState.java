@@ -10,9 +10,9 @@ import io.netty.channel.epoll.EpollTcpInfo;
  * What the kernel knows about the input of a TCP socket.
  *
  * @param ageNanos the time since the newest byte arrived, to within one tick of the kernel's clock
- * @param isPeerClosed whether the peer has closed its end after that byte
+ * @param isRemoteClosed whether the remote end has closed its end after that byte
  */
-public record InputState(long ageNanos, boolean isPeerClosed) {
+public record InputState(long ageNanos, boolean isRemoteClosed) {
   /** The state of input that has just arrived. */
   public static final InputState FRESH = new InputState(0, false);
 

@@ -15,7 +15,7 @@ import java.util.List;
  */
 final class NettyConnection extends ByteToMessageDecoder implements Connection {
   /** The {@code peerIndex} of an accepted connection before its handshake. */
-  static final int UNKNOWN_PEER = -1;
+  static final int UNKNOWN_REMOTE = -1;
 
   static final int MAX_FRAME_BYTES = 16 << 20;
   private static final int MAX_UNSENT_BYTES = 64 << 20;
@@ -28,21 +28,21 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final Channel channel;
   private final WriteBatcher batcher;
   private final ConnectionLifecycle lifecycle;
-  private int peerIndex;
+  private int remoteIndex;
 
   NettyConnection(
-      Endpoint endpoint, Channel channel, int peerIndex, ConnectionLifecycle lifecycle) {
+      Endpoint endpoint, Channel channel, int remoteIndex, ConnectionLifecycle lifecycle) {
     this.endpoint = endpoint;
     this.channel = channel;
-    this.peerIndex = peerIndex;
+    this.remoteIndex = remoteIndex;
     this.lifecycle = lifecycle;
     batcher = WriteBatcher.install(endpoint.loop(), channel, MAX_UNSENT_BYTES);
   }
 
   @Override
   public void send(Frame frame) {
-    if (endpoint.faults().affects(peerIndex)) {
-      endpoint.faults().send(peerIndex, () -> writeFrame(frame));
+    if (endpoint.faults().affects(remoteIndex)) {
+      endpoint.faults().send(remoteIndex, () -> writeFrame(frame));
     } else {
       writeFrame(frame);
     }
@@ -55,7 +55,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (peerIndex != UNKNOWN_PEER) {
+    if (remoteIndex != UNKNOWN_REMOTE) {
       writeHandshake();
     }
   }
@@ -96,10 +96,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   private void readHandshake(ByteBuf packet) {
     int sourceIndex = endpoint.handshake().verify(packet);
-    if (peerIndex == UNKNOWN_PEER) {
-      peerIndex = sourceIndex;
-      if (endpoint.faults().isBlocked(peerIndex)) {
-        // The peer will never get this node's handshake, and closes after its timeout.
+    if (remoteIndex == UNKNOWN_REMOTE) {
+      remoteIndex = sourceIndex;
+      if (endpoint.faults().isBlocked(remoteIndex)) {
+        // The remote end will never get this node's handshake, and closes after its timeout.
         return;
       }
       writeHandshake();
@@ -108,10 +108,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   private void writeHandshake() {
-    if (channel.isOpen() && !endpoint.faults().isBlocked(peerIndex)) {
+    if (channel.isOpen() && !endpoint.faults().isBlocked(remoteIndex)) {
       ByteBuf output = batcher.getBuffer();
       int start = beginPacket(output);
-      endpoint.handshake().write(peerIndex, output);
+      endpoint.handshake().write(remoteIndex, output);
       endPacket(output, start);
     }
   }

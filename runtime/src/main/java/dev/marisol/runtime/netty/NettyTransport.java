@@ -23,7 +23,7 @@ public final class NettyTransport implements Transport {
   /**
    * A node's identity and its view of the run.
    *
-   * @param addressOfNode the address of a peer, by node index
+   * @param addressOfNode the address of a remote end, by node index
    * @param token the secret that both ends of a connection must present
    */
   public record Settings(
@@ -74,10 +74,10 @@ public final class NettyTransport implements Transport {
     channel.closeFuture().addListener(closed -> acceptedCount--);
     var lifecycle = new ConnectionLifecycle(endpoint.loop(), acceptor, () -> {});
     lifecycle.accept(channel);
-    addConnection(channel, NettyConnection.UNKNOWN_PEER, lifecycle);
+    addConnection(channel, NettyConnection.UNKNOWN_REMOTE, lifecycle);
   }
 
-  private void addConnection(Channel channel, int peerIndex, ConnectionLifecycle lifecycle) {
-    channel.pipeline().addLast(new NettyConnection(endpoint, channel, peerIndex, lifecycle));
+  private void addConnection(Channel channel, int remoteIndex, ConnectionLifecycle lifecycle) {
+    channel.pipeline().addLast(new NettyConnection(endpoint, channel, remoteIndex, lifecycle));
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects all output of one loop iteration for one connection, and writes it with one system call
  * when the iteration ends. Only what the socket does not take at once passes through Netty's queue.
- * It closes a connection whose peer leaves too much output unread.
+ * It closes a connection whose remote end leaves too much output unread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class WriteBatcher extends ChannelOutboundHandlerAdapter {

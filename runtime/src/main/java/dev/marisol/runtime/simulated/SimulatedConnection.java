@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedConnection implements Connection {
   private final Scheduler scheduler;
   private final SimulatedTransport transport;
-  private final SimulatedConnection peer;
+  private final SimulatedConnection remote;
   private @Nullable ConnectionHandler handler;
   private Runnable onFailure = () -> {};
   private long lastArrivalNanos;
@@ -22,15 +22,15 @@ final class SimulatedConnection implements Connection {
     private final long sentAtNanos = scheduler.nanoTime();
 
     FrameArrival(Frame frame) {
-      super(peer.transport.loop);
+      super(remote.transport.loop);
       this.frame = frame;
     }
 
     @Override
     void run() {
       // A sender that was killed inside a blocking call never got to send what followed the call.
-      if (peer.handler != null && !peer.closed && transport.loop.wasRunningAt(sentAtNanos)) {
-        peer.handler.onFrame(frame);
+      if (remote.handler != null && !remote.closed && transport.loop.wasRunningAt(sentAtNanos)) {
+        remote.handler.onFrame(frame);
       }
     }
   }
@@ -39,27 +39,27 @@ final class SimulatedConnection implements Connection {
   SimulatedConnection(Scheduler scheduler, SimulatedTransport transport, SimulatedTransport other) {
     this.scheduler = scheduler;
     this.transport = transport;
-    this.peer = new SimulatedConnection(this, other);
+    this.remote = new SimulatedConnection(this, other);
   }
 
-  private SimulatedConnection(SimulatedConnection peer, SimulatedTransport transport) {
-    this.scheduler = peer.scheduler;
+  private SimulatedConnection(SimulatedConnection remote, SimulatedTransport transport) {
+    this.scheduler = remote.scheduler;
     this.transport = transport;
-    this.peer = peer;
+    this.remote = remote;
   }
 
-  /** Exchanges handshakes with the peer. Each end opens when it gets the other's. */
+  /** Exchanges handshakes with the remote end. Each end opens when it gets the other's. */
   void connect(
       Function<Connection, ConnectionHandler> acceptor,
       Function<Connection, ConnectionHandler> onOpen,
       Runnable onConnectFailure) {
     onFailure = onConnectFailure;
     transport.openConnections.add(this);
-    peer.transport.openConnections.add(peer);
+    remote.transport.openConnections.add(remote);
     sendHandshake(
         () -> {
-          if (peer.sendHandshake(() -> handler = onOpen.apply(this))) {
-            peer.handler = acceptor.apply(peer);
+          if (remote.sendHandshake(() -> handler = onOpen.apply(this))) {
+            remote.handler = acceptor.apply(remote);
           }
         });
     transport.loop.schedule(
@@ -73,7 +73,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void send(Frame frame) {
-    int destination = peer.transport.node.getIndex();
+    int destination = remote.transport.node.getIndex();
     if (transport.faults.affects(destination)) {
       transport.faults.send(destination, () -> transmitFrame(frame));
     } else {
@@ -85,19 +85,20 @@ final class SimulatedConnection implements Connection {
   public void close() {
     if (markClosed()) {
       transport.loop.execute(this::notifyHandler);
-      peer.transport.loop.schedule(drawArrivalNanos() - scheduler.nanoTime(), peer::onPeerClosed);
+      remote.transport.loop.schedule(
+          drawArrivalNanos() - scheduler.nanoTime(), remote::onRemoteClosed);
     }
   }
 
   /** Returns whether the handshake was sent. */
   private boolean sendHandshake(Runnable onArrival) {
-    if (transport.faults.isBlocked(peer.transport.node.getIndex())) {
+    if (transport.faults.isBlocked(remote.transport.node.getIndex())) {
       return false;
     }
-    peer.transport.loop.schedule(
+    remote.transport.loop.schedule(
         drawArrivalNanos() - scheduler.nanoTime(),
         () -> {
-          if (!peer.closed) {
+          if (!remote.closed) {
             onArrival.run();
           }
         });
@@ -110,7 +111,7 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void onPeerClosed() {
+  private void onRemoteClosed() {
     if (markClosed()) {
       notifyHandler();
     }

@@ -117,14 +117,15 @@ public final class SimulatedNode {
       throw new IllegalStateException("node " + index + " is already running");
     }
     long clockOffsetNanos = random.nextLong(MAX_CLOCK_OFFSET_NANOS);
-    SimulatedTransport queries = openPort(clockOffsetNanos, peer -> world.getNode(peer).queryPort);
+    SimulatedTransport queries =
+        openPort(clockOffsetNanos, remote -> world.getNode(remote).queryPort);
     queryPort = queries;
     if (!replicated) {
       ports = List.of(queries);
       return new Environment(queries.loop, queries, random.split(), null);
     }
     SimulatedTransport replication =
-        openPort(clockOffsetNanos, peer -> world.getNode(peer).replicationPort);
+        openPort(clockOffsetNanos, remote -> world.getNode(remote).replicationPort);
     replicationPort = replication;
     ports = List.of(queries, replication);
     return new Environment(

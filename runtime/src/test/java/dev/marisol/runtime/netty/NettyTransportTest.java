@@ -93,14 +93,14 @@ class NettyTransportTest {
   }
 
   @Test
-  void refusesAPeerWithAnotherToken() throws Exception {
+  void refusesARemoteWithAnotherToken() throws Exception {
     connect("other", 1);
     client.expectEvents("failed");
     assertThat(server.events).isEmpty();
   }
 
   @Test
-  void refusesAPeerThatDialedAnotherNode() throws Exception {
+  void refusesARemoteThatDialedAnotherNode() throws Exception {
     connect(TOKEN, 2);
     client.expectEvents("failed");
     assertThat(server.events).isEmpty();
@@ -121,7 +121,7 @@ class NettyTransportTest {
   }
 
   @Test
-  void connectFailsWhileThePeerCannotAnswer() throws Exception {
+  void connectFailsWhileTheRemoteCannotAnswer() throws Exception {
     loop.runAndWait(
         () -> serverFaults.setConditions(LinkConditions.ofPartition(Set.of(0)), LONG_NANOS));
     connect(TOKEN, 1);
@@ -165,7 +165,7 @@ class NettyTransportTest {
   }
 
   @Test
-  void closesAConnectionWhosePeerDoesNotRead() throws Exception {
+  void closesAConnectionWhoseRemoteDoesNotRead() throws Exception {
     try (Socket socket = openRawConnection()) {
       String text = "x".repeat(8 << 20);
       for (int index = 0; index < 12; index++) {
@@ -207,7 +207,7 @@ class NettyTransportTest {
   }
 
   private NettyTransport createTransport(int nodeIndex, String token, NetworkFaults faults) {
-    var settings = new NettyTransport.Settings(nodeIndex, 3, address, peer -> address, token);
+    var settings = new NettyTransport.Settings(nodeIndex, 3, address, remote -> address, token);
     return new NettyTransport(loop, TextMessage.CODEC, faults, settings);
   }
 }

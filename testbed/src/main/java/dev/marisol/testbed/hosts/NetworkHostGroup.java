@@ -37,7 +37,7 @@ public final class NetworkHostGroup implements HostGroup {
   private final NettyTransport transport;
   private final BiConsumer<String, String> onHostLost;
   private final Timeouts timeouts;
-  private final List<Peer> peers = new ArrayList<>();
+  private final List<RemoteHost> remotes = new ArrayList<>();
   private final Map<String, Agreement> agreementsByKey = new HashMap<>();
   private boolean hasJoined;
 
@@ -87,7 +87,7 @@ public final class NetworkHostGroup implements HostGroup {
     new RpcServer(loop, this::receiveAnnouncement, () -> 0).listen(transport);
     for (int index = 0; index < hosts.names().size(); index++) {
       if (index != hosts.localIndex()) {
-        peers.add(new Peer(index));
+        remotes.add(new RemoteHost(index));
       }
     }
     return waitForHosts("join")
@@ -95,7 +95,10 @@ public final class NetworkHostGroup implements HostGroup {
             value -> {
               hasJoined = true;
               List<String> missingNames =
-                  peers.stream().filter(peer -> peer.isLost).map(Peer::getName).toList();
+                  remotes.stream()
+                      .filter(remote -> remote.isLost)
+                      .map(RemoteHost::getName)
+                      .toList();
               String message =
                   "%s did not join within %d s; every host needs the same command, scenario and token"
                       .formatted(String.join(", ", missingNames), timeouts.join().toSeconds());
@@ -114,7 +117,7 @@ public final class NetworkHostGroup implements HostGroup {
   public CompletableFuture<Long> agreeOnMaximum(String key, long localValue) {
     Announcement announcement = new Announcement(hosts.localIndex(), key, localValue);
     Agreement agreement = getAgreement(key);
-    peers.forEach(peer -> new Delivery(peer, announcement, agreement).sendAnnouncement());
+    remotes.forEach(remote -> new Delivery(remote, announcement, agreement).sendAnnouncement());
     agreement.addValue(announcement);
     return agreement.result;
   }
@@ -130,12 +133,12 @@ public final class NetworkHostGroup implements HostGroup {
   }
 
   /** Another host's runner. */
-  private final class Peer {
+  private final class RemoteHost {
     private final int index;
     private final RpcClient client;
     private boolean isLost;
 
-    Peer(int index) {
+    RemoteHost(int index) {
       this.index = index;
       client =
           new RpcClient(
@@ -167,38 +170,42 @@ public final class NetworkHostGroup implements HostGroup {
 
     void completeIfFull() {
       if (valuesByHost.containsKey(hosts.localIndex())
-          && peers.stream().allMatch(peer -> peer.isLost || valuesByHost.containsKey(peer.index))) {
+          && remotes.stream()
+              .allMatch(remote -> remote.isLost || valuesByHost.containsKey(remote.index))) {
         result.complete(Collections.max(valuesByHost.values()));
       }
     }
   }
 
-  /** Repeats one announcement to one peer, and so also probes a peer whose value is missing. */
+  /**
+   * Repeats one announcement to one remote end, and so also probes a remote end whose value is
+   * missing.
+   */
   private final class Delivery implements ReplyHandler {
-    private final Peer peer;
+    private final RemoteHost remote;
     private final Announcement announcement;
     private final Agreement agreement;
     private final long timeoutNanos = (hasJoined ? timeouts.silence() : timeouts.join()).toNanos();
     private long lastReplyNanos = loop.nanoTime();
     private boolean isAcknowledged;
 
-    Delivery(Peer peer, Announcement announcement, Agreement agreement) {
-      this.peer = peer;
+    Delivery(RemoteHost remote, Announcement announcement, Agreement agreement) {
+      this.remote = remote;
       this.announcement = announcement;
       this.agreement = agreement;
     }
 
     void sendAnnouncement() {
-      if (peer.isLost || (isAcknowledged && agreement.valuesByHost.containsKey(peer.index))) {
+      if (remote.isLost || (isAcknowledged && agreement.valuesByHost.containsKey(remote.index))) {
         return;
       }
       long nowNanos = loop.nanoTime();
 
       long remainingNanos = lastReplyNanos + timeoutNanos - nowNanos;
       if (remainingNanos > 0) {
-        peer.client.call(announcement, RequestContext.DEFAULT, remainingNanos, this);
+        remote.client.call(announcement, RequestContext.DEFAULT, remainingNanos, this);
       } else {
-        peer.markLost();
+        remote.markLost();
       }
     }
 

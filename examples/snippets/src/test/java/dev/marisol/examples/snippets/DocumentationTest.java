@@ -15,6 +15,7 @@ class DocumentationTest {
   @CsvSource({
     "library-cache.md, java, src/test/java/dev/marisol/examples/snippets/CacheSnippetsTest.java",
     "library.md, java, src/test/java/dev/marisol/examples/snippets/SnippetsTest.java",
+    "library-routing.md, java, src/test/java/dev/marisol/examples/snippets/RoutingSnippetsTest.java",
     "library.md, xml, consumer-pom.xml"
   })
   void everyCodeBlockOfTheManualIsInTheBuild(String page, String language, Path sourceFile)
