@@ -22,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  * as after a restart of this process, gets none.
  */
 public final class FailureDetector {
-  /** The longest interval between the probes of an endpoint that is in use or kept alive. */
+  /** The interval between the probes of an endpoint that is idle and kept alive, or slow. */
   public static final Duration KEEP_ALIVE_INTERVAL = Duration.ofMillis(280);
 
   private static final long KEEP_ALIVE_NANOS = KEEP_ALIVE_INTERVAL.toNanos();
   private static final long CHECK_NANOS = MILLISECONDS.toNanos(10);
+  private static final long BUSY_PROBE_NANOS = MILLISECONDS.toNanos(2000);
   private static final long DOWN_CHECK_NANOS = MILLISECONDS.toNanos(50);
   private static final long PROBE_GRACE_NANOS = MILLISECONDS.toNanos(18);
 
@@ -68,6 +69,7 @@ public final class FailureDetector {
   private long probedNanos;
   private long lastSampleNanos;
   private long checkDueNanos;
+  private long previousStallNanos;
   private long sentProbeCount;
   private long answeredProbeNumber;
   private boolean isStopped;
@@ -122,9 +124,11 @@ public final class FailureDetector {
   /**
    * Returns {@code context} with a deadline that leaves time for the round trip, so that the
    * endpoint refuses what it cannot answer in time.
+   *
+   * @param countedNanos the part of the round trip that the endpoint deducts by itself
    */
-  public RequestContext reserveRoundTrip(RequestContext context) {
-    long reservedNanos = roundTripNanos;
+  public RequestContext reserveRoundTrip(RequestContext context, long countedNanos) {
+    long reservedNanos = roundTripNanos - countedNanos;
     Deadline deadline = context.deadline();
     return reservedNanos < CHECK_NANOS || deadline.getTimeoutNanos() == Deadline.NEVER
         ? context
@@ -240,12 +244,16 @@ public final class FailureDetector {
       // While this process was stalled, it could not have heard the endpoint.
       silentSinceNanos += stallNanos;
     }
+    // Replies that are read after a stall may have waited through all of it.
+    long bufferedNanos = stallNanos + previousStallNanos;
+    previousStallNanos = stallNanos;
     if (hasReplied) {
       hasReplied = false;
-      heardNanos = nowNanos;
+      heardNanos = nowNanos - bufferedNanos;
       if (health == Health.HEALTHY) {
         isSilent = false;
-        return nowNanos - probedNanos >= KEEP_ALIVE_NANOS;
+        return nowNanos - probedNanos
+            >= (roundTripNanos < CHECK_NANOS ? BUSY_PROBE_NANOS : KEEP_ALIVE_NANOS);
       }
     }
     if (!isSilent) {

@@ -74,7 +74,7 @@ class FailureDetectorTest implements FailureDetector.Target {
     assertThat(lossCount).isZero();
     RequestContext context =
         RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)));
-    assertThat(detector.reserveRoundTrip(context).deadline().getRemainingNanos())
+    assertThat(detector.reserveRoundTrip(context, 0).deadline().getRemainingNanos())
         .isEqualTo(MILLISECONDS.toNanos(595));
   }
 
@@ -90,7 +90,7 @@ class FailureDetectorTest implements FailureDetector.Target {
   @Test
   void probesBusyEndpointRarelyAndStoppedOneNever() {
     detector.keepAlive();
-    for (int step = 0; step < 1000; step++) {
+    for (int step = 0; step < 7000; step++) {
       detector.recordCall();
       detector.recordReply();
       clock.advance(Duration.ofMillis(1));

@@ -10,6 +10,7 @@ import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StatusMessage.Ping;
+import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
@@ -53,7 +54,7 @@ public final class RunningNode implements RequestHandler {
     if (refusal != null) {
       responder.reply(refusal);
     } else if (request instanceof Ping) {
-      responder.reply(request);
+      responder.reply(new Pong(context.deadline().getElapsedNanos()));
     } else if (request instanceof ReadLoad) {
       responder.reply(loadMeter.getReport());
     } else {

@@ -7,6 +7,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.StatusMessage.Ping;
+import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.util.Set;
@@ -17,6 +18,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   private final long holdNanos;
   private final Observer observer;
   private final FailureDetector detector;
+  private long transitNanos;
   private long sentProbeCount;
   private long answeredProbeNumber;
 
@@ -57,7 +59,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    super.call(request, detector.reserveRoundTrip(context), timeoutNanos, handler);
+    super.call(request, detector.reserveRoundTrip(context, transitNanos), timeoutNanos, handler);
     detector.recordCall();
   }
 
@@ -132,6 +134,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
     @Override
     public void onReply(Message reply) {
       answeredProbeNumber = number;
+      transitNanos = reply instanceof Pong pong ? pong.transitNanos() : 0;
       onReply.run();
     }
 

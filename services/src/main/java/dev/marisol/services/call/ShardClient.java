@@ -12,13 +12,13 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
-import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
-import dev.marisol.services.protocol.StoreMessage;
+import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
@@ -191,6 +191,7 @@ public final class ShardClient extends HoldingDestination {
       loop.execute(() -> handler.onReply(Refusal.SHED));
       return;
     }
+    long sentNanos = loop.nanoTime();
     replicas[replica].call(
         call.request(),
         call.context(),
@@ -203,7 +204,7 @@ public final class ShardClient extends HoldingDestination {
             } else if (reply == Refusal.UNAVAILABLE || reply == Refusal.OUTCOME_UNKNOWN) {
               searchLeader();
             } else {
-              confirmedNanos = loop.nanoTime();
+              recordConfirmation(loop.nanoTime() - sentNanos);
             }
             super.onReply(reply);
           }
@@ -284,7 +285,8 @@ public final class ShardClient extends HoldingDestination {
     } else if (status.term() >= leaderTerm) {
       commitNanos = status.commitNanos();
       readNanos = status.readNanos();
-      confirmLeader(replica, status.term());
+      recordConfirmation(roundTripNanos);
+      setLeader(replica, status.term());
     }
   }
 
@@ -295,11 +297,17 @@ public final class ShardClient extends HoldingDestination {
             > SLOW_LEADER_FACTOR * followerRoundTripNanos + SLOW_LEADER_MARGIN_NANOS;
   }
 
-  private void confirmLeader(int replica, int term) {
+  /** A reply that waited through a long pause of this node says nothing about the present. */
+  private void recordConfirmation(long roundTripNanos) {
+    if (roundTripNanos - KEEP_ALIVE_NANOS < holdNanos) {
+      confirmedNanos = loop.nanoTime();
+    }
+  }
+
+  private void setLeader(int replica, int term) {
     boolean isNewTerm = term > leaderTerm;
     leaderReplica = replica;
     leaderTerm = term;
-    confirmedNanos = loop.nanoTime();
     for (int other = 0; isNewTerm && hasFailover && other < replicas.length; other++) {
       if (other != replica) {
         replicas[other].warnPendingCalls();

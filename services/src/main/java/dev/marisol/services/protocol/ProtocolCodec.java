@@ -16,6 +16,7 @@ import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
 import dev.marisol.services.protocol.StatusMessage.Ping;
+import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
@@ -179,6 +180,10 @@ public final class ProtocolCodec implements MessageCodec {
         input -> new RelayedComplaint(input.readByte(), input.readInt())),
     new Format<>(SoldOutConflict.class, ProtocolCodec::writeConflict, ProtocolCodec::readConflict),
     new Format<>(Ping.class, (message, output) -> {}, input -> new Ping()),
+    new Format<>(
+        Pong.class,
+        (message, output) -> output.writeLong(message.transitNanos()),
+        input -> new Pong(input.readLong())),
     new Format<>(ReadLoad.class, (message, output) -> {}, input -> new ReadLoad()),
     new Format<>(
         LoadReport.class,

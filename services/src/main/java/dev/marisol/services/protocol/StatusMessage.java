@@ -6,8 +6,14 @@ import java.util.List;
 
 /** Health and capacity traffic, which is never queued or shed. */
 public sealed interface StatusMessage extends Message {
-  /** Any node echoes it. */
+  /** Answered by any node, with {@link Pong}. The rider API echoes it. */
   record Ping() implements StatusMessage {}
+
+  /**
+   * The reply to a ping, of whose way the node has counted {@code transitNanos} against the
+   * deadline.
+   */
+  record Pong(long transitNanos) implements StatusMessage {}
 
   /** Answered by any node, with {@link LoadReport}. */
   record ReadLoad() implements StatusMessage {}

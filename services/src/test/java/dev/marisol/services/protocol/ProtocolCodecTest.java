@@ -18,6 +18,7 @@ import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
 import dev.marisol.services.protocol.StatusMessage.Ping;
+import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
@@ -74,6 +75,7 @@ class ProtocolCodecTest {
           new SoldOutConflict(
               BookingResult.withoutBooking(BookingResult.Status.SOLD_OUT), List.of(-1, 7)),
           new Ping(),
+          new Pong(7),
           new ReadLoad(),
           new LoadReport(1.5, 2.5),
           new ReadPopularity(),

@@ -43,7 +43,7 @@ final class MonitoredGateway implements Caller, FailureDetector.Target, Endpoint
     client.call(
         request,
         detector.reserveRoundTrip(
-            context.withDeadline(Deadline.of(clock, clock.nanoTime(), timeoutNanos))),
+            context.withDeadline(Deadline.of(clock, clock.nanoTime(), timeoutNanos)), 0),
         timeoutNanos,
         call);
     detector.recordCall();

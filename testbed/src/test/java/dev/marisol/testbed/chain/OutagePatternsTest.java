@@ -12,6 +12,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fault patterns from public outage reports. With controls on, each must keep all six promises. */
 class OutagePatternsTest {
@@ -103,6 +106,54 @@ class OutagePatternsTest {
         faults:
           - {at: 10s, type: partition, target: store, from: booking, direction: outbound, duration: 12s}
         """);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "booking, store, restart",
+    "booking, store, pause",
+    "gateway, booking, restart",
+    "gateway, booking, pause"
+  })
+  void nodeThatReturnsDuringPartitionRefusesPromptly(String tier, String otherTier, String type)
+      throws Exception {
+    runAndAssertPromises(
+        SMALL_CHAIN
+            + """
+            faults:
+              - {at: 10s, type: partition, target: %s, from: %s, duration: 7s}
+              - {at: 9s, type: %s, target: %s-0, duration: 4s}
+            """
+                .formatted(tier, otherTier, type, tier));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "type: error, target: booking-1, share: 0.3",
+        "type: error, target: gateway-1, share: 1",
+        "type: partition, target: booking-0, direction: outbound",
+        "type: delay, target: booking-0, from: gateway-0, latency: 2s",
+        "type: delay, target: gateway, latency: 400ms"
+      })
+  void partialFailureOfStatelessTierLosesNothing(String fault) throws Exception {
+    RunResult result =
+        runAndAssertPromises(SMALL_CHAIN + "faults: [{at: 10s, duration: 3s, " + fault + "}]");
+
+    assertThat(result.loss().lostRequests()).isZero();
+  }
+
+  @Test
+  void reroutingBookingsThatNeverReachedTheStoreNeedsNoBudget() throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            SMALL_CHAIN
+                + """
+            workload: {booking_share: 1, rate: 3000}
+            faults: [{at: 10s, type: error, target: booking, share: 0.2, duration: 10s}]
+            """);
+
+    assertThat(result.loss().lostRequests()).isZero();
   }
 
   private RunResult runAndAssertPromises(String scenarioYaml)
