@@ -133,11 +133,17 @@ public final class EndpointSelector {
     for (int attemptIndex = 0;
         attemptIndex < route.size() && route.get(attemptIndex) != index;
         attemptIndex++) {
-      int failedIndex = route.get(attemptIndex);
-      // A silent endpoint is avoided already, and must be usable as soon as it answers again.
-      if (candidates[failedIndex].getHealth() == Health.HEALTHY) {
-        outliers.recordFailure(failedIndex);
-      }
+      recordFailure(route.get(attemptIndex));
+    }
+  }
+
+  /**
+   * Counts a failure against the endpoint at {@code index}, for a call that gets no second attempt.
+   */
+  public void recordFailure(int index) {
+    // A silent endpoint is avoided already, and must be usable as soon as it answers again.
+    if (outliers != null && candidates[index].getHealth() == Health.HEALTHY) {
+      outliers.recordFailure(index);
     }
   }
 

@@ -231,6 +231,9 @@ public final class FailureDetector {
         }
       }
     }
+    if (isIdle && target.hasPendingCalls()) { // Another thread sent a call during this check.
+      startChecking();
+    }
     reportHealth(previous, current);
     if (isProbeDue) {
       sendProbe();

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds calls while their destination is suspect, as during an election. A held call has not been
- * sent, so it costs no retry and its refusal is definite. Calls leave in order. The destination
- * bounds the queue by being down after its hold time. Thread-safe.
+ * sent, so it costs no retry and its refusal is definite. Calls leave in order, expired ones too.
+ * The destination bounds the queue by being down after its hold time. Thread-safe.
  */
 public final class HoldQueue {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(2);

@@ -50,6 +50,7 @@ public final class CallStacks {
   private final Metrics metrics;
   private final EndpointFactory endpoints;
   private final RetryAccount account;
+  private final boolean hasRetries;
   private final RetryFilter retries;
   private final TimeoutFilter timeout;
   private final @Nullable CallFilter retryCharge;
@@ -102,6 +103,7 @@ public final class CallStacks {
             loop,
             metrics);
     this.retryCharge = hasBudget ? new RetryChargeFilter(callBudget, loop) : null;
+    this.hasRetries = calls.retries() > 0;
     this.timeout = new TimeoutFilter(deadlines, calls.timeoutNanos(), loop);
   }
 
@@ -132,6 +134,10 @@ public final class CallStacks {
   /** Returns a shard for work that is not worth a second attempt. */
   public Destination wrapShardOnce(ShardClient shard, AdmissionPolicy limiter) {
     return wrapDestination(shard, retryCharge, timeout, new LimiterFilter(limiter, loop));
+  }
+
+  public boolean hasRetries() {
+    return hasRetries;
   }
 
   public EndpointFactory getEndpoints() {

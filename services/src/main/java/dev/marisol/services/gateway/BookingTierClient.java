@@ -62,6 +62,7 @@ final class BookingTierClient implements Destination {
   private final BookingNode[] nodes;
   private final EndpointSelector selector;
   private final FailureRates shedRates;
+  private final boolean hasRetries;
 
   BookingTierClient(Topology topology, GatewayService.Controls controls) {
     EndpointFactory endpoints = controls.calls().getEndpoints();
@@ -80,6 +81,7 @@ final class BookingTierClient implements Destination {
               controls.hasSendWindows() ? new SendWindow(loop, endpoint::getBacklogNanos) : null);
     }
     this.shedRates = new FailureRates(nodes.length, CallStacks.MIN_EXCESS_SHED_RATE);
+    this.hasRetries = controls.calls().hasRetries();
     this.selector = new EndpointSelector(List.of(nodes), controls.balancing(), outliers);
   }
 
@@ -138,6 +140,8 @@ final class BookingTierClient implements Destination {
                 if (!(reply instanceof Refusal)) {
                   selector.recordAnswer(index, call.route());
                   shedRates.recordSuccess(index);
+                } else if (reply == Refusal.NOT_FORWARDED && !hasRetries) {
+                  selector.recordFailure(index);
                 }
                 boolean isOverloadedAlone =
                     reply == Refusal.SHED

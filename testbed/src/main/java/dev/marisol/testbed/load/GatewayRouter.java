@@ -64,6 +64,12 @@ final class GatewayRouter {
     return index == EndpointSelector.NO_ENDPOINT ? defaultIndex : index;
   }
 
+  void recordFailure(int index) {
+    if (selector != null) {
+      selector.recordFailure(index);
+    }
+  }
+
   void recordAnswer(int index, Route route) {
     if (selector != null) {
       selector.recordAnswer(index, route);

@@ -33,6 +33,7 @@ final class RiderClient {
   private final long originNanos;
   private boolean resending = true;
   private int openRequestCount;
+  private int deferredRequestCount;
   private long requestCount;
   private long answeredCount;
   private long lostCount;
@@ -58,7 +59,7 @@ final class RiderClient {
     retries.executor().execute(RequestContext.DEFAULT, new OpenRequest(arrival, message));
   }
 
-  /** Makes each open attempt the last of its request. */
+  /** Makes each open attempt the last of its request, and drops deferred resends. */
   void stopResending() {
     resending = false;
   }
@@ -68,7 +69,7 @@ final class RiderClient {
   }
 
   boolean isIdle() {
-    return openRequestCount == 0;
+    return openRequestCount == (resending ? 0 : deferredRequestCount);
   }
 
   /**
@@ -134,9 +135,15 @@ final class RiderClient {
               minDelayNanos
                   + retries.drawDeferralNanos(getRemainingNanos() - minDelayNanos, resendCount),
               policy.backoff().drawDelayNanos(attemptCount - 1, retries.random()));
+      deferredRequestCount++;
       loop.schedule(
           delayNanos,
           () -> {
+            if (!resending) {
+              return;
+            }
+            deferredRequestCount--;
+
             // The history already says that another attempt follows, so the last needs no credit.
             if (resendCount == 1 || retries.budget().getCredit() >= 1) {
               retries.executor().execute(RequestContext.DEFAULT.asRetry(), this);
@@ -207,6 +214,9 @@ final class RiderClient {
       private void endAttempt(
           Outcome outcome, @Nullable Message reply, boolean forwarded, long endNanos) {
         openCount--;
+        if (policy.retries() == 0 && !outcome.isAnswer() && outcome != Outcome.SHED) {
+          router.recordFailure(gateway);
+        }
         if (outcome.isAnswer()) {
           router.recordAnswer(gateway, route);
           attempt.complete(outcome, AttemptStatus.SUCCEEDED);

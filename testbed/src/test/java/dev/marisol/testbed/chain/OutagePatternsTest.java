@@ -143,6 +143,22 @@ class OutagePatternsTest {
     assertThat(result.loss().lostRequests()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway-0", "booking-0"})
+  void failingNodeIsEjectedEvenWithoutRetries(String node) throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            SMALL_CHAIN
+                + """
+            rider: {retries: 0}
+            gateway: {retries: 0}
+            faults: [{at: 10s, type: error, target: %s, share: 1, duration: 3s}]
+            """
+                    .formatted(node));
+
+    assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isGreaterThan(0.97);
+  }
+
   @Test
   void reroutingBookingsThatNeverReachedTheStoreNeedsNoBudget() throws Exception {
     RunResult result =
