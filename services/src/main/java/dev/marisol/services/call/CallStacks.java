@@ -3,7 +3,6 @@ package dev.marisol.services.call;
 import static dev.marisol.services.call.FilteredDestination.wrapDestination;
 
 import dev.marisol.controls.Mode;
-import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.retry.RetryExecutor;
@@ -142,11 +141,6 @@ public final class CallStacks {
 
   public EndpointFactory getEndpoints() {
     return endpoints;
-  }
-
-  /** Returns the timeout of an attempt sent now. */
-  public long getTimeoutNanos(RequestContext context) {
-    return timeout.getTimeoutNanos(context);
   }
 
   private CallFilter createCacheHedges(RetryBudget budget, FailoverTimes failover) {

@@ -15,8 +15,6 @@ import java.time.Duration;
  * timeout; see journal/failover.md.
  */
 public record FailoverTimes(long riderTimeoutNanos) {
-  /** With the keep-alive interval, this stays under the 1 s in which a refusal may be late. */
-  private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(650);
 
   /** A read that takes much longer is stale on arrival, however long its rider waits. */
   private static final long MAX_LATENCY_NANOS = SECONDS.toNanos(1);
@@ -26,9 +24,10 @@ public record FailoverTimes(long riderTimeoutNanos) {
 
   /**
    * Returns how long calls wait for a silent node or a new leader before they are refused at once.
+   * It leaves a released call a third of its time.
    */
   public Duration getHoldTime() {
-    return Duration.ofNanos(Math.min(MAX_HOLD_NANOS, riderTimeoutNanos * 2 / 3));
+    return getLatencyShare(2.0 / 3);
   }
 
   public FailureDetector createFailureDetector(Scheduler scheduler, FailureDetector.Target target) {

@@ -1,7 +1,6 @@
 package dev.marisol.services.call;
 
 import dev.marisol.controls.NanoClock;
-import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.tier.DeadlinePolicy;
 
@@ -10,13 +9,14 @@ import dev.marisol.services.tier.DeadlinePolicy;
  */
 record TimeoutFilter(DeadlinePolicy deadlines, long attemptTimeoutNanos, NanoClock clock)
     implements CallFilter {
-  long getTimeoutNanos(RequestContext context) {
-    return deadlines.getTimeoutNanos(context, clock.nanoTime(), attemptTimeoutNanos);
-  }
 
   @Override
   public void filterCall(Call call, ReplyHandler handler, Destination next) {
     next.sendCall(
-        call.withTimeout(Math.min(call.timeoutNanos(), getTimeoutNanos(call.context()))), handler);
+        call.withTimeout(
+            Math.min(
+                call.timeoutNanos(),
+                deadlines.getTimeoutNanos(call.context(), clock.nanoTime(), attemptTimeoutNanos))),
+        handler);
   }
 }
