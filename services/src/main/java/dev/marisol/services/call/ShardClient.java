@@ -163,6 +163,12 @@ public final class ShardClient extends HoldingDestination {
     }
     isSearching = true;
     hasComplained = false;
+    if (hasFailover
+        && leaderReplica != StoreMessage.NO_LEADER
+        && replicas[leaderReplica].getHealth() == Health.DOWN) {
+      // When it returns it has probably been deposed, so it gets no query before it is confirmed.
+      leaderReplica = StoreMessage.NO_LEADER;
+    }
     for (int replica = 0; replica < replicas.length; replica++) {
       if (replicas[replica].getHealth() == Health.HEALTHY) {
         probeReplica(replica);
