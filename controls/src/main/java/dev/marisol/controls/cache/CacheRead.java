@@ -8,6 +8,7 @@ import dev.marisol.controls.Scheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One lookup: the store, then the loader if the store has nothing that may be served. */
@@ -22,6 +23,7 @@ final class CacheRead<K, V> {
       StalenessBound bound,
       Expiry expiry,
       LoadContexts contexts,
+      LoadRanker ranker,
       Scheduler scheduler,
       Consumer<CacheEvent> listener) {}
 
@@ -60,12 +62,12 @@ final class CacheRead<K, V> {
     return isStarted;
   }
 
-  CompletableFuture<Result<V>> start() {
+  /** Starts with {@code lookup}, which asks the stores in the context that it is given. */
+  CompletableFuture<Result<V>> start(
+      Function<RequestContext, CompletionStage<CacheLookup<V>>> lookup) {
     isStarted = true;
     Stages.subscribe(
-        Stages.start(() -> shared.store().get(key, context)),
-        this::onLookup,
-        result::completeExceptionally);
+        Stages.start(() -> lookup.apply(context)), this::onLookup, result::completeExceptionally);
     return result;
   }
 
@@ -119,7 +121,7 @@ final class CacheRead<K, V> {
   }
 
   private Priority rankLoad() {
-    return shared.contexts().rankLoad(context.priority(), requestCount);
+    return shared.ranker().rankLoad(context.priority(), requestCount);
   }
 
   private void loadValue(Priority priority, Consumer<Throwable> onFailure) {

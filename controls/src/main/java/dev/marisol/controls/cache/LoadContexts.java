@@ -4,15 +4,9 @@ import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
-import java.util.random.RandomGenerator;
 
 /** Gives a load a deadline and a priority that do not depend on which caller came first. */
-record LoadContexts(long timeoutNanos, NanoClock clock, RandomGenerator random) {
-  /** The request count of a key whose popularity is not measured. */
-  static final int UNCOUNTED = 0;
-
-  /** One load in this many gets the highest rank, so that no key is starved. */
-  private static final int PROMOTION_ODDS = 64;
+record LoadContexts(long timeoutNanos, NanoClock clock) {
 
   /**
    * Returns the context of work that others than {@code caller} benefit from. It has {@code
@@ -29,15 +23,5 @@ record LoadContexts(long timeoutNanos, NanoClock clock, RandomGenerator random) 
     return caller.priority().level() < Priority.NORMAL.level()
         ? detached.withPriority(Priority.NORMAL)
         : detached;
-  }
-
-  /** Returns the priority of a load for a read of {@code priority}, by its key's popularity. */
-  Priority rankLoad(Priority priority, int requestCount) {
-    if (requestCount == UNCOUNTED || priority.isCritical()) {
-      return priority;
-    }
-    return random.nextInt(PROMOTION_ODDS) == 0
-        ? Priority.ofRank(1)
-        : PopularityEstimator.toPriority(requestCount);
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.controls.cache;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.marisol.controls.RequestContext;
@@ -11,8 +12,10 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,13 +94,36 @@ public final class LookAsideCache<K, V> {
   public CompletableFuture<CacheEntry<V>> getAsync(K key, RequestContext context) {
     Objects.requireNonNull(key, "key");
     int requestCount =
-        popularity == null ? LoadContexts.UNCOUNTED : popularity.recordRequest(key.hashCode());
+        popularity == null ? LoadRanker.UNCOUNTED : popularity.recordRequest(key.hashCode());
+    if (!(shared.store() instanceof NearCacheStore<K, V> stores)) {
+      return startRead(
+          key, context, requestCount, readContext -> shared.store().get(key, readContext));
+    }
+    // Most reads end here, without the coalescer and its callbacks.
+    CompletionStage<CacheLookup<V>> nearLookup = stores.near().get(key, context);
+    CacheEntry<V> hit = stores.findHitNow(nearLookup, context);
+    if (hit != null) {
+      shared.listener().accept(CacheEvent.HIT);
+      return completedFuture(hit);
+    }
+    return startRead(
+        key,
+        context,
+        requestCount,
+        readContext -> stores.continueLookup(key, readContext, nearLookup));
+  }
+
+  private CompletableFuture<CacheEntry<V>> startRead(
+      K key,
+      RequestContext context,
+      int requestCount,
+      Function<RequestContext, CompletionStage<CacheLookup<V>>> lookup) {
     CacheRead<K, V> read = new CacheRead<>(shared, key, context, requestCount, isCoalescing);
     CompletableFuture<CacheRead.Result<V>> result =
         isCoalescing
             ? (context.priority().isCritical() ? criticalReads : reads)
-                .joinOrStart(key, read::start)
-            : read.start();
+                .joinOrStart(key, () -> read.start(lookup))
+            : read.start(lookup);
     boolean hasJoined = !read.isStarted();
     CompletableFuture<CacheEntry<V>> entry = new CompletableFuture<>();
     Stages.subscribe(

@@ -41,7 +41,7 @@ public final class LookAsideCacheBuilder<K, V> {
   private final CacheStore<K, V> store;
   private @Nullable CacheStore<K, V> fallback;
   private @Nullable CacheStore<K, V> near;
-  private int touchPeriodHitCount;
+  private NearCacheMode nearCacheMode = NearCacheMode.READ_FIRST;
   private @Nullable StalenessBound bound;
   private Expiry expiry = Expiry.DEFERRED;
   private boolean isCoalescing = true;
@@ -107,24 +107,17 @@ public final class LookAsideCacheBuilder<K, V> {
   }
 
   /**
-   * Sets a small in-process store that is asked first. It should admit and evict by frequency, so
-   * that the most requested keys survive the loss of the main store.
+   * Sets a small in-process store for copies. It should admit and evict by frequency, so that the
+   * most requested keys survive the loss of the main store.
    */
   public LookAsideCacheBuilder<K, V> nearCache(CacheStore<K, V> near) {
     this.near = requireNonNull(near, "near");
     return this;
   }
 
-  /**
-   * Reads each key that the near cache answers from the main store too, in the background, once in
-   * every {@code hitCount} hits. A main store that evicts would otherwise take the most requested
-   * keys for unused. The default, 0, is never.
-   */
-  public LookAsideCacheBuilder<K, V> touchPeriod(int hitCount) {
-    if (hitCount < 0) {
-      throw new IllegalArgumentException("hitCount must not be negative, got " + hitCount);
-    }
-    this.touchPeriodHitCount = hitCount;
+  /** Sets when the near cache answers. The default is {@link NearCacheMode#READ_FIRST}. */
+  public LookAsideCacheBuilder<K, V> nearCacheMode(NearCacheMode mode) {
+    this.nearCacheMode = requireNonNull(mode, "mode");
     return this;
   }
 
@@ -222,8 +215,8 @@ public final class LookAsideCacheBuilder<K, V> {
       stores = new FailoverCacheStore<>(stores, fallback, bound, scheduler);
     }
     if (near != null) {
-      TouchFilter touches = touchPeriodHitCount == 0 ? null : new TouchFilter(touchPeriodHitCount);
-      stores = new NearCacheStore<>(near, stores, touches, bound, scheduler);
+
+      stores = new NearCacheStore<>(near, stores, nearCacheMode, bound, scheduler);
     }
     return new LookAsideCache<>(
         new CacheRead.Shared<>(
@@ -231,7 +224,8 @@ public final class LookAsideCacheBuilder<K, V> {
             new CacheFiller<>(this, stores),
             bound,
             expiry,
-            new LoadContexts(loadTimeoutNanos, scheduler, random),
+            new LoadContexts(loadTimeoutNanos, scheduler),
+            new LoadRanker(random),
             scheduler,
             listener),
         popularity.get(),

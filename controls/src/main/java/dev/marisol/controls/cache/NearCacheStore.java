@@ -4,36 +4,45 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers from a small in-process store what it can, and from the main store the rest. Every entry
- * that passes is offered to {@code near}, whose admission policy keeps the most requested. A copy
- * keeps the age and the expiry of its original.
- *
- * @param touches selects the hits that are also reported to {@code main}, or null for none
+ * Keeps copies of the main store's entries in a small in-process store. Every entry that passes is
+ * offered to {@code near}, whose admission policy keeps the most requested. A copy keeps the age
+ * and the expiry of its original.
  */
 record NearCacheStore<K, V>(
     CacheStore<K, V> near,
     CacheStore<K, V> main,
-    @Nullable TouchFilter touches,
+    NearCacheMode mode,
     StalenessBound bound,
     NanoClock clock)
     implements CacheStore<K, V> {
   @Override
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
-    return near.get(key, context)
-        .thenCompose(
-            lookup -> {
-              if (bound.findHit(lookup, context) == null) {
-                return readMain(key, context, new HeldLookup<>(lookup, clock));
-              }
-              if (touches != null && touches.isFirstOfPeriod(key.hashCode())) {
-                touchMain(key, context, new HeldLookup<>(lookup, clock));
-              }
-              return completedFuture(lookup);
-            });
+    return continueLookup(key, context, near.get(key, context));
+  }
+
+  /** Returns the entry of {@code nearLookup}, if it is already there and may be served. */
+  @Nullable CacheEntry<V> findHitNow(
+      CompletionStage<CacheLookup<V>> nearLookup, RequestContext context) {
+    return nearLookup instanceof CompletableFuture<CacheLookup<V>> future
+            && future.isDone()
+            && !future.isCompletedExceptionally()
+        ? findHit(future.join(), context)
+        : null;
+  }
+
+  /** As {@link #get}, for a caller that has already asked {@code near}. */
+  CompletionStage<CacheLookup<V>> continueLookup(
+      K key, RequestContext context, CompletionStage<CacheLookup<V>> nearLookup) {
+    return nearLookup.thenCompose(
+        lookup ->
+            findHit(lookup, context) != null
+                ? completedFuture(lookup)
+                : readMain(key, context, new HeldLookup<>(lookup, clock)));
   }
 
   @Override
@@ -42,31 +51,27 @@ record NearCacheStore<K, V>(
     main.put(key, entry);
   }
 
+  private @Nullable CacheEntry<V> findHit(CacheLookup<V> nearLookup, RequestContext context) {
+    return mode == NearCacheMode.READ_FIRST ? bound.findHit(nearLookup, context) : null;
+  }
+
   private CompletionStage<CacheLookup<V>> readMain(
-      K key, RequestContext context, HeldLookup<V> copy) {
+      K key, RequestContext context, HeldLookup<V> nearLookup) {
     return main.get(key, context)
         .thenApply(
             lookup -> {
-              CacheEntry<V> entry = bound.findEntry(lookup, context);
-              if (entry != null) {
-                near.put(key, entry);
+              CacheEntry<V> original = bound.findEntry(lookup, context);
+              if (original != null) {
+                near.put(key, original);
                 return lookup;
               }
-              CacheLookup<V> expiredCopy = copy.release();
-              return bound.findEntry(expiredCopy, context) != null ? expiredCopy : lookup;
+              CacheEntry<V> copy = bound.findEntry(nearLookup.release(), context);
+              if (copy == null) {
+                return lookup;
+              }
+              return lookup instanceof CacheLookup.Unavailable
+                  ? CacheLookup.of(copy)
+                  : new CacheLookup.Expired<>(new CacheEntry<>(copy.value(), copy.ageNanos(), 0));
             });
-  }
-
-  /** Reads {@code key} in the background, and restores it if the main store has lost it. */
-  private void touchMain(K key, RequestContext context, HeldLookup<V> copy) {
-    Stages.subscribe(
-        main.get(key, context),
-        lookup -> {
-          CacheEntry<V> entry = lookup instanceof CacheLookup.Miss ? copy.release().entry() : null;
-          if (entry != null) {
-            main.put(key, entry);
-          }
-        },
-        failureThatNoCallerWaitsFor -> {});
   }
 }

@@ -1,6 +1,5 @@
 package dev.marisol.controls.cache;
 
-import dev.marisol.controls.Priority;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,9 +18,6 @@ public final class PopularityEstimator {
   private static final int COUNTERS_PER_KEY = 8;
   private static final int MAX_KEY_COUNT = 1 << 19;
   private static final int REQUESTS_PER_KEY = 128;
-
-  /** Keys this popular are asked for again so soon that their order does not matter. */
-  private static final double LOG_TOP_RANK_COUNT = StrictMath.log(1024);
 
   private final char[] counters;
   private final int sampleSize;
@@ -91,14 +87,7 @@ public final class PopularityEstimator {
     histogram.scaleCounts(0);
   }
 
-  /**
-   * Returns the priority of a fill for a key with {@code count} requests, on a logarithmic scale.
-   */
-  public static Priority toPriority(int count) {
-    return Priority.ofRank(Math.min(1, StrictMath.log(Math.max(1, count)) / LOG_TOP_RANK_COUNT));
-  }
-
-  static long mixBits(long value) {
+  private static long mixBits(long value) {
     long hash = (value + 1) * 0x9E3779B97F4A7C15L;
     return (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
   }

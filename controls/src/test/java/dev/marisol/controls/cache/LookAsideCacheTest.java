@@ -174,8 +174,8 @@ class LookAsideCacheTest {
             QueueDelayLimit.DEFAULT.getLimitNanos(
                 Priority.NORMAL, clock.createDeadline(Duration.ofSeconds(10)), 0));
 
-    assertThat(readKey("rare")).isCompletedExceptionally();
     assertThat(readKey("popular")).isNotDone();
+    assertThat(readKey("rare")).isCompletedExceptionally();
     assertThat(
             getCache().getAsync("urgent", RequestContext.DEFAULT.withPriority(Priority.CRITICAL)))
         .isNotDone();
@@ -244,13 +244,16 @@ class LookAsideCacheTest {
   }
 
   @Test
-  void nearCacheTouchesTheMainStoreOncePerPeriodAndRestoresItsEntry() {
-    builder.nearCache(local).touchPeriod(100);
+  void backupAnswersForAnEvictedKeyOnlyWhileTheSourceIsBusy() {
+    builder.nearCache(local).nearCacheMode(NearCacheMode.BACKUP);
     local.put("a", new CacheEntry<>("1", 5, TTL.toNanos()));
-    IntStream.range(0, 250).forEach(index -> assertThat(readKey("a")).isCompletedWithValue("1"));
+    backlog.recordBacklog(SECONDS.toNanos(1));
 
-    assertThat(store.getCount).isEqualTo(3);
-    assertThat(store.findEntry("a")).isEqualTo(local.findEntry("a"));
+    assertThat(readKey("a")).isCompletedWithValue("1");
+    assertThat(store.getCount).isEqualTo(1);
+    clock.advance(Duration.ofSeconds(1));
+    assertThat(readKey("a")).isNotDone();
+    assertThat(loads).hasSize(1);
   }
 
   @Test
@@ -269,7 +272,7 @@ class LookAsideCacheTest {
     builder
         .fallback(local)
         .nearCache(near)
-        .touchPeriod(3)
+        .nearCacheMode(random.nextBoolean() ? NearCacheMode.READ_FIRST : NearCacheMode.BACKUP)
         .ttl(Duration.ofMillis(300))
         .maxStaleness(Duration.ofSeconds(1))
         .expiry(List.of(Expiry.values()).get(random.nextInt(3)));

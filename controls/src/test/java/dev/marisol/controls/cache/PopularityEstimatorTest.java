@@ -2,7 +2,6 @@ package dev.marisol.controls.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.marisol.controls.Priority;
 import org.junit.jupiter.api.Test;
 
 class PopularityEstimatorTest {
@@ -17,9 +16,8 @@ class PopularityEstimatorTest {
       maxRareCount = Math.max(maxRareCount, estimator.recordRequest(key));
     }
 
-    assertThat(PopularityEstimator.toPriority(popularCount).level())
-        .isGreaterThan(PopularityEstimator.toPriority(maxRareCount).level())
-        .isLessThan(Priority.CRITICAL.level());
+    assertThat(popularCount).isEqualTo(1000);
+    assertThat(maxRareCount).isLessThan(5);
   }
 
   @Test

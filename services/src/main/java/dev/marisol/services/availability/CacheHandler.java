@@ -2,6 +2,7 @@ package dev.marisol.services.availability;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.cache.StaleValueException;
 import dev.marisol.runtime.EventLoop;
@@ -11,6 +12,7 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ReadAvailability} from a {@link LookAsideCache}. */
 public record CacheHandler(LookAsideCache<Integer, Availability> cache, EventLoop loop)
@@ -18,21 +20,25 @@ public record CacheHandler(LookAsideCache<Integer, Availability> cache, EventLoo
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The callback rethrows on the event loop.
   public void handle(Message request, RequestContext context, Responder responder) {
-    cache
-        .getAsync(((ReadAvailability) request).key(), context)
-        .handle(
-            (entry, failure) -> {
-              try {
-                responder.reply(failure == null ? Availability.of(entry) : toRefusal(failure));
-              } catch (RuntimeException | Error bug) {
-                // A future would swallow it, and it must end the process as it does elsewhere.
-                loop.execute(
-                    () -> {
-                      throw bug;
-                    });
-              }
-              return null;
-            });
+    CompletableFuture<CacheEntry<Availability>> read =
+        cache.getAsync(((ReadAvailability) request).key(), context);
+    if (read.isDone() && !read.isCompletedExceptionally()) {
+      responder.reply(Availability.of(read.join()));
+      return;
+    }
+    read.handle(
+        (entry, failure) -> {
+          try {
+            responder.reply(failure == null ? Availability.of(entry) : toRefusal(failure));
+          } catch (RuntimeException | Error bug) {
+            // A future would swallow it, and it must end the process as it does elsewhere.
+            loop.execute(
+                () -> {
+                  throw bug;
+                });
+          }
+          return null;
+        });
   }
 
   private static Refusal toRefusal(Throwable failure) {

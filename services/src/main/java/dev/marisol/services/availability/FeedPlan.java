@@ -13,7 +13,8 @@ import java.util.List;
  * Which nodes poll the store, and how often one node polls. With a 2 s staleness bound a shard gets
  * 16 polls a second, and at most 107 while feeds lag, at any size. See journal/feed-relays.md.
  *
- * @param otherRelays the node indexes of the relays other than this node, in the order to try them
+ * @param otherRelays the node indexes of the other relays and of one spare, in the order to try
+ *     them
  * @param intervalNanos the time between polls while every feed is on time
  * @param lagIntervalNanos the time between polls otherwise
  * @param maxLagNanos the age that a feed on time does not exceed
@@ -37,6 +38,12 @@ record FeedPlan(
     List<Integer> relays = listRelays(topology);
     boolean isRelay = relays.remove(Integer.valueOf(nodeIndex));
     Collections.rotate(relays, nodeIndex);
+    if (topology.bookingNodes() > 2) {
+      // If no relay reaches the store, the other booking nodes do so in their own time slots.
+      relays.add(
+          topology.getFirstIndex(Tier.BOOKING) + 2 + nodeIndex % (topology.bookingNodes() - 2));
+      relays.remove(Integer.valueOf(nodeIndex));
+    }
     int tierSize = topology.countNodes(topology.getTier(nodeIndex));
     long relayIntervalNanos = maxStalenessNanos / 8;
     long intervalNanos =

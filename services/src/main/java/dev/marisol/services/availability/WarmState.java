@@ -17,9 +17,11 @@ public record WarmState(
     List<Integer> readCounts) {
   public static final WarmState EMPTY = new WarmState(List.of(), List.of(), List.of(), List.of());
 
-  /** Replaces the counts of {@code popularity}. */
+  /** Replaces the counts of {@code popularity}, if this state has any. */
   public void restoreCounts(PopularityEstimator popularity) {
-    popularity.clear();
+    if (!countedKeys.isEmpty()) {
+      popularity.clear();
+    }
     for (int index = 0; index < countedKeys.size(); index++) {
       popularity.restoreCount(countedKeys.get(index), readCounts.get(index));
     }

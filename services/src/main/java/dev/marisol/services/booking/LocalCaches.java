@@ -2,6 +2,7 @@ package dev.marisol.services.booking;
 
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.cache.LookAsideCacheBuilder;
+import dev.marisol.controls.cache.NearCacheMode;
 import dev.marisol.controls.cache.PopularityEstimator;
 import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.availability.CacheHolder;
@@ -56,10 +57,10 @@ final class LocalCaches implements CacheHolder {
       builder.fallback(fallback);
     }
     if (controls.has(Control.NEAR_CACHE)) {
-      // An LRU cache keeps a key for more reads than it has entries.
+      // In front of a tier that evicts, it would change the store's load before any fault.
       builder
           .nearCache(near)
-          .touchPeriod(layout.mayEvict() ? layout.getCapacityPerBookingNode() : 0);
+          .nearCacheMode(layout.mayEvict() ? NearCacheMode.BACKUP : NearCacheMode.READ_FIRST);
     }
   }
 

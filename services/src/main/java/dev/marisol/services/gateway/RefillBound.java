@@ -13,8 +13,15 @@ import java.util.List;
 record RefillBound(ChainSettings settings) {
   private static final double PROMISED_LOAD_SHARE = 0.8;
 
-  /** The promise is 90% in every second, which needs a margin for random arrivals. */
-  private static final double ANSWERED_SHARE = 0.905;
+  private static final double PROMISED_GOODPUT = 0.9;
+
+  /**
+   * The model's loads are ranked perfectly and spread evenly over the shards; real ones are not.
+   */
+  private static final double MODEL_MARGIN = 0.88;
+
+  /** Every one-second window must reach the promised goodput, despite random arrivals. */
+  private static final double GOODPUT_SIGMAS = 3;
 
   /** Even when the near caches are lost too, recovery takes no longer than this or the window. */
   private static final double COLD_START_SECONDS = 60;
@@ -50,15 +57,17 @@ record RefillBound(ChainSettings settings) {
             (double) new CacheLayout(settings).getTierCapacity(),
             getLifetimeSeconds());
     double windowSeconds = settings.cache().recoveryWindowNanos() / 1e9;
-    double rate = PROMISED_LOAD_SHARE * capacity;
+    double rate = PROMISED_LOAD_SHARE * capacity / MODEL_MARGIN;
+    double goodput =
+        Math.min(
+            0.97,
+            PROMISED_GOODPUT
+                + GOODPUT_SIGMAS * Math.sqrt(PROMISED_GOODPUT * (1 - PROMISED_GOODPUT) / rate));
+    rate = model.findMaxRate(new RefillModel.Goal(goodput, windowSeconds, nearEntryCount), rate);
     rate =
         model.findMaxRate(
-            new RefillModel.Goal(ANSWERED_SHARE, windowSeconds, nearEntryCount), rate);
-    rate =
-        model.findMaxRate(
-            new RefillModel.Goal(ANSWERED_SHARE, Math.max(windowSeconds, COLD_START_SECONDS), 0),
-            rate);
-    return rate / PROMISED_LOAD_SHARE;
+            new RefillModel.Goal(goodput, Math.max(windowSeconds, COLD_START_SECONDS), 0), rate);
+    return MODEL_MARGIN * rate / PROMISED_LOAD_SHARE;
   }
 
   private double getLifetimeSeconds() {

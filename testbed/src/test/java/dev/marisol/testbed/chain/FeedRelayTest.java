@@ -22,9 +22,10 @@ class FeedRelayTest {
       strings = {
         "type: partition, target: cache, from: store",
         "type: pause, target: [booking-0, booking-1, cache-199]",
+        "type: partition, target: [cache, booking-0, booking-1], from: store",
         "type: restart, target: [booking-0, cache-198, cache-199]"
       })
-  void cacheTierStaysFreshWhileOneRelayReachesTheStore(String fault) throws Exception {
+  void cacheTierStaysFreshWhileOneRelayOrSpareReachesTheStore(String fault) throws Exception {
     RunResult result = simulateFault(200, fault);
 
     assertThat(result.loss().lostRequests()).isZero();
@@ -56,11 +57,12 @@ class FeedRelayTest {
       scale: 0.04
       duration: 1s
       recovery_window: 1s
-      topology: {gateways: 1, booking_nodes: 4, cache_nodes: %d, store_shards: 1}
+      topology: {gateways: 1, booking_nodes: 8, cache_nodes: %d, store_shards: 1}
       store: {capacity: 10000}
       faults: [%s]
       """
             .formatted(cacheNodeCount, "{at: 2s, duration: 6s, " + fault + "}");
-    return CheckedSimulation.runAndCheck(scenario, "on", SimulationHooks.NONE, outputDirectory);
+    return CheckedSimulation.runAndCheck(
+        scenario, "on-without-near-cache", SimulationHooks.NONE, outputDirectory);
   }
 }

@@ -52,6 +52,12 @@ class ReferenceScenariosTest {
     assertEveryPromisePasses(simulateScenario(name, "on"));
   }
 
+  /** The window starts at the flush, where that of {@code cold-cache} starts 6 s later. */
+  @Test
+  void coldStartKeepsEveryPromiseWithControlsOn() throws Exception {
+    assertEveryPromisePasses(simulateScenario("cold-start", "on", "recovery_window=14s"));
+  }
+
   @Test
   void leaderFailoverKeepsEveryPromiseWithControlsOn() throws Exception {
     assertEveryPromisePasses(

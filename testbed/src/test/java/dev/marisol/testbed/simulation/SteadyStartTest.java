@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.Figures;
+import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.nio.file.Files;
@@ -36,15 +39,35 @@ class SteadyStartTest {
         .isCloseTo(countLostRequests(150, fault, cache), withinPercentage(15));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"cache.ttl=30s", "cache={ttl: 1h, max_entries: 4000}"})
+  void controlsLeaveTheStoreAsBusyBeforeTheTrigger(String cache) throws Exception {
+    Scenario scenario =
+        SmallScenarios.shrink(
+            ScenarioDocument.load("steady"), cache, "store.capacity=25000", "recovery_window=1s");
+    Figures off = simulateScenario(scenario, "off").periods().preTrigger();
+    Figures on = simulateScenario(scenario, "on").periods().preTrigger();
+
+    assertThat(on.get(Figure.STORE_UTILIZATION))
+        .isCloseTo(off.get(Figure.STORE_UTILIZATION), within(0.02));
+    assertThat(on.get(Figure.NEAR_CACHE_ENTRIES) / on.get(Figure.CACHE_ENTRIES))
+        .isBetween(0.24, 0.25);
+  }
+
+  private RunResult simulateScenario(Scenario scenario, String controls) throws Exception {
+    return SmallScenarios.simulateAndCheck(
+        scenario,
+        controls,
+        Files.createTempDirectory(outputDirectory, "run"),
+        SimulationHooks.NONE);
+  }
+
   private long countLostRequests(int faultSeconds, String fault, String... assignments)
       throws Exception {
     List<String> all = new ArrayList<>(List.of(assignments));
     all.add("faults=[{at: " + faultSeconds + "s, " + fault + "}]");
     Scenario scenario =
         SmallScenarios.shrink(ScenarioDocument.load("steady"), all.toArray(String[]::new));
-    Path runDirectory = Files.createTempDirectory(outputDirectory, "run");
-    return SmallScenarios.simulateAndCheck(scenario, "on", runDirectory, SimulationHooks.NONE)
-        .loss()
-        .lostRequests();
+    return simulateScenario(scenario, "on").loss().lostRequests();
   }
 }

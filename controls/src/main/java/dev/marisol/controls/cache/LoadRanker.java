@@ -1,0 +1,47 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.Priority;
+import java.util.random.RandomGenerator;
+
+/**
+ * Gives a load a priority by how its key's popularity compares with that of recent loads. So the
+ * loads that compete spread over the whole range of ranks, whatever the counts are. Thread-safe; a
+ * racing update may be lost. See journal/near-cache.md.
+ */
+final class LoadRanker {
+  /** The request count of a key whose popularity is not measured. */
+  static final int UNCOUNTED = 0;
+
+  /** One load in this many gets the highest rank, so that no key is starved. */
+  private static final int PROMOTION_ODDS = 512;
+
+  private static final int SMOOTHING_COUNT = 128;
+
+  /** The least difference between two logarithms that is more than noise. */
+  private static final double MIN_DEVIATION = 0.2;
+
+  private final RandomGenerator random;
+  private int sampleCount;
+  private double meanLogCount;
+  private double meanDeviation;
+
+  LoadRanker(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Returns the priority of a load for a read of {@code priority}. */
+  Priority rankLoad(Priority priority, int requestCount) {
+    if (requestCount == UNCOUNTED || priority.isCritical()) {
+      return priority;
+    }
+    int weight = Math.min(sampleCount + 1, SMOOTHING_COUNT);
+    double logCount = StrictMath.log(requestCount);
+    sampleCount = weight;
+    meanLogCount += (logCount - meanLogCount) / weight;
+    double excess = logCount - meanLogCount;
+    meanDeviation += (Math.abs(excess) - meanDeviation) / weight;
+    double rank = 1 / (1 + StrictMath.exp(-excess / Math.max(MIN_DEVIATION, meanDeviation)));
+
+    return Priority.ofRank(random.nextInt(PROMOTION_ODDS) == 0 ? 1 : rank);
+  }
+}

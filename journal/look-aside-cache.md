@@ -1,0 +1,41 @@
+# Moving the cache controls into the library
+
+## Problem
+
+Deferred expiry and the fallback gave most of the chain's gain, and existed only in the booking tier. The library's
+coalescer ran a shared load in its first caller's context, so a 50 ms caller failed a 10 s caller. One class had to serve
+both a blocking service on Redis and a single event loop in a deterministic simulation.
+
+## Choices
+
+| question | choice | alternative |
+|---|---|---|
+| Callbacks or stages | `CompletionStage`, which Redis clients return. Results are read with `handle`, since `whenComplete` builds a stack trace for each failure | Callbacks would need an adapter in every user's code |
+| How a fill is dated | `put` takes an age. The chain's adapter turns it into the cache node's clock, from the token of that node's latest miss | A closure in each miss, as with Memcached's leases, would make every store implement leases |
+| Who judges freshness | The cache; a store only reports a proven age | Then Redis, Caffeine and a change feed need no code for the bound |
+| A slow refresh | The caller gets the expired entry after at most 100 ms, and the refresh continues | Before, the refresh was abandoned, and its query wasted |
+| The fallback's lifetime | It stays, within its size | It was dropped after two idle TTLs to stop its polls, which relays made unnecessary |
+
+## The measured backlog
+
+A database reports no backlog, so the caller estimates it by Little's law. The first version let the unloaded latency
+rise by an eighth of each sample. After a server became 100 times slower with no queue, it settled at five calls in
+flight, one more than counts as unloaded, and withheld 1,673 of 2,000 calls at 30% utilization. It now rises up to
+fourfold per sample. It also withheld 439 calls while a 300 ms server warmed up, having taken the first interval for
+typical.
+
+## The move alone
+
+Simulated at full scale with an 8 s recovery window, lost requests before and after, for the seed of three that differs most:
+
+| scenario | controls | before | after |
+|---|---|--:|--:|
+| `cache-restart`, `store-slowdown`, `leader-failover`; `surge` (two seeds) | `on` | 0 | 0 |
+| `cold-cache` | `on` | 89,239 | 89,150 |
+| `bookings-overload` | `on` | 12,586 | 12,586 |
+| `store-slowdown` with misses from eviction | `on` | 14,708 | 14,716 |
+| `store-slowdown` | `off` | 979,002 | 979,002 |
+| `cold-cache` | without `failover` | 269,676 | 265,705 |
+| `store-slowdown` | without `deferred-expiry` | 20,906 | 20,991 |
+| `surge` | without `deferred-expiry` | 49,109 | 49,232 |
+| `cache-restart` | without both | 5,519 | 5,279 |

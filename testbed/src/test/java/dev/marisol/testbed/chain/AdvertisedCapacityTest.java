@@ -1,0 +1,61 @@
+package dev.marisol.testbed.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.Figures;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.simulation.SimulationHooks;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdvertisedCapacityTest {
+  private static final String CHAIN =
+      """
+      scale: 0.1
+      duration: 1s
+      topology: {gateways: 1, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
+      """;
+
+  @TempDir Path outputDirectory;
+
+  @Test
+  void eightyPercentOfItRecoversFromEmptyCachesAndAllOfItDoesNot() throws Exception {
+    double capacity =
+        simulateSlowRefill(45_000).periods().preTrigger().get(Figure.ADVERTISED_CAPACITY) / 0.1;
+
+    assertThat(simulateSlowRefill(0.8 * capacity).verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(simulateSlowRefill(capacity).verdict()).isEqualTo(Verdict.DEGRADED);
+  }
+
+  @Test
+  void staysAtTheAnsweredRateInALongSlowdown() throws Exception {
+    Figures during =
+        simulateChain(
+                "recovery_window: 5s\nfaults: [{at: 5s, type: slowdown, target: store, factor: 8, duration: 20s}]")
+            .periods()
+            .duringTrigger();
+
+    assertThat(during.get(Figure.ADVERTISED_CAPACITY))
+        .isCloseTo(
+            during.get(Figure.REQUEST_RATE) * during.get(Figure.GOODPUT), withinPercentage(10));
+  }
+
+  private RunResult simulateSlowRefill(double unscaledRate) throws Exception {
+    return simulateChain(
+        """
+        workload: {rate: %d}
+        cache: {ttl: 10m}
+        store: {capacity: 1200}
+        faults: [{at: 5s, type: flush, target: [booking, cache]}]
+        """
+            .formatted(Math.round(unscaledRate)));
+  }
+
+  private RunResult simulateChain(String keys) throws Exception {
+    return CheckedSimulation.runAndCheck(CHAIN + keys, "on", SimulationHooks.NONE, outputDirectory);
+  }
+}
