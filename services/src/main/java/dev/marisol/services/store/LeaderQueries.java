@@ -85,7 +85,7 @@ final class LeaderQueries {
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
     assessment.recordAcceptedRequest();
     Query query = new Query(request, context, responder);
-    if (query.wouldCommitLate()) {
+    if (query.wouldBeLate()) {
       stage.shedWork(context, query);
     } else {
       stage.submit(request, context, query);
@@ -162,6 +162,13 @@ final class LeaderQueries {
     return controls.get().refusesLateQueries() ? commitLatency.predictLatencyNanos() : 0;
   }
 
+  /** Without a round in progress the read is admitted, and renews the estimate. */
+  private long predictReadNanos() {
+    return controls.get().refusesLateQueries() && barrier.hasPendingRound()
+        ? barrier.getRoundNanos()
+        : 0;
+  }
+
   private void finishReplication(long startNanos, Runnable continuation) {
     queryLoop.execute(
         () -> {
@@ -211,7 +218,8 @@ final class LeaderQueries {
         return;
       }
       // A sync may have begun since the arrival. A refusal that is no longer prompt gains nothing.
-      if (wouldCommitLate()
+      if (request instanceof BookSeat
+          && wouldBeLate()
           && deadline.getElapsedNanos() < QueueDelayLimit.DEFAULT.promptShedTime().toNanos()) {
         sendReply(Refusal.SHED);
         return;
@@ -243,9 +251,10 @@ final class LeaderQueries {
       sendReply(redirect == null ? refusal : redirect);
     }
 
-    boolean wouldCommitLate() {
-      return request instanceof BookSeat
-          && predictCommitNanos() > Math.max(0, deadline.getRemainingNanos());
+    boolean wouldBeLate() {
+      long replicationNanos =
+          request instanceof BookSeat ? predictCommitNanos() : predictReadNanos();
+      return replicationNanos > Math.max(0, deadline.getRemainingNanos());
     }
 
     void sendReply(Message reply) {

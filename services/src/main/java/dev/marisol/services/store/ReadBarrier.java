@@ -63,12 +63,15 @@ final class ReadBarrier {
 
   /** Returns the duration of the last confirmed round, or the longer wait for the next. */
   long getRoundNanos() {
-    return Math.max(
-        roundNanos, confirmedRound < startedRound ? loop.nanoTime() - waitStartNanos : 0);
+    return Math.max(roundNanos, hasPendingRound() ? loop.nanoTime() - waitStartNanos : 0);
+  }
+
+  boolean hasPendingRound() {
+    return confirmedRound < startedRound;
   }
 
   void startRoundIfIdle() {
-    if (confirmedRound == startedRound && startTimer == null) {
+    if (!hasPendingRound() && startTimer == null) {
       scheduleRound();
     }
   }
@@ -104,7 +107,7 @@ final class ReadBarrier {
   }
 
   private void startRound() {
-    boolean isPreviousPending = confirmedRound < startedRound;
+    boolean isPreviousPending = hasPendingRound();
     long round = ++startedRound;
     startTimer = null;
     long startNanos = loop.nanoTime();

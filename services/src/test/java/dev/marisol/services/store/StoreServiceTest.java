@@ -112,6 +112,17 @@ class StoreServiceTest {
   }
 
   @Test
+  void isolatedLeaderThatIsBlockedInSyncShedsNewQueries() {
+    shard.enableFailover(1000);
+    shard.isolate(leader);
+    shard.getDisk(leader).setAddedLatency(SECONDS.toNanos(5));
+    List<Message> requests = List.of(SimulatedShard.createRequest(0), new ReadAvailability(0));
+    shard.callAll(leader, requests);
+    shard.runForMillis(100);
+    assertThat(shard.callAll(leader, requests)).containsOnly(Refusal.SHED);
+  }
+
+  @Test
   void boundsPendingBookings() {
     shard.isolate(leader);
     int excessCount = 10;
