@@ -8,7 +8,7 @@ workload: {rate: 280, booking_share: 0, train_skew: 0, day_skew: 0}
 rider: {timeout: 2500ms, retries: 0}
 gateway: {timeout: 2200ms, retries: 0}
 booking: {timeout: 1s, retries: 1, max_concurrency: 100000}
-cache: {ttl: 1ms}          # no hits: each request is one query
+cache: {ttl: 1ms, max_entries: 1}   # no hits: each request is one query
 # The queue timeout bounds the backlog, so that only retries can sustain the failure for a minute.
 store: {capacity: 300, service_time: 3.3ms, queue_timeout: 1500ms}
 faults:

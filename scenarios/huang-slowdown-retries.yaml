@@ -7,7 +7,7 @@ workload: {rate: 1400, train_skew: 0, day_skew: 0}
 rider: {retries: 0}
 gateway: {timeout: 1s, retries: 0}
 booking: {retries: 3}
-cache: {ttl: 1ms}          # no hits, so the cache cannot sustain the failure
+cache: {ttl: 1ms, max_entries: 1}   # no hits, so the cache cannot sustain the failure
 store: {capacity: 2000}
 faults:
   - {at: 20s, type: slowdown, target: store, factor: 2, duration: 5s}
