@@ -29,6 +29,7 @@ Simulated with the tests' `SimulatedService`: 10 s at 70% load from a cold gate,
 | Halve first if throughput fell as the gate filled; undo a decrease that showed no gain | Retrograde sheds 0.9% instead of 4.8%. Latency shift falls from 0.985 to 0.973, and mixed routes to 1.44 |
 | Then measure one baseline batch, not two | Retrograde 0.56%. Latency shift 0.964 |
 | Do not halve if requests that started at low concurrency were as slow | Latency shift back to 0.985 |
+| Do not skip the first round of a saturation | Retrograde 0.37%, heavy-tailed pool of 60 0.24%, slow pool 0.965 to 0.984 |
 
 Mixed routes exceed 1 because the cheap route is served in full and the expensive one is shed.
 
@@ -38,6 +39,6 @@ Rejected: batches of 100 ms instead of 40 ms (a pool of 200 sheds 5.4% instead o
 ## What still fails
 
 - 30 routes on two 80 ms connections reach about 0.4 in the first 20 s. Each route sees one completion a second, too few
-  for its controller to predict a wait. One route on the same pool reaches 0.97.
+  for its controller to predict a wait. One route on the same pool reaches 0.98.
 - The retrograde service must collapse once before the limit learns its peak. That costs about 20 requests.
 - In observe-only mode no trial has an effect, so the limit cannot find the capacity.

@@ -129,7 +129,7 @@ final class ThroughputSampler {
   private void startMeasurement(Set<Partition> backlogged) {
     measuredPartitions = backlogged;
     isFirstBatch = true;
-    warmUpCount = estimator.getLimit();
+    warmUpCount = 1; // The first batch starts at a completion.
   }
 
   private void stopMeasurement() {
