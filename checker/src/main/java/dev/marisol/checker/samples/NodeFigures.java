@@ -37,6 +37,10 @@ public final class NodeFigures {
   /** Returns the figures of {@code interval}; gauges are read at its end. */
   public Figures measureInterval(Interval interval) {
     Figures figures = new Figures();
+    if (samples.getNodes(Tier.STORE).isEmpty()) {
+      // A user's own service sends no samples.
+      return figures;
+    }
     figures.put(
         Figure.GATEWAY_RATE, samples.getRate(Tier.GATEWAY, SampledMetric.REQUESTS, interval));
     figures.put(

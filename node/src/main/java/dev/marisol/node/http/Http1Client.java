@@ -20,6 +20,7 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -124,8 +125,13 @@ public final class Http1Client {
 
   private void addTlsHandler(Channel channel) {
     if (tls != null) {
+      // On the loop, the handshakes of a burst would delay responses and so open more connections.
       SslHandler handler =
-          tls.newHandler(channel.alloc(), address.getHostString(), address.getPort());
+          tls.newHandler(
+              channel.alloc(),
+              address.getHostString(),
+              address.getPort(),
+              ForkJoinPool.commonPool());
       handler.setHandshakeTimeoutMillis(0);
       channel.pipeline().addLast(handler);
     }

@@ -11,7 +11,9 @@ import dev.marisol.testbed.load.GeneratorProtocol;
 import dev.marisol.testbed.load.KeyPartition;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.phase.LoadControl;
+import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,11 @@ import java.util.function.ToLongFunction;
 
 /** The load generators of this host as real processes. Confined to the group's event loop. */
 final class ProcessLoad implements LoadControl {
+  /** In a collapse over https, every attempt costs a handshake; see journal/own-service.md. */
+  private static final double TLS_RATE_PER_GENERATOR = 150;
+
+  private static final long BYTES_PER_GENERATOR = 1L << 30;
+
   private final ProcessGroup group;
   private final Scenario scenario;
   private final ClusterLayout layout;
@@ -38,7 +45,22 @@ final class ProcessLoad implements LoadControl {
    * Returns the number of generators on all hosts together; each generator host has one or more.
    */
   static int countGenerators(Scenario scenario, ControlSet controls, ClusterLayout layout) {
-    return Math.max(layout.generatorHostCount(), KeyPartition.countGenerators(scenario, controls));
+    return Math.max(
+        layout.generatorHostCount(),
+        Math.max(KeyPartition.countGenerators(scenario, controls), countTlsGenerators(scenario)));
+  }
+
+  /** Returns 0 without https, and otherwise leaves half of the machine to the service. */
+  private static int countTlsGenerators(Scenario scenario) {
+    ServiceSpec service = scenario.service();
+    if (service == null
+        || service.urls().stream().noneMatch(url -> url.getScheme().equals("https"))) {
+      return 0;
+    }
+    Machine machine = Machine.detectLocal();
+    long maxCount = Math.min(machine.cores(), machine.memoryBytes() / BYTES_PER_GENERATOR) / 2;
+    double rate = scenario.workload().rateProfile().getMaxRate();
+    return (int) Math.min(maxCount, (long) Math.ceil(rate / TLS_RATE_PER_GENERATOR));
   }
 
   CompletableFuture<Void> startGenerators(ControlSet controls, Path runDirectory) {

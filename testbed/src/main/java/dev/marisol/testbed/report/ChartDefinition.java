@@ -115,7 +115,8 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
               List.of(
                   new Line("requests", Figure.REQUEST_RATE),
                   new Line("attempts", Figure.ATTEMPT_RATE))),
-          new ChartDefinition("Sheds", "Replies/s with status 503", Axis.COUNT, Figure.SHED_RATE),
+          new ChartDefinition(
+              "Sheds", "Replies/s with status 503 or 429", Axis.COUNT, Figure.SHED_RATE),
           new ChartDefinition(
               "Latency",
               "From arrival to answer, late answers included",

@@ -102,7 +102,7 @@ final class Headline {
   }
 
   private static String describeRecovery(RunResult result) {
-    if (result.actionRecoverySeconds() > 0
+    if (isRecoveryAfterAction(result)
         && result.actions().get(0).startNanos() >= result.trigger().startNanos()) {
       return "recovered %s after the action '%s'"
           .formatted(
@@ -116,6 +116,15 @@ final class Headline {
         ? "recovered in %s (%s after the trigger began)"
             .formatted(formatSeconds(result.recoverySeconds()), outage)
         : "recovered " + outage + " into the trigger";
+  }
+
+  /** Goodput counts by arrival, so an action also saves requests from up to a timeout before it. */
+  private static boolean isRecoveryAfterAction(RunResult result) {
+    double recoveryNanos = (double) result.trigger().startNanos() + result.outageSeconds() * 1e9;
+    return result.outageSeconds() > 0
+        && !result.actions().isEmpty()
+        && recoveryNanos
+            >= (double) (result.actions().get(0).startNanos() - result.run().riderTimeoutNanos());
   }
 
   private static String formatSeconds(double seconds) {

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.report;
 
+import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultLog;
@@ -10,9 +11,12 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.samples.ClusterSamples;
 import dev.marisol.checker.samples.NodeFigures;
 import dev.marisol.checker.samples.SampledMetric;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The report's charts for the last five minutes of a cluster that is up. Thread-safe. */
 public final class LivePage {
@@ -23,17 +27,27 @@ public final class LivePage {
   private final RunDescription run;
   private final ClusterSamples samples;
   private final FaultLog faultLog = new FaultLog();
+  private final List<Event.ActionStarted> actionStarts = new ArrayList<>();
+  private final List<Event.ActionEnded> actionEnds = new ArrayList<>();
+  private String controls;
   private long nextDiscardNanos;
 
   public LivePage(RunDescription run) {
     this.run = run;
+    controls = run.controls();
     samples = new ClusterSamples(run);
   }
 
-  /** Adds a sample, or the start or end of a fault. Other events have no effect. */
+  /** Adds a sample, or the start or end of a fault or an action. Other events have no effect. */
   public synchronized void addEvent(Event event) {
     samples.addEvent(event);
     faultLog.addEvent(event);
+    if (event instanceof Event.ActionStarted start) {
+      actionStarts.add(start);
+      controls = Objects.requireNonNullElse(start.controls(), controls);
+    } else if (event instanceof Event.ActionEnded end) {
+      actionEnds.add(end);
+    }
     if (event.timeNanos() >= nextDiscardNanos) {
       samples.discardBefore(event.timeNanos() - (RETAINED_SECONDS + 2) * Nanos.SECOND);
       nextDiscardNanos = event.timeNanos() + 10 * Nanos.SECOND;
@@ -66,6 +80,7 @@ public final class LivePage {
     LiveStatus status =
         new LiveStatus(
             run,
+            controls,
             figures.measureInterval(
                 Interval.createEndingAt(endSecond * Nanos.SECOND, STATUS_SECONDS * Nanos.SECOND)),
             listSilentNodes(nowNanos),
@@ -73,7 +88,13 @@ public final class LivePage {
                 .filter(fault -> fault.overlaps(nowNanos, nowNanos))
                 .map(Fault::getLabel)
                 .toList());
-    List<Band> bands = faults.stream().map(fault -> Band.fromFault(fault, 0)).toList();
+    List<Band> bands =
+        Stream.concat(
+                faults.stream().map(fault -> Band.fromFault(fault, 0)),
+                Action.mergeEvents(actionStarts, actionEnds).stream()
+                    .filter(action -> action.endNanos() >= firstSecond * Nanos.SECOND)
+                    .map(action -> Band.fromAction(action, 0)))
+            .toList();
     return new Page(
         true,
         run.scenario(),

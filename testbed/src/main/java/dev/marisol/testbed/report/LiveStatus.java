@@ -13,7 +13,11 @@ import java.util.stream.Collectors;
  * @param silentNodes the nodes that have stopped sending samples
  */
 record LiveStatus(
-    RunDescription run, Figures figures, List<String> silentNodes, List<String> activeFaults) {
+    RunDescription run,
+    String controls,
+    Figures figures,
+    List<String> silentNodes,
+    List<String> activeFaults) {
   private static final int MAX_NODES_NAMED = 4;
 
   String describeStatus() {
@@ -54,8 +58,8 @@ record LiveStatus(
 
   Page.RunCard createCard() {
     return new Page.RunCard(
-        "controls " + run.controls(),
-        RunColors.assignIndexes(List.of(run.controls())).get(0),
+        "controls " + controls,
+        RunColors.assignIndexes(List.of(controls)).get(0),
         getState(),
         List.of(),
         List.of(

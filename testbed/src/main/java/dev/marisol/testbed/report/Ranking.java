@@ -1,5 +1,6 @@
 package dev.marisol.testbed.report;
 
+import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
@@ -20,18 +21,23 @@ final class Ranking {
           "verdict",
           "lost requests",
           "lost bookings",
-          "recovery time",
+          "recovery",
+          "after action",
+          "final goodput",
           "not met");
 
   private static final List<Verdict> VERDICT_ORDER =
       List.of(Verdict.RECOVERED, Verdict.DEGRADED, Verdict.COLLAPSED, Verdict.INVALID);
 
+  private static final Comparator<RunResult> LOSS_ORDER =
+      Comparator.<RunResult>comparingLong(result -> result.loss().lostRequests())
+          .thenComparingLong(result -> result.loss().lostBookings())
+          .thenComparingDouble(RunResult::recoverySeconds);
+
   private static final Comparator<RunResult> ORDER =
       Comparator.comparing(Ranking::violatesSafety)
           .thenComparingInt(result -> VERDICT_ORDER.indexOf(result.verdict()))
-          .thenComparingLong(result -> result.loss().lostRequests())
-          .thenComparingLong(result -> result.loss().lostBookings())
-          .thenComparingDouble(RunResult::recoverySeconds);
+          .thenComparing(Ranking::compareWithinVerdict);
 
   /** One line of the table; {@code runIndex} is -1 for the headings. */
   record Row(int runIndex, List<String> cells) {}
@@ -72,10 +78,24 @@ final class Ranking {
         Formats.formatLoss(result, result.loss().lostRequests()),
         Formats.formatLoss(result, result.loss().lostBookings()),
         Formats.formatNumber(result.recoverySeconds(), 1, " s"),
+        Formats.formatNumber(result.actionRecoverySeconds(), 1, " s"),
+        Formats.formatPercent(getFinalGoodput(result)),
         Assertion.assessRun(result).stream()
             .filter(assertion -> assertion.status().exitStatus != 0)
             .map(Assertion::name)
             .collect(Collectors.joining(", ")));
+  }
+
+  /** Without a recovery, the loss grows with the length of the run, which differs by variant. */
+  private static int compareWithinVerdict(RunResult first, RunResult second) {
+    return first.verdict() == Verdict.RECOVERED
+        ? LOSS_ORDER.compare(first, second)
+        : Long.compare(
+            Math.round(100 * getFinalGoodput(second)), Math.round(100 * getFinalGoodput(first)));
+  }
+
+  private static double getFinalGoodput(RunResult result) {
+    return result.periods().last().get(Figure.GOODPUT);
   }
 
   private static boolean violatesSafety(RunResult result) {

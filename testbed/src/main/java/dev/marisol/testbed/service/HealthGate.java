@@ -2,12 +2,14 @@ package dev.marisol.testbed.service;
 
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.phase.RunContext;
+import dev.marisol.testbed.scenario.RateProfile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * Watches the goodput until the first fault is due, so that none is run on an unhealthy service.
@@ -27,18 +29,21 @@ final class HealthGate {
   private record Bound(int seconds, double minGoodput) {}
 
   private final RunContext context;
+  private final RateProfile profile;
   private final long endNanos;
   private final List<LoadCounts> countsBySecond = new ArrayList<>(List.of(new LoadCounts(0, 0, 0)));
   private final CompletableFuture<Void> passed = new CompletableFuture<>();
 
-  private HealthGate(RunContext context, Duration firstFaultTime) {
+  private HealthGate(RunContext context, RateProfile profile, Duration firstFaultTime) {
+    this.profile = profile;
     this.context = context;
     endNanos = firstFaultTime.toNanos() - MARGIN_NANOS;
   }
 
   /** Completes just before {@code firstFaultTime}, or fails as soon as the goodput is too low. */
-  static CompletableFuture<Void> watchUntil(RunContext context, Duration firstFaultTime) {
-    HealthGate gate = new HealthGate(context, firstFaultTime);
+  static CompletableFuture<Void> watchUntil(
+      RunContext context, RateProfile profile, Duration firstFaultTime) {
+    HealthGate gate = new HealthGate(context, profile, firstFaultTime);
     context.recorder().runAtStart(gate::scheduleCheck);
     return gate.passed;
   }
@@ -64,16 +69,32 @@ final class HealthGate {
     if (goodput < bound.minGoodput() && (isLast || (isLosing && seconds == bound.seconds()))) {
       passed.completeExceptionally(
           new IOException(
-              String.format(
-                  Locale.ROOT,
-                  "the service is unhealthy before the trigger: it answered %.1f%% of the requests of the last %d s in time,"
-                      + " and a run needs 99%%. No fault was run. Lower the rate, or raise service.warm_up.",
-                  100 * goodput,
-                  seconds)));
+              describeFailure(goodput, seconds, end.requestCount() - start.requestCount())));
     } else if (isLast) {
       passed.complete(null);
     } else {
       scheduleCheck();
     }
+  }
+
+  /** Does not blame the service for requests that the generators had no time to send. */
+  private String describeFailure(double goodput, int seconds, long sentCount) {
+    long startNanos = (countsBySecond.size() - 1 - seconds) * SECOND_NANOS;
+    double scheduledCount =
+        LongStream.iterate(
+                startNanos,
+                time -> time + MARGIN_NANOS < context.recorder().getElapsedNanos(),
+                time -> time + MARGIN_NANOS)
+            .mapToDouble(time -> profile.getRate(time) * MARGIN_NANOS / SECOND_NANOS)
+            .sum();
+    // The square root is the standard deviation of a Poisson count.
+    boolean fellBehind = sentCount < 0.95 * scheduledCount - 4 * Math.sqrt(scheduledCount);
+    return String.format(
+        Locale.ROOT,
+        "%s before the trigger: %.1f%% of the requests of the last %d s were answered in time, and a run needs 99%%."
+            + " No fault was run. Lower the rate, or raise service.warm_up.",
+        fellBehind ? "the load generators fell behind" : "the service is unhealthy",
+        100 * goodput,
+        seconds);
   }
 }

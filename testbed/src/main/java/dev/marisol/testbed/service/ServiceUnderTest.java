@@ -118,7 +118,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
             .map(Fault::at)
             .reduce(scenario.getTriggerStart(), BinaryOperator.minBy(Comparator.naturalOrder()));
     healthy =
-        HealthGate.watchUntil(context, firstFaultTime)
+        HealthGate.watchUntil(context, scenario.workload().rateProfile(), firstFaultTime)
             .whenComplete(
                 (passed, failure) -> {
                   if (failure != null) {

@@ -84,7 +84,7 @@ function drawBands(plot, allBands, labelled) {
     ctx.fillStyle = getColor(band.action ? '--action-band' : '--band');
     ctx.fillRect(left, bbox.top, toPixel(band.end) - left, bbox.height);
     ctx.fillStyle = getColor(band.action ? '--action' : '--band-edge');
-    ctx.fillRect(left, bbox.top, (band.action ? 2 : 1) * ratio, bbox.height);
+    ctx.fillRect(left, bbox.top, ratio, bbox.height);
   }
   if (labelled) {
     ctx.font = `${12 * ratio}px system-ui, sans-serif`;
@@ -126,7 +126,7 @@ function createPlot(container, timelines, chart, runs, leading) {
   const plot = new uPlot({
     width: container.clientWidth,
     height,
-    padding: [leading ? 20 : 10, 14, 0, 0],
+    padding: [leading ? 20 : 10, 18, 0, 0],
     cursor: {y: false, sync: {key: 'time'}, drag: {setScale: false}},
     scales: {x: {time: false, range: (plot, min, max) => zoomRange ?? [Math.floor(min), Math.ceil(max)]}, y: {distr: axis.floor ? 3 : 1, range: axis.getRange}},
     axes: [

@@ -150,5 +150,5 @@ function renderPage(page) {
   }
 }
 
-addEventListener('beforeprint', () => document.querySelectorAll('details').forEach(details => { details.open = true; }));
+addEventListener('beforeprint', () => document.querySelectorAll('.explanation').forEach(details => { details.open = true; }));
 renderPage(JSON.parse(document.getElementById('page').textContent));

@@ -177,6 +177,14 @@ class MarisolCommandTest {
   }
 
   @Test
+  void validateReadsTheForecastAndVariantsOfTheTutorial() {
+    Result result = runCommand("validate ../scenarios/tutorial/tonight.yaml");
+
+    assertThat(result.status()).as(result.toString()).isZero();
+    assertThat(result.out()).contains("16 rows, span 4,500 s, peak 45,000 requests/s");
+  }
+
+  @Test
   void validatePrintsThePrediction() {
     Result result = runCommand("validate steady --scale 1");
 

@@ -12,6 +12,8 @@ import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.phase.RunDescriptions;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,5 +55,15 @@ class LiveStatusTest {
 
     assertThat(data.get("headline").asText()).startsWith(expectedHeadline);
     assertThat(data.at("/runs/0/state").asText()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void showsASwitchOfControls() throws IOException {
+    page.addEvent(new Event.ActionStarted(SECOND, 0, "controls off", "off", List.of()));
+
+    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND));
+
+    assertThat(data.at("/runs/0/label").asText()).isEqualTo("controls off");
+    assertThat(data.at("/timelines/bands/0/action").asBoolean()).isTrue();
   }
 }

@@ -1,0 +1,98 @@
+package dev.marisol.testbed.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.history.Outcome;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.node.http.HttpServer;
+import dev.marisol.node.http.Request;
+import dev.marisol.node.http.Response;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.fault.NetworkFaults;
+import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.netty.PollSchedule;
+import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.testbed.scenario.Scenario;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ServiceClientsTest {
+  private final NettyEventLoop loop = NettyEventLoop.start("test", PollSchedule.IMMEDIATE);
+
+  @AfterEach
+  void closeLoop() throws InterruptedException {
+    loop.close();
+  }
+
+  /** Responds below {@code /base} with the status in the request's body, and never without one. */
+  private static void handleRequest(
+      Request request, long startNanos, Consumer<Response> responder) {
+    if (request.getPath().equals("/base/path") && request.body().length > 0) {
+      int status = Integer.parseInt(new String(request.body(), StandardCharsets.UTF_8));
+      responder.accept(
+          new Response(HttpResponseStatus.valueOf(status), Map.of(), new byte[100_000]));
+    }
+  }
+
+  private Outcome sendRequest(Caller client, String body, Duration timeout) throws Exception {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    ReplyHandler handler =
+        new ReplyHandler() {
+          @Override
+          public void onReply(Message reply) {
+            outcome.complete(((ServiceReply) reply).getOutcome(true));
+          }
+
+          @Override
+          public void onFailure(CallFailure failure) {
+            outcome.complete(ReplyClassifier.classifyFailure(failure));
+          }
+        };
+    ServiceRequest request = new ServiceRequest("PUT", "/path", Map.of(), body);
+    loop.execute(() -> client.call(request, RequestContext.DEFAULT, timeout.toNanos(), handler));
+    return outcome.get(60, TimeUnit.SECONDS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void classifiesEachStatusAlsoAfterATimeout(Scenario.Rider.Protocol protocol) throws Exception {
+    HttpServer server =
+        new HttpServer(loop, new NetworkFaults(loop), ServiceClientsTest::handleRequest);
+    var address =
+        (InetSocketAddress)
+            server.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).get();
+    Caller client =
+        ServiceClients.createClient(
+            loop, URI.create("http://127.0.0.1:" + address.getPort() + "/base"), protocol);
+
+    assertThat(sendRequest(client, "", Duration.ofMillis(500))).isEqualTo(Outcome.TIMED_OUT);
+    List<Outcome> outcomes = new ArrayList<>();
+    for (String status : List.of("200", "302", "409", "429", "503", "404", "500")) {
+      outcomes.add(sendRequest(client, status, Duration.ofSeconds(30)));
+    }
+    assertThat(outcomes)
+        .containsExactly(
+            Outcome.BOOKED,
+            Outcome.BOOKED,
+            Outcome.BOOKED,
+            Outcome.SHED,
+            Outcome.SHED,
+            Outcome.SERVER_ERROR,
+            Outcome.SERVER_ERROR);
+  }
+}
