@@ -87,9 +87,18 @@ steady-state preload arrived between the two columns, the near cache after both.
 | `two-overloaded-tiers`, late failures | 89,587 | 0 | A request waited 100 ms at the gateway and was then shed by the store. A stage now measures what follows it, and queues for under 20 ms while that sheds |
 
 DAGOR sends a threshold upstream. That was not needed: a shed already travels upstream as a reply, and so does latency.
-What remains is a store that becomes overloaded while an upper tier already holds a long queue. One of 200 searched
-incidents did that, with 14 to 29 late refusals among 144,000. Keeping upper tiers at 20 ms always would remove it, and
-would shed every burst that controls off absorbs. That variant was not built.
+
+With the near cache, misses became rare keys of the lowest rank, the store filled more slowly, and 95 late refusals came
+back. Two staggered incidents (an upper tier overloaded for 2 or 3 s, then a flush or a slowdown) had 563 and 247. Overdue
+work now gets nearly the whole feasible wait whatever its rank, and an upper tier subtracts the next tier's latency from its
+overload limit: 0, 2 and 0, for under 0.5% more loss. Counting that latency eight times in place of four against the
+burst allowance was aimed at the last two. A store that is suddenly overloaded by more than it can queue, while an upper
+tier holds a burst, can still refuse late. Keeping upper tiers at 20 ms always would remove that, and would shed every
+burst that controls off absorbs. That variant was not built.
+
+A booking that would be shed displaces queued reads that are under 20 ms old: `short-timeout` went from 37 lost bookings
+to 32. Also displacing reads that were predicted to miss their deadline saved 700 of 2,836 bookings in a surge with a
+slowdown, but added 614 late refusals, and was dropped.
 
 ## Bursts
 

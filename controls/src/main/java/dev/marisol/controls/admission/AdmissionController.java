@@ -48,7 +48,7 @@ public final class AdmissionController implements AdmissionStatistics {
   private static final double CONFIRMATION_SERVICE_TIMES = 4;
 
   /** Time spent downstream counts this many times, since it may grow while a request waits here. */
-  private static final double DOWNSTREAM_MARGIN = 4;
+  private static final double DOWNSTREAM_MARGIN = 8;
 
   private static final long DOWNSTREAM_WINDOW_NANOS = 500_000_000;
 
@@ -118,6 +118,14 @@ public final class AdmissionController implements AdmissionStatistics {
     }
   }
 
+  /**
+   * Returns whether a waiting request should give way to a critical one that was refused. It should
+   * if its own refusal is still prompt.
+   */
+  public boolean isDisplaceable(Priority priority, Deadline deadline) {
+    return !priority.isCritical() && !limit.isOverdue(priority, deadline);
+  }
+
   private @Nullable ShedReason findShedReason(
       Priority priority, Deadline deadline, Snapshot snapshot) {
     long remainingNanos = deadline.getRemainingNanos();
@@ -178,27 +186,34 @@ public final class AdmissionController implements AdmissionStatistics {
     double share = QueueDelayLimit.getShare(priority);
     double overloadLimitNanos =
         limit.getLimitNanos(priority, deadline, snapshot.getMeanIntervalNanos());
-    boolean isOverdue = limit.isOverdue(priority, deadline);
-    double burstLimitNanos =
-        share * feasibleNanos * (isOverdue || priority.isCritical() ? 1 : 1 - RESERVED_SHARE);
+    OverloadEpisode overload = getOverload(priority);
+    double drainedNanos = share * DRAIN_RATE * overload.getDurationNanos();
+    if (limit.isOverdue(priority, deadline)) {
+      double maxNanos = feasibleNanos * (1 - RESERVED_SHARE * (1 - share));
+      return Math.min(maxNanos, Math.max(overloadLimitNanos, maxNanos - drainedNanos));
+    }
+    double maxNanos = share * feasibleNanos * (priority.isCritical() ? 1 : 1 - RESERVED_SHARE);
     boolean mayBeBurst =
-        !snapshot.isStalled()
-            && getOverload(priority).getGrowthNanos()
+        !priority.equals(Priority.BACKGROUND)
+            && !snapshot.isStalled()
+            && overload.getGrowthNanos()
                 > CONFIRMATION_SERVICE_TIMES * snapshot.service().meanNanos();
-    if (priority.equals(Priority.BACKGROUND) || !(mayBeBurst || isOverdue)) {
-      return Math.min(overloadLimitNanos, burstLimitNanos);
+    long nextTierNanos = downstreamNanos.getValue();
+    double burstLimitNanos =
+        mayBeBurst ? maxNanos - drainedNanos - share * DOWNSTREAM_MARGIN * nextTierNanos : 0;
+    if (priority.isCritical()) {
+      return Math.min(maxNanos, Math.max(overloadLimitNanos, burstLimitNanos));
     }
-    double reductionNanos =
-        DRAIN_RATE * getOverload(priority).getDurationNanos()
-            + (isOverdue ? 0 : DOWNSTREAM_MARGIN * downstreamNanos.getValue());
-    double limitNanos =
-        Math.min(
-            burstLimitNanos,
-            Math.max(overloadLimitNanos, burstLimitNanos - share * reductionNanos));
-    if (isOverdue || priority.isCritical() || downstreamOverload.getDurationNanos() == 0) {
-      return limitNanos;
+    double promptNanos = Math.min(overloadLimitNanos, share * limit.promptShedTime().toNanos());
+    if (downstreamOverload.getDurationNanos() > 0) {
+      return Math.min(maxNanos, promptNanos);
     }
-    return Math.min(limitNanos, share * limit.promptShedTime().toNanos());
+    double minNanos =
+        Math.max(
+            promptNanos, share * limit.getMinBaseNanos(deadline, snapshot.getMeanIntervalNanos()));
+    return Math.min(
+        maxNanos,
+        Math.max(minNanos, Math.max(overloadLimitNanos - nextTierNanos, burstLimitNanos)));
   }
 
   /** Critical work keeps its allowance for bursts while only ranked work exceeds the capacity. */

@@ -58,7 +58,7 @@ public record QueueDelayLimit(
    * Returns whether it is too late to refuse a request promptly. No caller waits for background
    * work.
    */
-  boolean isOverdue(Priority priority, Deadline deadline) {
+  public boolean isOverdue(Priority priority, Deadline deadline) {
     return !priority.equals(Priority.BACKGROUND)
         && deadline.getElapsedNanos() > promptShedTime.toNanos();
   }
@@ -73,9 +73,16 @@ public record QueueDelayLimit(
   }
 
   double getBaseNanos(Deadline deadline, double intervalNanos) {
-    double allowedNanos = (double) Math.min(deadline.getTimeoutNanos(), defaultTimeout.toNanos());
     return Math.max(
-        allowedNanos / slowdownTolerance,
-        Math.min(MIN_QUEUE_LENGTH * intervalNanos, allowedNanos / 2));
+        getAllowedNanos(deadline) / slowdownTolerance, getMinBaseNanos(deadline, intervalNanos));
+  }
+
+  /** Returns the base limit that random arrivals need without any overload. */
+  double getMinBaseNanos(Deadline deadline, double intervalNanos) {
+    return Math.min(MIN_QUEUE_LENGTH * intervalNanos, getAllowedNanos(deadline) / 2.0);
+  }
+
+  private long getAllowedNanos(Deadline deadline) {
+    return Math.min(deadline.getTimeoutNanos(), defaultTimeout.toNanos());
   }
 }

@@ -11,11 +11,15 @@ import dev.marisol.controls.admission.QueueDelayLimit;
  * @param limit should equal that of the server's admission controller, if it has one
  */
 public record RefillLimiter(QueueDelayLimit limit, BacklogSource backlog) {
-  /** Returns whether the server may have room. Critical calls are left for the server to decide. */
+  /**
+   * Returns whether the server may have room. Critical calls, and those too old to refuse promptly,
+   * are left for the server to decide.
+   */
   public boolean hasHeadroom(Priority priority, Deadline deadline) {
     long backlogNanos = backlog.getBacklogNanos();
     return backlogNanos == 0
         || priority.isCritical()
+        || limit.isOverdue(priority, deadline)
         || backlogNanos <= limit.getLimitNanos(priority, deadline, 0);
   }
 }

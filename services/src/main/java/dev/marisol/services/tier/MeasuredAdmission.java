@@ -75,6 +75,11 @@ public final class MeasuredAdmission implements AdmissionPolicy {
   }
 
   @Override
+  public boolean isDisplaceable(RequestContext context) {
+    return controller.isDisplaceable(context.priority(), context.deadline());
+  }
+
+  @Override
   public Responder trackDownstream(Responder responder) {
     long servedNanos = clock.nanoTime();
     return reply -> {

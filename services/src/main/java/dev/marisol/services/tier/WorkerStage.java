@@ -12,6 +12,7 @@ import dev.marisol.services.settings.CostModel;
 import dev.marisol.services.tier.AdmissionPolicy.Ticket;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
 
@@ -135,6 +136,9 @@ public final class WorkerStage implements NodeStage {
       return;
     }
     Ticket ticket = admission.tryAdmit(request, context);
+    while (ticket == null && context.priority().isCritical() && tryDisplaceJob()) {
+      ticket = admission.tryAdmit(request, context);
+    }
     if (ticket != null) {
       double cost = request instanceof BookSeat ? costs.bookingCost() : 1;
       enqueueJob(
@@ -213,6 +217,24 @@ public final class WorkerStage implements NodeStage {
     if (queue.size() > MAX_QUEUE_LENGTH) {
       expireJob(dequeueJob());
     }
+  }
+
+  private boolean tryDisplaceJob() {
+    for (Iterator<Job> jobs = queue.descendingIterator(); jobs.hasNext(); ) {
+      Job job = jobs.next();
+      if (job.context().priority().isCritical()) {
+        continue;
+      }
+      if (!admission.isDisplaceable(job.context())) {
+        return false;
+      }
+      jobs.remove();
+      metrics.add(Metric.QUEUE_LENGTH, -1);
+      job.ticket().onIgnore();
+      refuseWork(job.work(), job.context(), Metric.SHED);
+      return true;
+    }
+    return false;
   }
 
   private Job dequeueJob() {

@@ -229,6 +229,21 @@ class WorkerStageTest {
   }
 
   @Test
+  void bookingsDisplaceReadsThatCanStillBeRefusedPromptly() {
+    WorkerStage stage = createStage(1000, 5, createAdmission());
+    offerLoad(stage, 500, SECOND, Priority.NORMAL);
+    world.runFor(2 * SECOND);
+    for (int count = 0; count < 50; count++) {
+      submitRequest(stage, Priority.NORMAL);
+    }
+    assertThat(refusedCounts).isEmpty();
+    for (int count = 0; count < 1000; count++) {
+      submitRequest(stage, Priority.CRITICAL);
+    }
+    assertThat(refusedCounts).containsEntry(Priority.NORMAL, 45);
+  }
+
+  @Test
   void admitsNoReadThatItsWaitWouldMakeStale() {
     timeoutNanos = 30 * SECOND;
     offerLoad(createStage(1000, 5, createAdmission()), 3000, 20 * SECOND, Priority.ofRank(1));
