@@ -68,7 +68,12 @@ final class MeasuredPeriod {
                       duration.plus(RunSequence.getStepTimeout(scenario)),
                       "the measured period",
                       Futures.call(onFinished -> context.load().stopAt(endNanos, onFinished)))
-                  .thenApply(finished -> endNanos);
+                  // A host without generators finishes at once, and must not yet speed its nodes up
+                  // for the drain.
+                  .thenCompose(
+                      finished ->
+                          Futures.sleep(context.loop(), endNanos - context.loop().nanoTime()))
+                  .thenApply(ended -> endNanos);
             });
   }
 

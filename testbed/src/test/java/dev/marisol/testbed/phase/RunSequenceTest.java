@@ -32,6 +32,8 @@ class RunSequenceTest {
   private final RunRecorder recorder = new RunRecorder(loop, events::add);
   private long leaderTerm = 1;
   private long queueEmptyNanos;
+  private boolean hasGenerators = true;
+  private long stopCommandNanos;
   private long readBackNanos;
 
   @Test
@@ -75,6 +77,14 @@ class RunSequenceTest {
 
     assertThat(events).filteredOn(Event.FaultEnded.class::isInstance).hasSize(1);
     assertThat(getEndNanos()).isPositive();
+  }
+
+  @Test
+  void hostWithoutGeneratorsDrainsOnlyAfterTheMeasuredPeriod() {
+    hasGenerators = false;
+    runScenario("").join();
+
+    assertThat(readBackNanos - stopCommandNanos).isGreaterThan(SECONDS.toNanos(79));
   }
 
   @Test
@@ -147,6 +157,11 @@ class RunSequenceTest {
     @Override
     public void stopAt(long endNanos, Runnable onFinished) {
       cluster.operations.add("stop");
+      stopCommandNanos = loop.nanoTime();
+      if (!hasGenerators) {
+        onFinished.run();
+        return;
+      }
       queueEmptyNanos = endNanos + SECONDS.toNanos(7);
       loop.schedule(endNanos - loop.nanoTime(), onFinished);
     }
