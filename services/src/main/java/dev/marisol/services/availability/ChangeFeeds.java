@@ -1,5 +1,6 @@
 package dev.marisol.services.availability;
 
+import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
@@ -28,6 +29,24 @@ public final class ChangeFeeds {
 
   void addListener(Consumer<Sale> listener) {
     listeners.add(listener);
+  }
+
+  /**
+   * Returns {@code value} with the sales since its version, if the feed proves that to be fresher.
+   */
+  public Availability updateValue(int shard, int key, Availability value, long nowNanos) {
+    ChangeFeed feed = feeds[shard];
+    if (!feed.isCurrent(nowNanos, value.ageNanos())) {
+      return value;
+    }
+    CacheRow row = new CacheRow(value.sold(), value.version(), nowNanos, nowNanos, feed);
+    return feed.tryTrack(key, row)
+        ? new Availability(
+            row.sold,
+            nowNanos - feed.getCurrentAtNanos(),
+            Math.max(value.version(), feed.getVersion()),
+            value.ttlNanos())
+        : value;
   }
 
   PollRelay createPoll() {

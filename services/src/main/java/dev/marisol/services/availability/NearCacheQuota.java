@@ -1,6 +1,7 @@
 package dev.marisol.services.availability;
 
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
 
@@ -29,11 +30,9 @@ public final class NearCacheQuota {
 
   public void recordEntryCount(int cacheIndex, int entryCount) {
     if (entryCount > entryCounts[cacheIndex]) {
-      double cachesPerRange = (double) topology.cacheNodes() / topology.bookingNodes();
-      double overlap =
-          Math.min(cacheIndex + 1, (bookingIndex + 1) * cachesPerRange)
-              - Math.max(cacheIndex, bookingIndex * cachesPerRange);
-      rangeEntryCount += Math.max(0, overlap) * (entryCount - entryCounts[cacheIndex]);
+      rangeEntryCount +=
+          Placement.getSharedRange(cacheIndex, bookingIndex, topology)
+              * (entryCount - entryCounts[cacheIndex]);
       entryCounts[cacheIndex] = entryCount;
     }
   }

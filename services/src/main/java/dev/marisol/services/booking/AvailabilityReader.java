@@ -6,6 +6,7 @@ import dev.marisol.controls.cache.BacklogSource;
 import dev.marisol.controls.cache.CacheEvent;
 import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.cache.LookAsideCacheBuilder;
+import dev.marisol.controls.routing.ConnectionPacer;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -26,6 +27,7 @@ import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** A booking node's {@link LookAsideCache}, configured by the control set. */
 final class AvailabilityReader implements RequestHandler {
@@ -49,8 +51,13 @@ final class AvailabilityReader implements RequestHandler {
         downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
     LookAsideCacheBuilder<Integer, Availability> builder =
         LookAsideCache.builder(
-                new RemoteCacheStore(topology, downstream, local.getQuota(), loop),
-                new ShardLoader(downstream))
+                new RemoteCacheStore(
+                    topology,
+                    downstream,
+                    local.getQuota(),
+                    createConnectionFilter(settings, nodeIndex),
+                    loop),
+                new ShardLoader(topology, downstream, feeds, loop))
             .scheduler(loop)
             .random(environment.random())
             .listener(event -> metrics.increment(toMetric(event)))
@@ -87,6 +94,18 @@ final class AvailabilityReader implements RequestHandler {
 
   LocalCaches getLocalCaches() {
     return local;
+  }
+
+  /** Paces the connections to the cache nodes of other booking nodes' keys. */
+  private IntPredicate createConnectionFilter(ChainSettings settings, int nodeIndex) {
+    if (!settings.controls().has(Control.FAILOVER) || !new CacheLayout(settings).hasKeyAffinity()) {
+      return cacheIndex -> true;
+    }
+    int bookingIndex = settings.topology().getTierIndex(nodeIndex);
+    ConnectionPacer pacer = new ConnectionPacer(loop);
+    return cacheIndex ->
+        Placement.getSharedRange(cacheIndex, bookingIndex, settings.topology()) > 0
+            || pacer.tryConnect(cacheIndex);
   }
 
   private static BacklogSource toBacklogSource(ShardClient shard) {

@@ -24,6 +24,7 @@ import dev.marisol.services.settings.Topology;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The cache tier, as a booking node's {@link CacheStore}. */
@@ -48,6 +49,7 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
   private final Topology topology;
   private final Downstream downstream;
   private final NearCacheQuota quota;
+  private final IntPredicate mayConnect;
   private final NanoClock clock;
   private final @Nullable ClockReading[] readings;
 
@@ -55,16 +57,24 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
   private final BitSet staleFeeds = new BitSet();
 
   RemoteCacheStore(
-      Topology topology, Downstream downstream, NearCacheQuota quota, NanoClock clock) {
+      Topology topology,
+      Downstream downstream,
+      NearCacheQuota quota,
+      IntPredicate mayConnect,
+      NanoClock clock) {
     this.topology = topology;
     this.downstream = downstream;
     this.quota = quota;
+    this.mayConnect = mayConnect;
     this.clock = clock;
     this.readings = new ClockReading[topology.cacheNodes()];
   }
 
   @Override
   public CompletionStage<CacheLookup<Availability>> get(Integer key, RequestContext context) {
+    if (!mayConnect.test(Placement.getCacheNode(key, topology))) {
+      return completedFuture(new CacheLookup.Unavailable<>());
+    }
     CacheClient cache = downstream.getCache(key);
     return switch (cache.getHealth()) {
       case HEALTHY ->
@@ -93,6 +103,9 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
 
   @Override
   public boolean isAvailable(Integer key) {
+    if (readings[Placement.getCacheNode(key, topology)] == null) {
+      return false;
+    }
     CacheClient cache = downstream.getCache(key);
     return cache.getHealth() == Health.HEALTHY
         && !cache.getEndpoint().hasBacklog()

@@ -1,19 +1,27 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheLoader;
 import dev.marisol.controls.routing.Health;
+import dev.marisol.runtime.Message;
+import dev.marisol.services.availability.ChangeFeeds;
 import dev.marisol.services.availability.RefusalException;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Topology;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
-/** Loads a key with one query to its shard. */
-record ShardLoader(Downstream downstream) implements CacheLoader<Integer, Availability> {
+/**
+ * Loads a key with one query to its shard. The feed keeps a slow reply within the staleness bound.
+ */
+record ShardLoader(Topology topology, Downstream downstream, ChangeFeeds feeds, NanoClock clock)
+    implements CacheLoader<Integer, Availability> {
   @Override
   public CompletionStage<Availability> load(Integer key, RequestContext context) {
     CompletableFuture<Availability> load = new CompletableFuture<>();
@@ -23,8 +31,16 @@ record ShardLoader(Downstream downstream) implements CacheLoader<Integer, Availa
       RefusalException.completeLoad(load, Refusal.NOT_FORWARDED);
     } else {
       shard.call(
-          new ReadAvailability(key), context, reply -> RefusalException.completeLoad(load, reply));
+          new ReadAvailability(key),
+          context,
+          reply -> RefusalException.completeLoad(load, updateReply(key, reply)));
     }
     return load;
+  }
+
+  private Message updateReply(int key, Message reply) {
+    return reply instanceof Availability value
+        ? feeds.updateValue(Placement.getShard(key, topology), key, value, clock.nanoTime())
+        : reply;
   }
 }

@@ -27,6 +27,16 @@ public final class Placement {
     return hashToRange(CACHE_SALT + key, topology.bookingNodes());
   }
 
+  /** Returns the share of a cache node's keys that have affinity to one booking node. */
+  public static double getSharedRange(int cacheIndex, int bookingIndex, Topology topology) {
+    long cacheCount = topology.cacheNodes();
+    long bookingCount = topology.bookingNodes();
+    long overlap =
+        Math.min((cacheIndex + 1) * bookingCount, (bookingIndex + 1) * cacheCount)
+            - Math.max(cacheIndex * bookingCount, bookingIndex * cacheCount);
+    return (double) Math.max(0, overlap) / (double) bookingCount;
+  }
+
   /** Returns a third independent hash in {@code [0, bound)}, to spread a failed node's keys. */
   public static int getFallbackOffset(int key, int bound) {
     return hashToRange(FALLBACK_SALT + key, bound);

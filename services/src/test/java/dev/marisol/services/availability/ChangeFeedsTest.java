@@ -2,9 +2,11 @@ package dev.marisol.services.availability;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
+import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.Sale;
@@ -64,6 +66,18 @@ class ChangeFeedsTest {
     assertThat(relay.answerPoll(new PollRelay(List.of(99L)), 5).shards()).isEmpty();
     assertThat(relay.answerPoll(new PollRelay(List.of(101L)), 5).shards())
         .containsExactly(new ShardChanges(0, 5, new Changes(100, List.of())));
+  }
+
+  @Test
+  void slowReplyGetsTheAgeOfTheFeedOnlyWithEverySaleSinceItsVersion() {
+    SeatMap empty = SeatMap.createEmpty(8);
+    ChangeFeeds feeds = new ChangeFeeds(1, false);
+    feeds.getFeed(0).applyChanges(new Changes(5, List.of(new Sale(7, 3))), 90);
+
+    assertThat(feeds.updateValue(0, 7, new Availability(empty, 50, 5), 100))
+        .isEqualTo(new Availability(empty.withSold(3), 10, 6));
+    assertThat(feeds.updateValue(0, 7, new Availability(empty, 50, 4), 100))
+        .isEqualTo(new Availability(empty, 50, 4));
   }
 
   private static ChangeFeeds createCheckedFeeds(List<Sale> ledger) {
