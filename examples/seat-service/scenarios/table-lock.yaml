@@ -5,11 +5,11 @@ recovery_window: 12s
 service:
   url: http://127.0.0.1:8080
   warm_up: 15s
-  keys: {count: 1400, skew: 0.9}
+  keys: {count: 420, skew: 0.9}
   requests:
     - {name: availability, path: "/trains/{key}", share: 0.9}
     - {name: booking, method: PUT, path: "/bookings/{id}?train={key}", share: 0.1, critical: true}
-workload: {rate: 1500}
+workload: {rate: 450}
 faults:
   - at: 10s
     type: command

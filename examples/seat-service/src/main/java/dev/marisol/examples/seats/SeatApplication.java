@@ -13,9 +13,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Profile;
 import org.springframework.jdbc.core.simple.JdbcClient;
 
-/**
- * A seat service with the default Tomcat and HikariCP settings. A profile selects its protection.
- */
+/** A seat service on Tomcat, HikariCP and Lettuce. A profile selects its protection. */
 @SpringBootApplication(proxyBeanMethods = false)
 public final class SeatApplication {
   private static final Duration REDIS_TIMEOUT = Duration.ofMillis(100);
