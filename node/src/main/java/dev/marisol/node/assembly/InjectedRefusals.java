@@ -31,6 +31,7 @@ final class InjectedRefusals {
     if (conditions.admittedShare() < 1
         && request instanceof RiderRequest
         && random.nextDouble() >= conditions.admittedShare()) {
+      metrics.increment(Metric.REQUESTS);
       metrics.increment(Metric.SHED);
       return Refusal.SHED;
     }

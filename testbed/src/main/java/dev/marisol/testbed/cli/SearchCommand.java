@@ -98,6 +98,15 @@ final class SearchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     Scenario scenario = scenarioOptions.loadDocument().resolve();
+    if (controls.equals(baseline)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--baseline must differ from --controls, got " + baseline + " for both");
+    }
+    if (faultTypeNames.isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(), "--faults must list one or more types, got none");
+    }
     ControlLists.validateSets(spec.commandLine(), List.of(baseline, controls), scenario, true);
     IncidentGenerator generator =
         new IncidentGenerator(

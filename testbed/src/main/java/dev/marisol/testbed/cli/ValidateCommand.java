@@ -1,7 +1,6 @@
 package dev.marisol.testbed.cli;
 
 import dev.marisol.testbed.scenario.Durations;
-import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
@@ -11,6 +10,7 @@ import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Trigger;
 import dev.marisol.testbed.scenario.Variant;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.apache.commons.lang3.StringUtils;
 import picocli.CommandLine.Command;
@@ -92,13 +92,23 @@ final class ValidateCommand implements Callable<Integer> {
           Durations.format(trigger.start()),
           Durations.format(trigger.end()));
     }
-    for (Fault fault : scenario.faults()) {
-      out.printf(
-          "  fault              %s at %s%s%n",
-          fault.getLabel(),
-          Durations.format(fault.at()),
-          fault.duration().isZero() ? "" : " for " + Durations.format(fault.duration()));
-    }
+    scenario
+        .faults()
+        .forEach(fault -> printEvent("fault", fault.getLabel(), fault.at(), fault.duration(), out));
+    scenario
+        .actions()
+        .forEach(
+            action -> printEvent("action", action.getLabel(), action.at(), action.duration(), out));
+  }
+
+  private static void printEvent(
+      String kind, String label, Duration at, Duration duration, PrintWriter out) {
+    out.printf(
+        "  %-18s %s at %s%s%n",
+        kind,
+        label,
+        Durations.format(at),
+        duration.isZero() ? "" : " for " + Durations.format(duration));
   }
 
   private static void printLoad(Prediction prediction, PrintWriter out) {

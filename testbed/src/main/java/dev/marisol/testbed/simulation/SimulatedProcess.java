@@ -10,6 +10,7 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +23,10 @@ final class SimulatedProcess {
 
   private final EventLoop runnerLoop;
   private final EventLoop nodeLoop;
+
+  /** As in a real process, a command waits for a sync that blocks the replication loop. */
+  private final Executor commandExecutor;
+
   private final int nodeIndex;
   private final long incarnation;
   private final long sampleIntervalNanos;
@@ -39,6 +44,11 @@ final class SimulatedProcess {
     this.nodeIndex = nodeIndex;
     this.sampleSink = sampleSink;
     nodeLoop = environment.loop();
+    Environment.Replication replication = environment.replication();
+    commandExecutor =
+        replication == null
+            ? nodeLoop::execute
+            : task -> replication.loop().execute(() -> environment.loop().execute(task));
     incarnation = runnerLoop.nanoTime();
     sampleIntervalNanos =
         environment.replication() == null ? SAMPLE_INTERVAL_NANOS : STORE_SAMPLE_INTERVAL_NANOS;
@@ -48,7 +58,7 @@ final class SimulatedProcess {
 
   void runCommand(Consumer<RunningNode> command, Runnable onConfirmed) {
     pendingConfirmations.add(onConfirmed);
-    nodeLoop.execute(
+    commandExecutor.execute(
         () -> {
           command.accept(node);
           runnerLoop.execute(pendingConfirmations.remove());

@@ -136,7 +136,14 @@ class SearchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"--vary, timeout", "--faults, command", "--incidents, 0", "--shrink, -1"})
+  @CsvSource({
+    "--vary, timeout",
+    "--faults, command",
+    "--incidents, 0",
+    "--shrink, -1",
+    "--baseline, on",
+    "--faults, ','"
+  })
   void refusesABadOptionByName(String option, String value) throws Exception {
     StringWriter out = new StringWriter();
 

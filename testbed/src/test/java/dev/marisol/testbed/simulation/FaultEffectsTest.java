@@ -58,6 +58,13 @@ class FaultEffectsTest {
   }
 
   @Test
+  void slowDiskEndsWithItsLastSync() throws Exception {
+    RunResult result = simulateFault("type: slow_disk, target: store, latency: 8s, duration: 1s");
+
+    assertThat(result.trigger().getLengthSeconds()).isCloseTo(8, within(0.5));
+  }
+
+  @Test
   void delayOnOneLinkSparesTheOther() throws Exception {
     RunResult result =
         simulateFault("type: delay, target: gateway, from: booking-1, latency: 2s, duration: 10s");

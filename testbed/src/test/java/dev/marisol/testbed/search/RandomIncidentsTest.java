@@ -1,0 +1,54 @@
+package dev.marisol.testbed.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.events.FaultType;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.simulation.SimulatedRunner;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The first incidents of {@code marisol search --vary all --scale 0.02}. */
+class RandomIncidentsTest {
+  private static final int INCIDENT_COUNT = 30;
+
+  /** The controls still refuse late in some overlapping faults, so this bounds how often. */
+  private static final int MAX_LATE_INCIDENT_COUNT = 3;
+
+  @Test
+  void controlsKeepTheirPromisesAndDoNoWorseThanNone(@TempDir Path directory) throws Exception {
+    IncidentGenerator generator =
+        new IncidentGenerator(
+            ScenarioDocument.parse("scale: 0.02", "slice").resolve(),
+            EnumSet.allOf(Variation.class),
+            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)));
+    IncidentRunner runner =
+        new IncidentRunner(
+            generator, new SimulatedRunner(), ControlSet.ON, ControlSet.OFF, directory);
+
+    List<IncidentResult> results =
+        new Search(
+                runner,
+                new Search.Options(1, INCIDENT_COUNT, 0, 0, 2),
+                new PrintWriter(new StringWriter()))
+            .run(directory, List.of());
+
+    assertThat(results)
+        .hasSize(INCIDENT_COUNT)
+        .allSatisfy(
+            result -> {
+              assertThat(result.problems()).allMatch(problem -> problem.startsWith("shed_latency"));
+              assertThat((double) result.counts().lostRequests())
+                  .isLessThanOrEqualTo(1.1 * result.minBaselineLostRequests() + 50);
+            });
+    assertThat(results)
+        .filteredOn(result -> !result.problems().isEmpty())
+        .hasSizeLessThanOrEqualTo(MAX_LATE_INCIDENT_COUNT);
+  }
+}
