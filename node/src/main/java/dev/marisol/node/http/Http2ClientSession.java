@@ -91,7 +91,8 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     Request request =
         requestCodec.encode(call.message(), call.sentAtNanos(), call.timeoutNanos(), call.retry());
     streams.open(exchange);
-    streams.sendMessage(exchange, createHeaders(request), request.body());
+    writer.writeHeaders(exchange.id, createHeaders(request), request.body().length == 0);
+    streams.finishMessage(exchange, request.body());
     scheduleResets();
   }
 

@@ -4,7 +4,9 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
 
 import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
@@ -14,19 +16,32 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Appends HTTP/2 frames to a connection's output batch, with no buffer or promise per frame. */
 final class Http2FrameWriter {
   private static final AsciiString PATH = Http2Headers.PseudoHeaderName.PATH.value();
 
+  /** A literal field that is not indexed, named by the static table's entry 28. */
+  private static final int CONTENT_LENGTH_PREFIX = 0x0f0d;
+
+  private static final int MAX_CACHED_BLOCKS = 8;
+
   private final WriteBatcher batcher;
+
+  /** Blocks that only refer to table entries, and so stay valid until the table changes. */
+  private final List<CachedBlock> cachedBlocks = new ArrayList<>();
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record CachedBlock(
+      HttpResponseStatus status, Map<AsciiString, CharSequence> headers, byte[] bytes) {}
 
   /** Values that rarely repeat would only evict the others from the dynamic table. */
   private final DefaultHttp2HeadersEncoder headersEncoder =
-      new DefaultHttp2HeadersEncoder(
-          (name, value) ->
-              PATH.contentEquals(name) || HttpHeaderNames.CONTENT_LENGTH.contentEquals(name),
-          true);
+      new DefaultHttp2HeadersEncoder((name, value) -> PATH.contentEquals(name), true);
 
   Http2FrameWriter(WriteBatcher batcher) {
     this.batcher = batcher;
@@ -34,6 +49,7 @@ final class Http2FrameWriter {
 
   /** Applies the remote end's {@code SETTINGS_HEADER_TABLE_SIZE}, up to the default size. */
   void limitHeaderTable(long maxBytes) throws Http2Exception {
+    cachedBlocks.clear();
     headersEncoder.maxHeaderTableSize(Math.min(maxBytes, Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE));
   }
 
@@ -43,15 +59,30 @@ final class Http2FrameWriter {
 
   /** Writes one HEADERS frame. The rider API's header blocks are far below the frame size limit. */
   void writeHeaders(int streamId, Http2Headers headers, boolean endOfStream) {
-    int flags = Http2Flags.END_HEADERS | (endOfStream ? Http2Flags.END_STREAM : 0);
-    ByteBuf output = beginFrame(0, Http2FrameTypes.HEADERS, flags, streamId);
+    ByteBuf output = beginHeaders(streamId, endOfStream);
     int start = output.writerIndex();
-    try {
-      headersEncoder.encodeHeaders(streamId, headers, output);
-    } catch (Http2Exception exception) {
-      throw new IllegalArgumentException("cannot encode the headers " + headers, exception);
+    encodeHeaders(streamId, headers, output);
+    endHeaders(output, start);
+  }
+
+  /** Writes the HEADERS frame of {@code response}, with its {@code Content-Length}. */
+  void writeResponseHeaders(int streamId, Response response, boolean endOfStream) {
+    ByteBuf output = beginHeaders(streamId, endOfStream);
+    int start = output.writerIndex();
+    byte[] cached = findCachedBlock(response);
+    if (cached != null) {
+      output.writeBytes(cached);
+    } else if (encodeHeaders(streamId, createHeaders(response), output)) {
+      if (cachedBlocks.size() == MAX_CACHED_BLOCKS) {
+        cachedBlocks.clear();
+      }
+      byte[] bytes = ByteBufUtil.getBytes(output, start, output.writerIndex() - start);
+      cachedBlocks.add(new CachedBlock(response.status(), response.headers(), bytes));
     }
-    output.setMedium(start - FRAME_HEADER_LENGTH, output.writerIndex() - start);
+    String length = Integer.toString(response.body().length);
+    output.writeShort(CONTENT_LENGTH_PREFIX).writeByte(length.length());
+    ByteBufUtil.writeAscii(output, length);
+    endHeaders(output, start);
   }
 
   /** Writes {@code length} bytes of {@code body}, and ends the stream with the last of them. */
@@ -86,6 +117,46 @@ final class Http2FrameWriter {
     beginFrame(2 * Integer.BYTES, Http2FrameTypes.GO_AWAY, 0, 0)
         .writeInt(lastStreamId)
         .writeInt((int) error.code());
+  }
+
+  private byte @Nullable [] findCachedBlock(Response response) {
+    for (CachedBlock block : cachedBlocks) {
+      if (block.status().equals(response.status()) && block.headers().equals(response.headers())) {
+        return block.bytes();
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether every field was a one-byte index, whose high bit is set. */
+  private boolean encodeHeaders(int streamId, Http2Headers headers, ByteBuf output) {
+    int start = output.writerIndex();
+    try {
+      headersEncoder.encodeHeaders(streamId, headers, output);
+    } catch (Http2Exception exception) {
+      throw new IllegalArgumentException("cannot encode the headers " + headers, exception);
+    }
+    boolean isIndexed =
+        output.forEachByte(start, output.writerIndex() - start, value -> value < 0) < 0;
+    if (!isIndexed) {
+      cachedBlocks.clear();
+    }
+    return isIndexed;
+  }
+
+  private static Http2Headers createHeaders(Response response) {
+    Http2Headers headers = new DefaultHttp2Headers().status(response.status().codeAsText());
+    response.headers().forEach(headers::add);
+    return headers;
+  }
+
+  private ByteBuf beginHeaders(int streamId, boolean endOfStream) {
+    int flags = Http2Flags.END_HEADERS | (endOfStream ? Http2Flags.END_STREAM : 0);
+    return beginFrame(0, Http2FrameTypes.HEADERS, flags, streamId);
+  }
+
+  private static void endHeaders(ByteBuf output, int start) {
+    output.setMedium(start - FRAME_HEADER_LENGTH, output.writerIndex() - start);
   }
 
   private ByteBuf beginFrame(int payloadLength, byte type, int flags, int streamId) {

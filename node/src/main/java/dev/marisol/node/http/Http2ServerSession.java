@@ -20,7 +20,6 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
-import io.netty.util.AsciiString;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,8 +74,9 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     @Override
     public void accept(Response response) {
       if (!isReset && channel.isOpen()) {
-        streams.sendMessage(
-            this, createHeaders(response), isHead ? Request.NO_BODY : response.body());
+        byte[] body = isHead ? Request.NO_BODY : response.body();
+        writer.writeResponseHeaders(id, response, body.length == 0);
+        streams.finishMessage(this, body);
       }
     }
   }
@@ -329,20 +329,17 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private void dispatch(Exchange exchange, Request request) {
     lastRequestNanos = loop.nanoTime();
     exchange.isHead = request.isHead();
-    dispatcher.dispatch(request, exchange);
-  }
-
-  private static Http2Headers createHeaders(Response response) {
-    AsciiString[] namesAndValues = new AsciiString[2 * response.headers().size() + 2];
-    int index = 0;
-    for (var header : response.headers().entrySet()) {
-      namesAndValues[index++] = header.getKey();
-      namesAndValues[index++] = AsciiString.of(header.getValue());
+    if (loop.getLagNanos() <= ServerConnection.MAX_NORMAL_LAG_NANOS) {
+      dispatcher.dispatch(request, exchange);
+      return;
     }
-    namesAndValues[index++] = HttpHeaderNames.CONTENT_LENGTH;
-    namesAndValues[index] = new AsciiString(Integer.toString(response.body().length));
-    return ReadOnlyHttp2Headers.serverHeaders(
-        false, response.status().codeAsText(), namesAndValues);
+    // The rest of the backlog may hold the reset of a client that has timed out.
+    loop.execute(
+        () -> {
+          if (!exchange.isReset) {
+            dispatcher.dispatch(request, exchange);
+          }
+        });
   }
 
   private void checkTimeouts() {

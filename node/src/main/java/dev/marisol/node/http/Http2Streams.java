@@ -6,7 +6,6 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2Error.FLOW_CONTROL_ERROR;
 
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -78,11 +77,8 @@ final class Http2Streams<S extends Http2Stream> {
     return lastStreamId;
   }
 
-  /**
-   * Sends a whole request or response. What the remote end's windows do not admit is sent later.
-   */
-  void sendMessage(S stream, Http2Headers headers, byte[] body) {
-    writer.writeHeaders(stream.id, headers, body.length == 0);
+  /** Sends the body that follows the headers. What flow control does not admit is sent later. */
+  void finishMessage(S stream, byte[] body) {
     stream.outgoingBody = body;
     if (!sendBody(stream)) {
       blockedStreams.add(stream);

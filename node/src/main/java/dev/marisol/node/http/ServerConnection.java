@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServerConnection extends ChannelInboundHandlerAdapter {
   /** Up to this lag, the lag itself is a close enough estimate of the age of any input. */
-  private static final long MAX_NORMAL_LAG_NANOS = MILLISECONDS.toNanos(50);
+  static final long MAX_NORMAL_LAG_NANOS = MILLISECONDS.toNanos(50);
 
   private final NettyEventLoop loop;
   private final Channel channel;

@@ -8,7 +8,8 @@ import java.util.List;
 /** The collector and compiler of a child JVM. journal/jvm-options.md has the measurements. */
 enum JvmProfile {
   /** One of hundreds of nodes, where memory per node matters most. */
-  COMPACT("-XX:+UseSerialGC -Xms24m -Xmn4m -XX:TieredStopAtLevel=1"),
+  COMPACT(
+      "-XX:+UseSerialGC -Xms24m -Xmn4m -XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.1"),
 
   /** A node with too few requests to repay the seconds of CPU that C2 takes to compile it. */
   LIGHT("-XX:+UseSerialGC -Xms256m -Xmn4m -XX:MaxTenuringThreshold=2 -XX:TieredStopAtLevel=1"),
@@ -23,6 +24,11 @@ enum JvmProfile {
   /** The old generation is large so that it is not collected; unused pages cost nothing. */
   BUSY("-XX:+UseSerialGC -Xms512m -Xmn16m -XX:MaxTenuringThreshold=2"),
 
+  /**
+   * A gateway whose open requests would be copied several times in the young generation of BUSY.
+   */
+  VERY_BUSY("-XX:+UseSerialGC -Xms768m -Xmn192m -XX:MaxTenuringThreshold=2"),
+
   /** A process that a collapse fills with live objects, which a copying pause would stall. */
   LARGE_HEAP("-XX:+UseZGC -Xms256m -Xmx4g -XX:-ZUncommit -XX:-ZProactive");
 
@@ -30,6 +36,7 @@ enum JvmProfile {
   private static final int MIN_COMPACT_TIER_SIZE = 32;
 
   private static final double MIN_BUSY_REQUEST_RATE = 4000;
+  private static final double MIN_VERY_BUSY_REQUEST_RATE = 40_000;
   private static final double STORE_QUERIES_PER_REQUEST = 0.1;
 
   private final String options;
@@ -56,6 +63,8 @@ enum JvmProfile {
       return COMPACT;
     } else if (settings.bookingStage().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE) {
       return tier == Tier.CACHE ? BUSY : LARGE_HEAP;
+    } else if (nodeRate >= MIN_VERY_BUSY_REQUEST_RATE && tier == Tier.GATEWAY) {
+      return VERY_BUSY;
     } else if (isRescued && isBusy && tier == Tier.GATEWAY) {
       return LARGE_HEAP;
     }

@@ -8,8 +8,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The poll times of each tier under steady traffic. They pass each period's requests down the chain
- * and back as one batch per connection.
+ * The poll times of each tier under steady traffic. They pass each period's requests to the booking
+ * nodes, whose near caches answer most, and back as one batch per connection.
  *
  * <p>The environment variable {@value #PERIOD_VARIABLE} replaces the period. A shorter one lowers
  * latency and costs CPU, and 0 disables batching; use it for a closed-loop client on a machine with
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PollSchedules {
   private static final String PERIOD_VARIABLE = "MARISOL_POLL_PERIOD_US";
-  private static final long DEFAULT_PERIOD_MICROS = 4000;
+  private static final long DEFAULT_PERIOD_MICROS = 2000;
   private static final long MAX_PERIOD_MICROS = 10_000;
 
   private final long periodNanos;
@@ -43,25 +43,25 @@ public final class PollSchedules {
 
   /** Returns the schedule of a load generator. */
   public PollSchedule getGeneratorSchedule() {
-    return createSchedule(0.15, 0.4, 0.65, 0.9);
+    return createSchedule(1, 0.53, 0.7, 0.9);
   }
 
   PollSchedule getSchedule(Tier tier) {
     return switch (tier) {
-      case GATEWAY -> createSchedule(0, 0.7);
-      case BOOKING -> createSchedule(0.22, 0.54);
-      case CACHE -> createSchedule(0.38);
+      case GATEWAY -> createSchedule(1, 0, 0.4);
+      case BOOKING -> createSchedule(1, 0.19);
+      case CACHE -> createSchedule(2, 0.75);
       // Service times end on timers, whose lateness would add to every query.
-      case STORE -> createSchedule(0.14, 0.64);
+      case STORE -> createSchedule(1, 0.6);
     };
   }
 
-  private PollSchedule createSchedule(double... periodFractions) {
+  private PollSchedule createSchedule(int periodCount, double... periodFractions) {
     if (periodNanos == 0) {
       return PollSchedule.IMMEDIATE;
     }
     return new PollSchedule(
-        periodNanos,
+        periodCount * periodNanos,
         Arrays.stream(periodFractions)
             .mapToObj(fraction -> Math.round(fraction * periodNanos))
             .toList());

@@ -105,6 +105,26 @@ class ConnectionLimitsTest {
   }
 
   @Test
+  void dropsStreamsThatWereResetDuringAPause() throws Exception {
+    AtomicLong requestCount = new AtomicLong();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> requestCount.incrementAndGet(),
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
+    readUntil(socket, PING_PAYLOAD);
+    pauseLoop();
+    String resetRequest = "000003010500000003828684" + "00000403000000000300000008";
+    write(
+        socket,
+        decodeHex(resetRequest + "000003010500000005828684" + "000008060000000000") + PING_PAYLOAD);
+    Thread.sleep(100);
+    resumed.complete(true);
+    readUntil(socket, PING_PAYLOAD);
+    assertThat(requestCount).hasValue(2);
+  }
+
+  @Test
   void closesTheLongestIdleConnectionForANewOne() throws Exception {
     InetSocketAddress address = listen(gateway.api, 3, HttpLimits.MAX_BUFFERED_BYTES);
     Socket executing = connect(address, READ);

@@ -11,15 +11,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PollSchedulesTest {
   @Test
-  void pollsTheTiersInTheOrderOfACacheHit() {
+  void pollsTheTiersInTheOrderOfANearCacheHit() {
     PollSchedules schedules = PollSchedules.parsePeriod(null);
     var gateway = schedules.getSchedule(Tier.GATEWAY).phaseNanos();
     var booking = schedules.getSchedule(Tier.BOOKING).phaseNanos();
-    var cache = schedules.getSchedule(Tier.CACHE).phaseNanos();
-    assertThat(
-            new long[] {
-              gateway.get(0), booking.get(0), cache.get(0), booking.get(1), gateway.get(1)
-            })
+    var generator = schedules.getGeneratorSchedule().phaseNanos();
+    assertThat(new long[] {gateway.get(0), booking.get(0), gateway.get(1), generator.get(0)})
         .isSorted();
   }
 

@@ -1,5 +1,6 @@
 package dev.marisol.runtime.netty;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.Timer;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Long, since a thousand idle processes pay for each wake-up. */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(60);
+
+  /** A loop that is over half busy skips polls for up to this long, since batches are cheaper. */
+  private static final long MAX_STRETCHED_CYCLE_NANOS = MILLISECONDS.toNanos(3);
 
   /** Tasks that submit tasks may not keep the loop from its sockets. */
   private static final int MAX_NESTED_TASKS = 1024;
@@ -205,7 +209,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       plannedWakeNanos = nowNanos;
       ioLoop.runNow();
     } else if (traffic.isDense(nowNanos)) {
-      plannedWakeNanos = Math.max(nowNanos, pollSchedule.getNextPollNanos(wakeNanos));
+      long earliestNanos = wakeNanos + Math.min(2 * lastWorkNanos, MAX_STRETCHED_CYCLE_NANOS);
+      plannedWakeNanos = Math.max(nowNanos, pollSchedule.getNextPollNanos(earliestNanos));
       LockSupport.parkNanos(plannedWakeNanos - nowNanos);
       endWait();
       ioLoop.runNow();

@@ -6,7 +6,7 @@ package dev.marisol.runtime.netty;
  */
 final class TrafficMeter {
   private static final int WINDOW_PERIODS = 16;
-  private static final int MIN_EVENTS_PER_POLL = 2;
+  private static final int MIN_EVENTS_PER_POLL = 1;
 
   private final PollSchedule schedule;
   private long windowStartNanos;
