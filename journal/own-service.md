@@ -28,3 +28,21 @@ before any load, because a misspelled `stop` would otherwise show only once the 
 One probe finds a service that is down, but not one that fails a tenth of its requests or cannot take the rate. The
 checker's rule, 99% over the 10 s before the trigger, finds those but only after the run. The gate applies that rule just
 before the first fault, and a looser one every second until then.
+
+## https
+
+A timeout closes its connection, so during a fault every attempt is a TLS handshake. The test was a Node.js server with
+four workers and a P-256 certificate that answers nothing for 2 s, on the same 8-core AMD EPYC machine. Each cell is one
+run, and gives the generator's worst lag where that made the run invalid.
+
+| client | 300 requests/s | 1,000 requests/s |
+|---|---|---|
+| JDK TLS, one generator | stopped by the health gate | 30.7 s |
+| The same, with handshake tasks on a thread pool | 2.4 s | 25.6 s |
+| BoringSSL, one generator | 204 ms | stopped by the health gate |
+| BoringSSL and the pool | 172 ms | 5.3 s |
+| BoringSSL, the pool, and a generator per 150 requests/s, here at most 4 | valid | valid |
+
+The first guess, that certificate checks filled the event loop, was wrong: the pool takes those, and changed little. A
+profile then put 68% of the loop's samples in generating the two key shares of the ClientHello, which the JDK does not
+delegate. The last row was chosen. Higher rates were not measured with it.
