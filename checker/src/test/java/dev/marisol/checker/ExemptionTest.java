@@ -212,6 +212,23 @@ class ExemptionTest extends RunTest {
     assertThat(run.checkRun().refusals().lateFailures()).isEqualTo(expectedLateCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "KILL, cache-0, 5000, FAIL",
+    "PARTITION, cache-0, 5000, FAIL",
+    "PAUSE, cache-0, 3600, PASS",
+    "DELAY, cache-0, 5000, PASS",
+    "PARTITION, gateway-0, 5000, PASS"
+  })
+  void exemptsNothingForNodeThatIsKnownToBeAway(
+      FaultType earlierType, String target, long durationMillis, PromiseStatus expected) {
+    addFault(earlierType, target, null, 12_000, durationMillis, 1, 0);
+    addFault(FaultType.PAUSE, target, null, 15_000, 5000, 1, 0);
+    run.addFailedRead(15_500, 1000, Outcome.TIMED_OUT);
+
+    assertStatus(SHED_LATENCY, expected);
+  }
+
   /** A harmless fault is off the attempt's path, too small, or not in effect during the attempt. */
   @RepeatedTest(150)
   void harmlessFaultsNeverExemptLateFailure(RepetitionInfo repetition) {

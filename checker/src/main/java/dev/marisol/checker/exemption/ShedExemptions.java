@@ -193,7 +193,7 @@ public final class ShedExemptions {
 
   /** A silenced gateway can refuse nothing, so only a rider with a choice can react to it. */
   private boolean isUndetectable(FaultEffect effect, Attempt attempt) {
-    if (effect.isUndetected(attempt)) {
+    if (effect.isUndetected(attempt) && !isMasked(effect.fault, attempt)) {
       return true;
     }
     return silencesGateway(effect, layout.getGateway(attempt), attempt)
@@ -202,6 +202,29 @@ public final class ShedExemptions {
                 .allMatch(
                     gateway ->
                         hasEffect(attempt, other -> silencesGateway(other, gateway, attempt))));
+  }
+
+  /** Returns whether detected faults kept every target of {@code fault} away during the attempt. */
+  private boolean isMasked(Fault fault, Attempt attempt) {
+    return !fault.nodes().isEmpty()
+        && fault.nodes().stream()
+            .allMatch(
+                node ->
+                    hasEffect(
+                        attempt,
+                        earlier ->
+                            !earlier.isUndetected(attempt)
+                                && earlier.fault.overlaps(attempt.endNanos(), attempt.endNanos())
+                                && removesNode(earlier.fault, node)));
+  }
+
+  /** Riders still reach a gateway that is cut off from the other nodes. */
+  private boolean removesNode(Fault fault, int node) {
+    return fault.type() == FaultType.PARTITION
+        ? fault.nodes().equals(List.of(node))
+            && fault.fromNodes().isEmpty()
+            && !gateways.contains(node)
+        : fault.type().stopsProcess() && fault.nodes().contains(node);
   }
 
   /**
