@@ -92,13 +92,16 @@ With the near cache, misses became rare keys of the lowest rank, the store fille
 back. Two staggered incidents (an upper tier overloaded for 2 or 3 s, then a flush or a slowdown) had 563 and 247. Overdue
 work now gets nearly the whole feasible wait whatever its rank, and an upper tier subtracts the next tier's latency from its
 overload limit: 0, 2 and 0, for under 0.5% more loss. Counting that latency eight times in place of four against the
-burst allowance was aimed at the last two. A store that is suddenly overloaded by more than it can queue, while an upper
+burst allowance removed the last two. A store that is suddenly overloaded by more than it can queue, while an upper
 tier holds a burst, can still refuse late. Keeping upper tiers at 20 ms always would remove that, and would shed every
 burst that controls off absorbs. That variant was not built.
 
-A booking that would be shed displaces queued reads that are under 20 ms old: `short-timeout` went from 37 lost bookings
-to 32. Also displacing reads that were predicted to miss their deadline saved 700 of 2,836 bookings in a surge with a
+A booking that would be shed displaces queued reads that are under 20 ms old. That gained nothing measurable in `short-timeout` (37 lost bookings before,
+32 and 38 after); it stays for a sudden burst of bookings. Also displacing reads that were predicted to miss their deadline saved 700 of 2,836 bookings in a surge with a
 slowdown, but added 614 late refusals, and was dropped.
+
+A cache node with a `capacity` has no view of the store, and one searched incident had 27,000 late refusals behind its
+queue. Its wait is now capped at 60 ms, which left none.
 
 ## Bursts
 
@@ -124,6 +127,9 @@ fivefold slowdown for 5 s. A cell is healthy sheds / bookings shed / timeouts, p
 | The same, and no burst while a slowdown is suspected (rejected) | 0 / 0.7 / 0 | 34 / 3.1 / 5.7 | 162 / 28 / 2.2 |
 | The same, with suspicion as a wider margin (rejected) | 0 / 0.8 / 0 | 11 / 2.2 / 5.8 | 144 / 17 / 0.2 |
 | **The third, and five slow samples in place of three where the variance is high** | 0 / 0.6 / 0 | 8.7 / 2.1 / 6.0 | 2.9 / 1.7 / 2.5 |
+
+A margin for the variance on every deadline cut lognormal timeouts at a 200 ms timeout from 281 to 175, but raised healthy
+sheds from 987 to 1,530, so it applies only where the deadline is within ten service times.
 
 With a 200 ms timeout and uniform service times, bookings shed fall from 1,208 to 6. Most of the lognormal timeouts are
 single queries that take longer than the timeout by themselves. Letting bookings overtake fills was considered and not

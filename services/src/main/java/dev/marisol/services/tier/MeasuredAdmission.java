@@ -17,22 +17,23 @@ public final class MeasuredAdmission implements AdmissionPolicy {
 
   private final AdmissionController controller;
   private final WorkerClock clock;
-  private final long maxStalenessNanos;
-  private final long queueTimeoutNanos;
+  private final long maxStalenessNanos; private final double stalenessShare;
+  private final long maxWaitNanos;
 
   /**
-   * Creates the policy of a stage whose queue refuses work that has waited for {@code
-   * queueTimeoutNanos}.
-   */
+ * Creates the policy of a stage.
+ *
+ * @param stalenessShare the share of what is left of {@code maxStalenessNanos} that a read may spend here
+ * @param maxWaitNanos the longest that any request may spend here
+ */
   public MeasuredAdmission(
       WorkerClock workerClock,
       QueueDelayLimit limit,
       Mode mode,
-      long maxStalenessNanos,
-      long queueTimeoutNanos) {
+      long maxStalenessNanos, double stalenessShare, long maxWaitNanos) { this.stalenessShare = stalenessShare;
     this.clock = workerClock;
     this.maxStalenessNanos = maxStalenessNanos;
-    this.queueTimeoutNanos = queueTimeoutNanos;
+    this.maxWaitNanos = maxWaitNanos;
 
     this.controller = new AdmissionController(limit, workerClock);
     controller.setMode(mode);
@@ -57,17 +58,15 @@ public final class MeasuredAdmission implements AdmissionPolicy {
     return permit.isGranted() ? new PermitTicket(permit) : null;
   }
 
-  /**
-   * A read's wait counts against its staleness twice: in its age, and in the rider's round trip.
-   */
+  
   private Deadline shortenDeadline(Message request, Deadline deadline) {
     long elapsedNanos = deadline.getElapsedNanos();
     long allowedNanos =
         elapsedNanos
             + Math.min(
-                queueTimeoutNanos,
+                maxWaitNanos,
                 request instanceof ReadAvailability
-                    ? (maxStalenessNanos - elapsedNanos) / 2
+                    ? (long) (stalenessShare * (maxStalenessNanos - elapsedNanos))
                     : Long.MAX_VALUE);
     return allowedNanos < deadline.getTimeoutNanos()
         ? deadline.withExpiry(deadline.getStartNanos() + allowedNanos)

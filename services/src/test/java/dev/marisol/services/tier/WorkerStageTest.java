@@ -265,7 +265,7 @@ class WorkerStageTest {
 
   private AdmissionPolicy createAdmission() {
     return new MeasuredAdmission(
-        clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE, 2 * SECOND, queueTimeoutNanos);
+        clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE, 2 * SECOND, 0.5, queueTimeoutNanos);
   }
 
   private WorkerStage createStage(double capacity, int serviceMillis, AdmissionPolicy admission) {
