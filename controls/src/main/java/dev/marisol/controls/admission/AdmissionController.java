@@ -42,8 +42,8 @@ public final class AdmissionController implements AdmissionStatistics {
   /** In an overload, the limit falls by this many seconds per second. */
   private static final double DRAIN_RATE = 0.25;
 
-/** Within this many service times, their spread does not average out. */
-private static final double FEW_SERVICE_TIMES = 10;
+  /** Within this many service times, their spread does not average out. */
+  private static final double FEW_SERVICE_TIMES = 10;
 
   /**
    * A queue that fills within this many service times may hide a slowdown that no sample shows yet.
@@ -179,9 +179,11 @@ private static final double FEW_SERVICE_TIMES = 10;
                 - getServiceAllowanceNanos(snapshot)
                 - snapshot.getMeanIntervalNanos() / 2);
     double serviceNanos = snapshot.service().meanNanos();
-if (slackNanos < FEW_SERVICE_TIMES * serviceNanos) {
-slackNanos -= Math.min(slackNanos / 3, 2 * snapshot.service().relativeVariance() * serviceNanos); }
-// Few requests take as long downstream as the slowest, and the others must keep the workers
+    if (slackNanos < FEW_SERVICE_TIMES * serviceNanos) {
+      slackNanos -=
+          Math.min(slackNanos / 3, 2 * snapshot.service().relativeVariance() * serviceNanos);
+    }
+    // Few requests take as long downstream as the slowest, and the others must keep the workers
     // busy.
     return Math.max(slackNanos / 8, slackNanos - downstreamNanos.getValue())
         / (QUEUE_MARGIN + UNCERTAIN_QUEUE_MARGIN * snapshot.service().uncertainty());

@@ -17,20 +17,25 @@ public final class MeasuredAdmission implements AdmissionPolicy {
 
   private final AdmissionController controller;
   private final WorkerClock clock;
-  private final long maxStalenessNanos; private final double stalenessShare;
+  private final long maxStalenessNanos;
+  private final double stalenessShare;
   private final long maxWaitNanos;
 
   /**
- * Creates the policy of a stage.
- *
- * @param stalenessShare the share of what is left of {@code maxStalenessNanos} that a read may spend here
- * @param maxWaitNanos the longest that any request may spend here
- */
+   * Creates the policy of a stage.
+   *
+   * @param stalenessShare the share of what is left of {@code maxStalenessNanos} that a read may
+   *     spend here
+   * @param maxWaitNanos the longest that any request may spend here
+   */
   public MeasuredAdmission(
       WorkerClock workerClock,
       QueueDelayLimit limit,
       Mode mode,
-      long maxStalenessNanos, double stalenessShare, long maxWaitNanos) { this.stalenessShare = stalenessShare;
+      long maxStalenessNanos,
+      double stalenessShare,
+      long maxWaitNanos) {
+    this.stalenessShare = stalenessShare;
     this.clock = workerClock;
     this.maxStalenessNanos = maxStalenessNanos;
     this.maxWaitNanos = maxWaitNanos;
@@ -58,7 +63,6 @@ public final class MeasuredAdmission implements AdmissionPolicy {
     return permit.isGranted() ? new PermitTicket(permit) : null;
   }
 
-  
   private Deadline shortenDeadline(Message request, Deadline deadline) {
     long elapsedNanos = deadline.getElapsedNanos();
     long allowedNanos =
