@@ -50,3 +50,5 @@ A long pause of many nodes costs more, since refill starts later. Short silences
 About 50 single faults were simulated at full scale, seed 1: pauses of 0.3 and 3 s, partitions in each direction,
 delays of 30 to 400 ms and restarts, on each tier. None gave a late failure outside the exempt window.
 `leader-failover` lost no request. docs/benchmarks.md has the runs on real processes.
+
+partial-failures.md has what came later: failover at the rider, relative health, and a hold time that follows from the timeout.

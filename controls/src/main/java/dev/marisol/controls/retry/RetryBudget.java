@@ -74,7 +74,14 @@ public final class RetryBudget {
    */
   public synchronized void revokeRequest() {
     expireCredit();
-    spendCredit(retryRatio, LIFETIME_BUCKET_COUNT);
+    for (int age = 0; age < LIFETIME_BUCKET_COUNT; age++) {
+      int index = getBucketIndex(age);
+      if (requestCounts[index] > 0) {
+        requestCounts[index]--;
+        credits[index] = Math.max(0, credits[index] - retryRatio);
+        return;
+      }
+    }
   }
 
   /** Returns the credit of {@code retryCount} retries that are not to count against the ratio. */

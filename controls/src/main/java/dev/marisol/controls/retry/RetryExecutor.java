@@ -90,7 +90,7 @@ public final class RetryExecutor {
 
   void recordAttemptEnd(Execution<?> execution, CallAttempt<?> attempt, AttemptStatus status) {
     if (status == AttemptStatus.SUCCEEDED && refundsOnSuccess && attempt.getIndex() > 0) {
-      budget.refundRetries(attempt.getIndex());
+      budget.refundRetries(attempt.getIndex() + (attempt.isHedge() ? 0 : 1));
     }
     if (hedgeTimer == null) {
       return;
@@ -168,8 +168,9 @@ public final class RetryExecutor {
 
     /**
      * Returns to the budget the attempts that led to a success, so that it bounds only futile ones
-     * and failover is not limited to its ratio. Use it where attempts go to different endpoints,
-     * and a strict budget further down protects what they share.
+     * and failover is not limited to its ratio. A successful retry also pays for one futile
+     * attempt, so retries go on while most of them help. Use it where attempts go to different
+     * endpoints, and a strict budget further down protects what they share.
      */
     public Builder refundOnSuccess() {
       this.refundsOnSuccess = true;

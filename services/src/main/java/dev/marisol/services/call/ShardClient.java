@@ -126,7 +126,8 @@ public final class ShardClient extends HoldingDestination {
       return Health.HEALTHY;
     }
     long nowNanos = loop.nanoTime();
-    return nowNanos - confirmedNanos < holdNanos || nowNanos < discoveryEndNanos
+    return (nowNanos - confirmedNanos < holdNanos || nowNanos < discoveryEndNanos)
+            && !isInMinority()
         ? Health.SUSPECT
         : Health.DOWN;
   }
@@ -237,6 +238,18 @@ public final class ShardClient extends HoldingDestination {
 
   private long getRoundTripNanos(int replica) {
     return Math.min(replicas[replica].getRoundTripNanos(), statusRoundTripNanos[replica]);
+  }
+
+  /** Returns whether this node reaches some replicas, but too few for an election. */
+  private boolean isInMinority() {
+    int downCount = 0;
+    for (Endpoint replica : replicas) {
+      downCount += replica.getHealth() == Health.DOWN ? 1 : 0;
+    }
+    return hasFailover
+        && leaderReplica == StoreMessage.NO_LEADER
+        && downCount > replicas.length / 2
+        && downCount < replicas.length;
   }
 
   private void searchIfLeaderless() {

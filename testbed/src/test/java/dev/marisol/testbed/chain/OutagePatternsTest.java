@@ -160,6 +160,28 @@ class OutagePatternsTest {
   }
 
   @Test
+  void retriesGoOnWhileMostOfThemHelp() throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            SMALL_CHAIN
+                + "faults: [{at: 10s, type: error, target: booking, share: 0.6, duration: 5s}]");
+
+    assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isGreaterThan(0.99);
+  }
+
+  @Test
+  void minoritySideOfMachinePartitionDoesNotWaitForAnElection() throws Exception {
+    runAndAssertPromises(
+        """
+   scale: 0.1
+   duration: 1s
+   recovery_window: 3s
+   topology: {store_shards: 2}
+   faults: [{at: 10s, type: partition, target: [gateway-0, booking-0, store-0-leader], duration: 3s}]
+   """);
+  }
+
+  @Test
   void reroutingBookingsThatNeverReachedTheStoreNeedsNoBudget() throws Exception {
     RunResult result =
         runAndAssertPromises(
