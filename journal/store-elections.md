@@ -79,3 +79,22 @@ exactly one. A follower was syncing when the latency began, so its response left
 during the suspension. The leader resumed, which is the purpose of the suspension. This happens for 7 of 1,000 seeds. The
 system is right and the exact term is too specific, but it holds for the 12 default seeds, and accepting either term
 would check less. The assertion is unchanged, so a run with `-Dmarisol.seedCount` above 149 reports that seed.
+
+## No election from uniform latency
+
+The suspension above ended at 250 ms of latency, because a suspended leader fell silent. It now keeps sending, and says
+in each request whether it has a quorum. The pre-vote does the rest: it takes a round trip, so under any uniform latency
+the leader has its quorum back first. The test now requires term 1 at 100 to 1,000 ms, and passes 1,000 seeds.
+
+The first version made a follower campaign at the first request without a quorum. Counting such requests as silence is
+simpler, and spares a follower that has stalled itself. Milliseconds until a successor serves, simulated, 300 seeds, as
+median / maximum:
+
+| fault | before | after | with `failover` and a rider timeout of 100 ms |
+|---|---|---|---|
+| kill | 4 / 5 | 4 / 14 | 4 / 24 |
+| pause or partition | 212 / 229 | 211 / 228 | 61 / 87 |
+| leader cannot receive | 339 / 355 | 288 / 379 | 82 / 115 |
+
+The tick was not shortened for the default timeout. A paused leader already loses no request there, and a shorter
+timeout would turn a 100 ms stall into an election.

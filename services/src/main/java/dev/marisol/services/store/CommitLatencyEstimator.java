@@ -11,8 +11,6 @@ import java.util.function.LongSupplier;
  * to the query loop.
  */
 final class CommitLatencyEstimator {
-  private static final double MARGIN = 1.05;
-
   private final NanoClock clock;
   private final LongSupplier remainingSyncNanos;
   private final Set<Commit> pendingCommits = new LinkedHashSet<>();
@@ -62,9 +60,6 @@ final class CommitLatencyEstimator {
   long predictLatencyNanos() {
     long overdueNanos =
         pendingCommits.isEmpty() ? 0 : pendingCommits.iterator().next().getLatencyNanos();
-    return Math.round(
-        MARGIN
-            * (double)
-                (remainingSyncNanos.getAsLong() + Math.max(batchLatencyNanos, overdueNanos)));
+    return remainingSyncNanos.getAsLong() + Math.max(batchLatencyNanos, overdueNanos);
   }
 }

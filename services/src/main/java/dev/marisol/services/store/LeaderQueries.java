@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.controls.Deadline;
@@ -17,7 +18,6 @@ import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.store.leadership.LeaderAssessment;
-import dev.marisol.services.store.leadership.ServiceTimes;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.tier.ServiceStage;
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes queries on the query loop during one period of leadership. */
 final class LeaderQueries {
+  private static final double LATENCY_MARGIN = 1.05;
   private static final double MIN_PROBED_TIMEOUT_SHARE = 0.9;
 
   private final Leader leader;
@@ -182,7 +183,7 @@ final class LeaderQueries {
     private final Deadline deadline;
     private final long round = barrier.getNextRound();
     private Responder responder;
-    private ServiceTimes.@Nullable Service service;
+    private @Nullable LongConsumer onServiceFinished;
     private boolean isAnswered;
 
     Query(Message request, RequestContext context, Responder responder) {
@@ -200,14 +201,14 @@ final class LeaderQueries {
     public void onWorkerAcquired() {
       if (request instanceof RiderRequest query) {
         queriesInService.add(this);
-        service = assessment.startService(query);
+        onServiceFinished = assessment.startService(query);
       }
     }
 
     @Override
     public void onWorkerReleased(long serviceNanos) {
       if (queriesInService.remove(this)) {
-        requireNonNull(service).finish(serviceNanos);
+        requireNonNull(onServiceFinished).accept(serviceNanos);
       }
     }
 
@@ -254,7 +255,7 @@ final class LeaderQueries {
     boolean wouldBeLate() {
       long replicationNanos =
           request instanceof BookSeat ? predictCommitNanos() : predictReadNanos();
-      return replicationNanos > Math.max(0, deadline.getRemainingNanos());
+      return LATENCY_MARGIN * (double) replicationNanos > Math.max(0, deadline.getRemainingNanos());
     }
 
     void sendReply(Message reply) {

@@ -11,11 +11,14 @@ import java.util.function.LongSupplier;
 
 /** What a leader observes during one term, and the rules that judge it by that. */
 public final class LeaderAssessment {
+  private static final List<Integer> WINDOW_SIZES = List.of(4, 16, 64, 256);
+
   private final ReplicaClients replicas;
   private final ComplaintRule complaints = new ComplaintRule();
   private final ErrorRule errors;
   private final ServiceTimeRule readTimes;
   private final ServiceTimeRule bookingTimes;
+  private final ServiceTimeRule mixedTimes;
   private final ReplicationLatencyRule replication;
   private final List<TransferRule> rules;
 
@@ -33,10 +36,12 @@ public final class LeaderAssessment {
       Consumer<LongConsumer> latencyMeasurement) {
     this.replicas = replicas;
     errors = new ErrorRule(replicas, errorCount);
-    readTimes = new ServiceTimeRule(MeasureReplica.READ_SERVICE_TIME, replicas, clock);
-    bookingTimes = new ServiceTimeRule(MeasureReplica.BOOKING_SERVICE_TIME, replicas, clock);
+    readTimes = new ServiceTimeRule(List.of(MeasureReplica.READ_SERVICE_TIME), WINDOW_SIZES, replicas, clock);
+    bookingTimes = new ServiceTimeRule(List.of(MeasureReplica.BOOKING_SERVICE_TIME), WINDOW_SIZES, replicas, clock);
+    // A few stuck workers may hold too few of either kind. Only the smallest window is valid for a mix, as it compares with the longest probe.
+    mixedTimes = new ServiceTimeRule(List.of(MeasureReplica.READ_SERVICE_TIME, MeasureReplica.BOOKING_SERVICE_TIME), WINDOW_SIZES.subList(0, 1), replicas, clock);
     replication = new ReplicationLatencyRule(replicas, latencyMeasurement, tickNanos);
-    rules = List.of(complaints, errors, readTimes, bookingTimes, replication);
+    rules = List.of(complaints, errors, readTimes, bookingTimes, mixedTimes, replication);
   }
 
   public void recordComplaint(int follower) {
@@ -47,8 +52,9 @@ public final class LeaderAssessment {
     errors.recordAcceptedRequest();
   }
 
-  public ServiceTimes.Service startService(RiderRequest query) {
-    return (query instanceof BookSeat ? bookingTimes : readTimes).startService();
+  /** Returns the consumer of the service time of {@code query}, in nanoseconds. */
+  public LongConsumer startService(RiderRequest query) {
+    return (query instanceof BookSeat ? bookingTimes : readTimes).startService().andThen(mixedTimes.startService());
   }
 
   /** Records the duration of a commit or a ReadIndex round. */

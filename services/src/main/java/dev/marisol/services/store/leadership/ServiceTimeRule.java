@@ -1,5 +1,6 @@
 package dev.marisol.services.store.leadership;
 
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * before and after the follower's probes, which rules out a slowdown of all that has just ended.
  */
 final class ServiceTimeRule implements TransferRule {
-  private static final List<Integer> WINDOW_SIZES = List.of(4, 16, 64, 256);
-  private static final int MAX_PROBE_COUNT = Collections.max(WINDOW_SIZES);
   private static final long PROBE_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
   /** Probing stops early unless the follower looks at least this much faster. */
@@ -31,14 +30,17 @@ final class ServiceTimeRule implements TransferRule {
   /** At {@code timeNanos} the leader exceeded a threshold that a follower's probes had set. */
   private record Evidence(double thresholdNanos, int windowSize, long timeNanos) {}
 
-  private final MeasureReplica probe;
+  private final List<MeasureReplica> probes;
+  private final List<Integer> windowSizes;
   private final ReplicaClients replicas;
   private final NanoClock clock;
   private final ServiceTimes times;
   private final Map<Integer, Comparison> comparisons = new TreeMap<>();
 
-  ServiceTimeRule(MeasureReplica probe, ReplicaClients replicas, NanoClock clock) {
-    this.probe = probe;
+  /** Followers get {@code probes} in rotation, and are compared after each of {@code windowSizes}. */
+  ServiceTimeRule(List<MeasureReplica> probes, List<Integer> windowSizes, ReplicaClients replicas, NanoClock clock) {
+    this.probes = probes;
+ this.windowSizes = windowSizes;
     this.replicas = replicas;
     this.clock = clock;
     this.times = new ServiceTimes(clock);
@@ -47,14 +49,14 @@ final class ServiceTimeRule implements TransferRule {
     }
   }
 
-  ServiceTimes.Service startService() {
+  LongConsumer startService() {
     return times.startService();
   }
 
   @Override
   public void onTick() {
     boolean isSlow =
-        WINDOW_SIZES.stream()
+        windowSizes.stream()
             .anyMatch(
                 size ->
                     times.exceeds(
@@ -90,22 +92,26 @@ final class ServiceTimeRule implements TransferRule {
       if (isLeaderSlow && !isProbing && clock.nanoTime() - nextProbeNanos >= 0) {
         isProbing = true;
         probeNanos.clear();
-        replicas.measureReplica(follower, probe, this::recordProbe);
+        sendProbe();
       }
+    }
+
+    private void sendProbe() {
+      replicas.measureReplica(follower, probes.get(probeNanos.size() % probes.size()), this::recordProbe);
     }
 
     private void recordProbe(OptionalLong serviceNanos) {
       serviceNanos.ifPresent(probeNanos::add);
       boolean isPromising =
           serviceNanos.isPresent()
-              && (!WINDOW_SIZES.contains(probeNanos.size()) || compareWindow());
+              && (!windowSizes.contains(probeNanos.size()) || compareWindow());
       if (!isPromising) {
         evidence = null;
       }
-      isProbing = isPromising && probeNanos.size() < MAX_PROBE_COUNT;
+      isProbing = isPromising && probeNanos.size() < Collections.max(windowSizes);
       nextProbeNanos = clock.nanoTime() + PROBE_PAUSE_NANOS;
       if (isProbing) {
-        replicas.measureReplica(follower, probe, this::recordProbe);
+        sendProbe();
       }
     }
 

@@ -1,11 +1,12 @@
 package dev.marisol.services.store.leadership;
 
+import java.util.function.LongConsumer;
 import dev.marisol.controls.NanoClock;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /** The recent service times of one kind of query on a leader, unfinished services included. */
-public final class ServiceTimes {
+final class ServiceTimes {
   private static final int MAX_SERVICE_COUNT = 512;
   private static final int BASELINE_BATCH_SIZE = 64;
   private static final int MAX_VARIANCE_WEIGHT = 2048;
@@ -23,13 +24,13 @@ public final class ServiceTimes {
   private double variance = 1;
 
   /** One query's time on a worker. */
-  public final class Service {
+  private final class Service {
     private static final long UNFINISHED = -1;
 
     private final long startNanos = clock.nanoTime();
     private long durationNanos = UNFINISHED;
 
-    public void finish(long serviceNanos) {
+    void finish(long serviceNanos) {
       durationNanos = serviceNanos;
       recordDuration(serviceNanos);
     }
@@ -39,12 +40,13 @@ public final class ServiceTimes {
     this.clock = clock;
   }
 
-  Service startService() {
+  /** Returns the consumer of the finished service's nanoseconds. */
+  LongConsumer startService() {
     if (newestFirst.size() == MAX_SERVICE_COUNT) {
       newestFirst.removeLast();
     }
     newestFirst.addFirst(new Service());
-    return newestFirst.getFirst();
+    return newestFirst.getFirst()::finish;
   }
 
   /** Returns the lowest typical service time that any replica has shown, or 0 if none is known. */
