@@ -30,3 +30,6 @@ Leader leases would save a read its round trip. They were not built: they trust 
 now begins as soon as a connection closes.
 
 With 700 ms on every link the change feed is older than the staleness bound, and 1,782 reads still failed late.
+
+The estimate could also stick. In 36 or more of 100,000 transfer seeds, callers with a timeout below the rider's were shed for
+good, because nothing committed and so nothing renewed it. Each refusal now starts an empty commit.

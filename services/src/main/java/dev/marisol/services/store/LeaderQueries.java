@@ -1,6 +1,5 @@
 package dev.marisol.services.store;
 
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.controls.Deadline;
@@ -25,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +88,7 @@ final class LeaderQueries {
     Query query = new Query(request, context, responder);
     if (query.wouldBeLate()) {
       stage.shedWork(context, query);
+      probeSlowCommits();
     } else {
       stage.submit(request, context, query);
     }

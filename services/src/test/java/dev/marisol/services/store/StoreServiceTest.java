@@ -123,6 +123,21 @@ class StoreServiceTest {
   }
 
   @Test
+  void refusalRenewsCommitEstimateForCallerWithShortTimeout() {
+    shard.enableFailover(10_000);
+    shard.getDisk(leader).setAddedLatency(MILLISECONDS.toNanos(150));
+    shard.bookSeats(leader, 0, 1);
+    shard.getDisk(leader).setAddedLatency(0);
+    List<Object> outcomes = new ArrayList<>();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      shard.send(leader, SimulatedShard.createRequest(1), MILLISECONDS.toNanos(100), outcomes::add);
+      shard.runForMillis(50);
+    }
+    assertThat(outcomes)
+        .containsExactly(Refusal.SHED, new BookingResult(BookingResult.Status.CREATED, 1, 1));
+  }
+
+  @Test
   void boundsPendingBookings() {
     shard.isolate(leader);
     int excessCount = 10;

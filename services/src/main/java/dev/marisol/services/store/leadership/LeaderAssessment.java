@@ -36,10 +36,20 @@ public final class LeaderAssessment {
       Consumer<LongConsumer> latencyMeasurement) {
     this.replicas = replicas;
     errors = new ErrorRule(replicas, errorCount);
-    readTimes = new ServiceTimeRule(List.of(MeasureReplica.READ_SERVICE_TIME), WINDOW_SIZES, replicas, clock);
-    bookingTimes = new ServiceTimeRule(List.of(MeasureReplica.BOOKING_SERVICE_TIME), WINDOW_SIZES, replicas, clock);
-    // A few stuck workers may hold too few of either kind. Only the smallest window is valid for a mix, as it compares with the longest probe.
-    mixedTimes = new ServiceTimeRule(List.of(MeasureReplica.READ_SERVICE_TIME, MeasureReplica.BOOKING_SERVICE_TIME), WINDOW_SIZES.subList(0, 1), replicas, clock);
+    readTimes =
+        new ServiceTimeRule(
+            List.of(MeasureReplica.READ_SERVICE_TIME), WINDOW_SIZES, replicas, clock);
+    bookingTimes =
+        new ServiceTimeRule(
+            List.of(MeasureReplica.BOOKING_SERVICE_TIME), WINDOW_SIZES, replicas, clock);
+    // A few stuck workers may hold too few of either kind. Only the smallest window is valid for a
+    // mix, as it compares with the longest probe.
+    mixedTimes =
+        new ServiceTimeRule(
+            List.of(MeasureReplica.READ_SERVICE_TIME, MeasureReplica.BOOKING_SERVICE_TIME),
+            WINDOW_SIZES.subList(0, 1),
+            replicas,
+            clock);
     replication = new ReplicationLatencyRule(replicas, latencyMeasurement, tickNanos);
     rules = List.of(complaints, errors, readTimes, bookingTimes, mixedTimes, replication);
   }
@@ -54,7 +64,9 @@ public final class LeaderAssessment {
 
   /** Returns the consumer of the service time of {@code query}, in nanoseconds. */
   public LongConsumer startService(RiderRequest query) {
-    return (query instanceof BookSeat ? bookingTimes : readTimes).startService().andThen(mixedTimes.startService());
+    return (query instanceof BookSeat ? bookingTimes : readTimes)
+        .startService()
+        .andThen(mixedTimes.startService());
   }
 
   /** Records the duration of a commit or a ReadIndex round. */

@@ -1,6 +1,5 @@
 package dev.marisol.services.store.leadership;
 
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +37,16 @@ final class ServiceTimeRule implements TransferRule {
   private final ServiceTimes times;
   private final Map<Integer, Comparison> comparisons = new TreeMap<>();
 
-  /** Followers get {@code probes} in rotation, and are compared after each of {@code windowSizes}. */
-  ServiceTimeRule(List<MeasureReplica> probes, List<Integer> windowSizes, ReplicaClients replicas, NanoClock clock) {
+  /**
+   * Followers get {@code probes} in rotation, and are compared after each of {@code windowSizes}.
+   */
+  ServiceTimeRule(
+      List<MeasureReplica> probes,
+      List<Integer> windowSizes,
+      ReplicaClients replicas,
+      NanoClock clock) {
     this.probes = probes;
- this.windowSizes = windowSizes;
+    this.windowSizes = windowSizes;
     this.replicas = replicas;
     this.clock = clock;
     this.times = new ServiceTimes(clock);
@@ -97,14 +103,14 @@ final class ServiceTimeRule implements TransferRule {
     }
 
     private void sendProbe() {
-      replicas.measureReplica(follower, probes.get(probeNanos.size() % probes.size()), this::recordProbe);
+      replicas.measureReplica(
+          follower, probes.get(probeNanos.size() % probes.size()), this::recordProbe);
     }
 
     private void recordProbe(OptionalLong serviceNanos) {
       serviceNanos.ifPresent(probeNanos::add);
       boolean isPromising =
-          serviceNanos.isPresent()
-              && (!windowSizes.contains(probeNanos.size()) || compareWindow());
+          serviceNanos.isPresent() && (!windowSizes.contains(probeNanos.size()) || compareWindow());
       if (!isPromising) {
         evidence = null;
       }

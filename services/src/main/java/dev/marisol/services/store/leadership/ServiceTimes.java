@@ -1,9 +1,9 @@
 package dev.marisol.services.store.leadership;
 
-import java.util.function.LongConsumer;
 import dev.marisol.controls.NanoClock;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** The recent service times of one kind of query on a leader, unfinished services included. */
 final class ServiceTimes {

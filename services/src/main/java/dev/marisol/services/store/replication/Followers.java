@@ -296,9 +296,7 @@ final class Followers {
   }
 
   private boolean hasHeldEntries(Follower follower) {
-    return isActive(follower)
-        && hasRespondedWithin(follower, QUORUM_TIMEOUT_TICKS)
-        && follower.lastSentIndex < getLastIndex();
+    return isActive(follower) && follower.lastSentIndex < getLastIndex();
   }
 
   private boolean hasQuorumWithin(int timeoutTicks) {
