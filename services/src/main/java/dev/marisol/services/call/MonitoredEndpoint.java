@@ -1,5 +1,7 @@
 package dev.marisol.services.call;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.Health;
@@ -14,10 +16,14 @@ import java.util.Set;
 
 /** Connects an endpoint to the {@link FailureDetector} of the {@code failover} control. */
 final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target {
+  /** On a slow link a call ends this early, so that its rider gets a refusal and not a timeout. */
+  private static final long REFUSAL_MARGIN_NANOS = MILLISECONDS.toNanos(10);
+
   private final Metrics metrics;
   private final long holdNanos;
   private final Observer observer;
   private final FailureDetector detector;
+  private boolean isKeptAlive;
   private long transitNanos;
   private long sentProbeCount;
   private long answeredProbeNumber;
@@ -53,13 +59,23 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
 
   @Override
   public void keepAlive() {
-    detector.keepAlive();
+    if (!isKeptAlive) {
+      isKeptAlive = true;
+      detector.keepAlive();
+    }
   }
 
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    super.call(request, detector.reserveRoundTrip(context, transitNanos), timeoutNanos, handler);
+    boolean isSlow = getRoundTripNanos() > REFUSAL_MARGIN_NANOS;
+    long allowedNanos = isSlow ? timeoutNanos - REFUSAL_MARGIN_NANOS : timeoutNanos;
+    if (isSlow && getRoundTripNanos() > allowedNanos) {
+      loop.execute(() -> handler.onFailure(CallFailure.NOT_SENT));
+      keepAlive();
+      return;
+    }
+    super.call(request, detector.reserveRoundTrip(context, transitNanos), allowedNanos, handler);
     detector.recordCall();
   }
 

@@ -160,6 +160,13 @@ class OutagePatternsTest {
   }
 
   @Test
+  void requestsThatSlowLinksDoomAreRefusedAndDoNotTimeOut() throws Exception {
+    runAndAssertPromises(
+        SMALL_CHAIN
+            + "faults: [{at: 10s, type: delay, target: booking, latency: 600ms, duration: 4s}]");
+  }
+
+  @Test
   void retriesGoOnWhileMostOfThemHelp() throws Exception {
     RunResult result =
         runAndAssertPromises(
