@@ -72,8 +72,29 @@ A booking node's report waits in the queue that it describes. At threefold overl
 milliseconds, the node looked silent, and the held calls flooded it again when it answered. The gateway oscillated for
 another reason: shedding gave it idle time, which ended the overload for 250 ms.
 
-The gateway's remaining late failures start with those first 250 ms. A shorter wait was not tried: it would turn the
-host's brief stalls into lost requests in healthy traffic.
+Shedding by age cannot be prompt: the backlog is in the sockets, and a request is late before it is read. Serving the old
+requests instead lets the backlog grow without bound. `SaturationQueue` separates the two steps. A lagging loop reads all
+input, queues it, and serves one batch per iteration, sized to keep the lag at 5 ms. The next rows are from two 8-core
+machines that ran the whole chain, with a step from 80,000 requests/s for 12 s, one run each. The gateway could answer
+about 185,000/s on the first and 150,000/s on the second.
+
+| machine | requests/s | multiple | goodput in the surge | late failures | slowest refusal |
+|---|--:|--:|--:|--:|--:|
+| First | 200,000 | 1.1 | 87% | 0 | 36 ms |
+| First | 240,000 | 1.3 | 45% | 0 | 43 ms |
+| First | 272,000 | 1.5 | 32% | 0 | 41 ms |
+| First, no rider retries, profiled from the third second | 272,000 | 1.5 | 21% | 414,708 | 1 s |
+| Second | 160,000 | 1.1 | 87% | 0 | 33 ms |
+| Second | 192,000 | 1.3 | 48% | 376,103 | 575 ms |
+| Second | 224,000 | 1.5 | 23% | 534,269 | 1 s |
+
+A refusal costs about 60% of an answer, a third of it in HPACK decoding, so near 1.6 times refusals alone fill the loop.
+That also explains the low goodput. The failed runs fell behind within 0.4 s of the step, and two of them had caught up
+after about 6 s, which suggests that the refusal path was not yet compiled. Not tried: saturating the gateways during the
+warm-up, and refusing before the path is parsed, which the profile puts at a fifth of a refusal.
+
+Before response header blocks were reused and such a gateway got a 192 MiB young generation, 200,000 requests/s on the
+second machine had 1.75 million late failures and 3% goodput.
 
 ## Short deadlines, long deadlines and two tiers
 

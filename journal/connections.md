@@ -25,7 +25,11 @@ instead of 12, and 70 with a new connection. Once it lags it finds no idle conne
 per 5,000 requests/s instead of 25,000, and short-lived connections during the warm-up, its worst lag fell from 427 ms at
 18,000 requests/s to 34 ms at 15,000.
 
-What remains: the kernel drops a SYN while the accept queue is full, and the client repeats it after 1 s. With 3,750
+With the store overloaded as well, an independent client still saw 36 to 59 requests, sent 50 to 170 ms after the resume,
+refused after 60 to 136 ms. They wait behind the backlog, which also uses up the allowance that the store has for overdue
+requests. Streams that were reset during the pause are now dropped too.
+
+Also, the kernel drops a SYN while the accept queue is full, and the client repeats it after 1 s. With 3,750
 uncooperative requests/s per gateway, 27 attempts sent just after the resume timed out, most likely for that reason.
 Cooperative riders avoid a silent gateway, and never fill its queue.
 
@@ -37,7 +41,8 @@ Each limit was per connection, and 200 connections times 65,536 blocked streams 
 |---|---|
 | Smaller limits per connection | Not built. A generator needs the large ones, and 8,192 connections multiply any limit |
 | One budget of 64 MiB, enforced by closing the connections that hold most | Chosen. The gateway survives, but each round of 200 such clients still left 300 MiB of garbage in the old generation |
-| Also refusing new streams while flow control admits no response | Chosen. Those requests then cost the chain nothing |
+| Also refusing new streams while flow control admits no response | Chosen. 150 MiB a round for slow senders, but 600 MiB for fast ones, and other riders were shed |
+| Also 256 KiB of requests per poll, unboxed stream ids, and a close after 1,000 refusals in a row | Chosen. 95 MiB a round for fast senders; all are closed, and other riders are answered |
 
 Output buffers now belong to the loop and not to a connection, which could keep 256 KiB while idle.
 

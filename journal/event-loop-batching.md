@@ -85,3 +85,29 @@ Neither period meets both targets on this machine. CPU decides whether the defau
 a few milliseconds matter to no promise, so the default is 4 ms. `MARISOL_POLL_PERIOD_US` selects another.
 
 Not tried: polling the Raft loop on a schedule, which would save about 2,400 wake-ups/s but lengthen every commit.
+
+## With the near cache
+
+About 85% of reads now end at a booking node, so the median no longer needs a schedule that reaches the caches and returns
+within one period. These are `steady` runs on a quiet 32-core machine, one each, over the first 10 s. "Loops" is the CPU of
+the nodes' event loops; compilation and reporting add 8 to 11 µs in those seconds.
+
+| schedule | polls/s: gateway, booking, cache | median | loops, µs per request |
+|---|---|--:|--:|
+| 4 ms, as before | 500, 500, 250 | 6.6 ms | 57 |
+| 1.25 ms, one poll per tier (on a noisier host) | 800, 800, 200 | 3.0 ms | 74 |
+| 2.5 ms, booking nodes once between the gateway's two polls | 800, 400, 200 | 3.3 ms | 59 |
+| **2 ms, the same order** | 1,000, 500, 250 | 3.1 ms | 62 |
+| The same, once near hits skip the cache's futures | | 3.1 ms | 50 |
+| The same with transparent huge pages | | 3.1 ms | 50 |
+
+Halving the latency cost 5 µs, where halving the old schedule's period had cost 18. The choice above is therefore
+reversed. A request that misses the near cache takes one or two more periods.
+
+**45 µs is out of reach at this latency.** The 43 nodes wake 23,000 times a second, at 73 to 133 µs each, which is the
+50 µs above. At most a quarter of it is work that grows with the requests: the loops of nine busy nodes take 12 µs per
+request at 160,000/s. The near cache removed most of the cache tier's requests and none of its wake-ups. The replicas alone take
+19 µs, for syncs and ReadIndex rounds. Fewer wake-ups would need fewer processes.
+
+A loop that is over half busy now skips polls, for up to 3 ms, so that high rates keep their larger batches. Its gain was
+not measured alone.

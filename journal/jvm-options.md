@@ -66,6 +66,47 @@ The slowest refusal was 55 ms on 799 nodes and 51 ms on 1,000. With the cache no
 preempt the booking node that wakes them, and with the reused buffers of [http2.md](http2.md), it was 40, 41 and just
 under 50 ms in three runs. That margin is thin.
 
+Code that runs a few times a second stays interpreted for minutes. On 243 cache nodes with the same load per node,
+`CompileThresholdScaling=0.1` cut that tier from 269 to 225 µs per request: 23 in the loops, 11 in reporting and 13 in
+compilation during the run, less 3 in the collector. Loops also no longer wake every 250 ms when they have no timer,
+which took the reporting threads from 0.9 to 0.7 thousand context switches a second.
+
+## Memory over 20 minutes
+
+The nodes grew by about 15 MiB a minute more than their bookings explained. Samples of each process over `random-faults`
+(8 cores, 32 nodes, 31,500 requests/s) put nearly all of it in the replicas' old generation, and native memory was flat.
+After 15 minutes a full collection found at least half of a replica's 26 MiB dead. Raft log entries live for 100 s, until
+the next snapshot, and each booking replaced a seat bitmap. Both were promoted, and the old generation is never collected.
+
+| replicas | old generation of each, per minute | resident memory of all 12, per minute |
+|---|--:|--:|
+| As before | 1.4 MiB | 14 MiB |
+| G1 with a small initial heap, stopped after 9 minutes | | 18 MiB. It grew its heaps to as much as 155 MiB instead of collecting them |
+| **A 24 MiB young generation with 15 ages, and bitmaps updated in place** | 0.43 MiB, or about 95 bytes a booking | 4 MiB |
+
+The two changes of the last row were measured together. The larger young generation costs each replica 18 MiB once. All
+nodes together grew by 4.6 MiB a minute over the last ten minutes, and by 9.6 over the whole run, whose start includes
+compilation and the first use of survivor spaces. Cache and booking nodes still add 0.2 MiB a minute each to their old
+generations.
+
+## Late refusals in a long overload
+
+Ten minutes of `bookings-overload` at 11,550 requests/s on four hosts had 340 late refusals. The same build and load on one
+8-core machine, with safepoints logged, had none in 3.9 million: the median took 10 ms, and the slowest 45.5. The guess was
+a full collection in a replica, and there was none. Ten young collections of replicas took 22 to 39 ms, and no other
+node paused for over 22 ms. One such pause plus the usual 10 ms is just inside the bound, so the network between four hosts,
+or a stall of one of them, takes the refusals that wait for it past 50 ms. That last step is inferred, not observed.
+
+## C2 for light nodes, again
+
+With C2 in every node, the caches' loops fell from 15.8 to 9.2 µs per request and the replicas' from 32 to 23 (8 cores, one
+run each). Compiling still took 6 to 9 µs after 50 s, and the run took 26 s longer. It stays off, since a restarted tier
+would compile on the cores that its recovery needs.
+
+`PerMethodTrapLimit=0` has a price on JDK 25: profiles show each capturing lambda allocated through a native call, which is
+up to 9% of a busy gateway. With the default limits the gateways' and booking nodes' loops were 7% and 4% cheaper in one
+run. The limits stay, for the reason under "Compiler".
+
 ## Class archive
 
 One cache node with Serial and C1, until it listens, on a busy machine:

@@ -113,12 +113,7 @@ class Http2ServerSessionTest {
 
   @Test
   void sendsNoMoreThanTheConnectionWindowOrTheFrameSize() throws IOException {
-    Response response = Response.createJson(HttpResponseStatus.OK, new byte[70_000]);
-    InetSocketAddress address =
-        gateway.listen(
-            (request, startNanos, responder) -> responder.accept(response),
-            HttpLimits.REQUEST_TIMEOUT_NANOS);
-    try (Client client = new Client(address, "000400100000")) {
+    try (Client client = new Client(listenWithLargeResponse(), "000400100000")) {
       assertThat(client.exchangeFrames(Frame.createGet(1, "/")))
           .filteredOn(frame -> frame.type() == DATA)
           .map(frame -> frame.payload().length() / 2)
@@ -130,12 +125,7 @@ class Http2ServerSessionTest {
 
   @Test
   void refusesStreamsWhileTheClientAcceptsNoResponse() throws Exception {
-    Response response = Response.createJson(HttpResponseStatus.OK, new byte[70_000]);
-    InetSocketAddress address =
-        gateway.listen(
-            (request, startNanos, responder) -> responder.accept(response),
-            HttpLimits.REQUEST_TIMEOUT_NANOS);
-    try (Client client = new Client(address, "000400100000")) {
+    try (Client client = new Client(listenWithLargeResponse(), "000400100000")) {
       client.exchangeFrames(Frame.createGet(1, "/"), Frame.createGet(3, "/"));
       Thread.sleep(600);
       assertThat(client.exchangeFrames(Frame.createGet(5, "/")))
@@ -323,6 +313,13 @@ class Http2ServerSessionTest {
       assertThat(client.exchangeFrames(Frame.createGet(1, "/healthz")))
           .endsWith(new Frame(DATA, END_STREAM, 1, encodeText("{\"status\":\"ok\"}")));
     }
+  }
+
+  private InetSocketAddress listenWithLargeResponse() {
+    Response response = Response.createJson(HttpResponseStatus.OK, new byte[70_000]);
+    return gateway.listen(
+        (request, startNanos, responder) -> responder.accept(response),
+        HttpLimits.REQUEST_TIMEOUT_NANOS);
   }
 
   private static String encodeText(String text) {

@@ -31,15 +31,14 @@ class ProcessRunnerIT {
   private static final String LOOPBACK = "127.0.0.1";
 
   /** Light enough for two busy cores: the store is about half busy before the trigger. */
-  private static final Scenario SCENARIO =
-      ScenarioDocument.parse(
-              """
+  private static final String SCENARIO_TEMPLATE =
+      """
               duration: 20s
               recovery_window: 2s
               topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
               inventory: {trains: 10, days: 120}
               workload: {riders: 10000, rate: 300, booking_share: 0.05}
-              rider: {timeout: 2s, retries: 1}
+              rider: {timeout: 2s, retries: 1, protocol: %s}
               gateway: {timeout: 1s}
               booking: {timeout: 500ms, queue_timeout: 5s}
               cache: {ttl: 10s}
@@ -47,15 +46,14 @@ class ProcessRunnerIT {
               faults:
                 - {at: 10s, type: slowdown, target: store, factor: 20, duration: 3s}
                 - {at: 10s, type: pause, target: store-0-follower, duration: 1s}
-              """,
-              "small")
-          .resolve();
+              """;
 
   @TempDir private Path directory;
 
   @Test
-  void staysCollapsedWithControlsOff() throws Exception {
-    new ProcessRunner().run(SCENARIO, ControlSet.OFF, directory, ProgressListener.SILENT);
+  void staysCollapsedWithControlsOffAndHttp1Riders() throws Exception {
+    new ProcessRunner()
+        .run(createScenario("http1"), ControlSet.OFF, directory, ProgressListener.SILENT);
 
     RunResult result = RunChecker.checkRun(List.of(directory));
     assertOutcome(result, Verdict.COLLAPSED);
@@ -75,7 +73,8 @@ class ProcessRunnerIT {
         Path share = Files.createDirectory(directory.resolve("host-" + index));
         hosts.add(
             () -> {
-              new ProcessRunner(list).run(SCENARIO, ControlSet.ON, share, ProgressListener.SILENT);
+              new ProcessRunner(list)
+                  .run(createScenario("h2c"), ControlSet.ON, share, ProgressListener.SILENT);
               return share;
             });
       }
@@ -90,6 +89,10 @@ class ProcessRunnerIT {
     assertOutcome(result, Verdict.RECOVERED);
     assertThat(result.periods().last().get(Figure.GOODPUT)).isGreaterThan(0.9);
     assertThat(result.faults()).hasSize(2);
+  }
+
+  private static Scenario createScenario(String protocol) {
+    return ScenarioDocument.parse(SCENARIO_TEMPLATE.formatted(protocol), "small").resolve();
   }
 
   private static void assertOutcome(RunResult result, Verdict expected) {
