@@ -69,7 +69,7 @@ final class FaultEffect {
     };
   }
 
-  /** Nodes probe each other, but a probe shows no service time, and riders send none. */
+  /** Nodes probe each other, but a probe shows no service time, and riders need not send any. */
   private static boolean needsTrafficToObserve(Fault fault, RunDescription run) {
     return fault.type() == FaultType.SLOWDOWN
         || fault.type() == FaultType.SLOW_DISK

@@ -13,35 +13,35 @@ import org.springframework.web.servlet.mvc.method.RequestMappingInfoHandlerMappi
 import org.springframework.web.util.pattern.PathPattern;
 
 /** Maps a request to the value of the first route that matches it. */
-record RouteTable<V>(Map<Route, V> valuesByRoute, V defaultValue) {
+record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
   static RouteTable<Priority> createPriorities(AdmissionProperties properties) {
-    Map<Route, Priority> priorities = new LinkedHashMap<>();
+    Map<RoutePattern, Priority> priorities = new LinkedHashMap<>();
     for (String text : properties.exempt()) {
-      priorities.putIfAbsent(Route.parseRoute("exempt", text), Priority.EXEMPT);
+      priorities.putIfAbsent(RoutePattern.parseRoute("exempt", text), Priority.EXEMPT);
     }
     for (String text : properties.critical()) {
-      priorities.putIfAbsent(Route.parseRoute("critical", text), Priority.CRITICAL);
+      priorities.putIfAbsent(RoutePattern.parseRoute("critical", text), Priority.CRITICAL);
     }
     for (String text : properties.background()) {
-      priorities.putIfAbsent(Route.parseRoute("background", text), Priority.BACKGROUND);
+      priorities.putIfAbsent(RoutePattern.parseRoute("background", text), Priority.BACKGROUND);
     }
     return new RouteTable<>(priorities, Priority.NORMAL);
   }
 
   /** Returns a partition name for each {@code @RequestMapping}, the most specific pattern first. */
   static RouteTable<String> createPartitions(Stream<RequestMappingInfoHandlerMapping> mappings) {
-    Map<Route, String> names = new LinkedHashMap<>();
+    Map<RoutePattern, String> names = new LinkedHashMap<>();
     mappings
         .flatMap(mapping -> mapping.getHandlerMethods().keySet().stream())
         .flatMap(RouteTable::listRoutes)
-        .sorted(Comparator.comparing(Route::pattern, PathPattern.SPECIFICITY_COMPARATOR))
+        .sorted(Comparator.comparing(RoutePattern::pattern, PathPattern.SPECIFICITY_COMPARATOR))
         .forEachOrdered(route -> names.put(route, route.getName()));
     return new RouteTable<>(names, AdmissionRequest.DEFAULT_PARTITION);
   }
 
   V findValue(HttpServletRequest request) {
-    PathContainer path = Route.parsePath(request);
-    for (Map.Entry<Route, V> entry : valuesByRoute.entrySet()) {
+    PathContainer path = RoutePattern.parsePath(request);
+    for (Map.Entry<RoutePattern, V> entry : valuesByRoute.entrySet()) {
       if (entry.getKey().matchesRequest(request.getMethod(), path)) {
         return entry.getValue();
       }
@@ -49,7 +49,7 @@ record RouteTable<V>(Map<Route, V> valuesByRoute, V defaultValue) {
     return defaultValue;
   }
 
-  private static Stream<Route> listRoutes(RequestMappingInfo info) {
+  private static Stream<RoutePattern> listRoutes(RequestMappingInfo info) {
     var patterns = info.getPathPatternsCondition();
     var methods = info.getMethodsCondition().getMethods();
     if (patterns == null) {
@@ -59,7 +59,7 @@ record RouteTable<V>(Map<Route, V> valuesByRoute, V defaultValue) {
         .flatMap(
             pattern ->
                 methods.isEmpty()
-                    ? Stream.of(new Route(null, pattern))
-                    : methods.stream().map(method -> new Route(method, pattern)));
+                    ? Stream.of(new RoutePattern(null, pattern))
+                    : methods.stream().map(method -> new RoutePattern(method, pattern)));
   }
 }

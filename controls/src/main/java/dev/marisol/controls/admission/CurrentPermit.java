@@ -4,8 +4,8 @@ import dev.marisol.controls.RequestContext.Scope;
 
 /**
  * The permit under which this thread serves a request. While the request waits for a resource that
- * has a limit of its own, it lends its worker to others, so that cache hits do not wait behind
- * misses. The adapters attach the permit, and {@link WorkerGate#acquire} suspends it.
+ * has a limit of its own, its worker is free for other requests, so that cache hits do not wait
+ * behind misses. The adapters attach the permit, and {@link WorkerGate#acquire} suspends it.
  */
 public final class CurrentPermit {
   private static final ThreadLocal<Permit> CURRENT =

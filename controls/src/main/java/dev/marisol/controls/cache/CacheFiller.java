@@ -21,7 +21,7 @@ import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Loads keys as fast as their source can bear, and stores the values with a jittered TTL. */
+/** Loads keys within the headroom of their source, and stores the values with a jittered TTL. */
 final class CacheFiller<K, V> {
   private final CacheStore<K, V> store;
   private final CacheLoader<K, V> loader;
@@ -117,7 +117,7 @@ final class CacheFiller<K, V> {
   }
 
   private CacheEntry<V> storeValue(K key, V value, long startNanos) {
-    // Without jitter, a refill would echo one TTL later.
+    // Without jitter, the entries of a refill would expire together.
     double factor = ttlJitter == 0 ? 1 : random.nextDouble(1 - ttlJitter, 1 + ttlJitter);
     CacheEntry<V> entry =
         new CacheEntry<>(

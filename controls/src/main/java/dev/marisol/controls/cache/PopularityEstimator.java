@@ -5,8 +5,8 @@ import java.util.List;
 
 /**
  * Ranks keys by how often they were requested recently, so that scarce fills go to the keys that
- * will save the most misses. Thread-safe; a racing increment may be lost, which an estimate can
- * bear.
+ * will save the most misses. Thread-safe; a racing increment may be lost, which an estimate
+ * tolerates.
  *
  * <p>A count-min sketch (Cormode and Muthukrishnan, 2005) with conservative update. A key's two
  * counters are at most 64 bytes apart. As in TinyLFU, all counts are halved whenever their sum

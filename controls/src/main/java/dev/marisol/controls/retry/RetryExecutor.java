@@ -42,7 +42,7 @@ public final class RetryExecutor {
   }
 
   /** Returns a builder. The executor spends {@code budget}; the caller records requests in it. */
-  public static Builder newBuilder(RetryBudget budget, Scheduler scheduler) {
+  public static Builder builder(RetryBudget budget, Scheduler scheduler) {
     return new Builder(budget, scheduler);
   }
 

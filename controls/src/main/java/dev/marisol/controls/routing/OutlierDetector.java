@@ -8,8 +8,8 @@ import java.util.Arrays;
 
 /**
  * Ejects the endpoints of a group that do much worse than their siblings, after Envoy's outlier
- * detection. What afflicts all endpoints alike ejects none, and at most half are ejected at a time.
- * Thread-safe.
+ * detection. A fault that is common to all endpoints ejects none, and at most half are ejected at a
+ * time. Thread-safe.
  *
  * <ul>
  *   <li>Failures: an endpoint is ejected once its failure rate, over about 32 calls, exceeds twice

@@ -18,7 +18,7 @@ class RetryExecutorTest {
   private final ManualClock clock = new ManualClock();
   private final RetryBudget budget = new RetryBudget(1, Duration.ofMinutes(1), clock);
   private final RetryExecutor.Builder builder =
-      RetryExecutor.newBuilder(budget, clock).backoff(Backoff.NONE);
+      RetryExecutor.builder(budget, clock).backoff(Backoff.NONE);
   private final List<CompletableFuture<String>> attempts = new ArrayList<>();
   private final List<Boolean> retryMarks = new ArrayList<>();
 
@@ -123,7 +123,7 @@ class RetryExecutorTest {
   void completesEveryCallWhileTimersAndRepliesRace() throws Exception {
     budget.setMode(Mode.OFF);
     RetryExecutor executor =
-        RetryExecutor.newBuilder(budget, Scheduler.SYSTEM)
+        RetryExecutor.builder(budget, Scheduler.SYSTEM)
             .backoff(Backoff.NONE)
             .hedgeAfter(Duration.ofNanos(1000))
             .build();

@@ -30,7 +30,7 @@ import java.util.function.Function;
 /**
  * Loads, links and compiles a tier's request path before the node listens, so that its first real
  * requests do not stall. A temporary node serves synthetic requests over private loopback sockets,
- * with {@link SyntheticPeer} as all of its remote ends. No state carries over to the real node.
+ * with {@link SyntheticRemote} as all of its remote ends. No state carries over to the real node.
  */
 final class SelfWarmUp {
   private static final Topology TOPOLOGY = new Topology(1, 1, 1, 1, 1);
@@ -58,7 +58,7 @@ final class SelfWarmUp {
   }
 
   private int runTraffic(Tier tier, long maxTrafficNanos) {
-    SyntheticPeer remote = new SyntheticPeer(loop, settings.inventory());
+    SyntheticRemote remote = new SyntheticRemote(loop, settings.inventory());
     NettyTransport remoteTransport = createTransport(ANY_PORT);
     loop.runAndWait(() -> new RpcServer(loop, remote, () -> 0).listen(remoteTransport));
     NettyTransport transport = createTransport(remoteTransport.waitUntilListening());

@@ -14,7 +14,7 @@ import java.util.List;
  * Handshake}, then frames. Invalid input closes the connection.
  */
 final class NettyConnection extends ByteToMessageDecoder implements Connection {
-  /** The {@code peerIndex} of an accepted connection before its handshake. */
+  /** The {@code remoteIndex} of an accepted connection before its handshake. */
   static final int UNKNOWN_REMOTE = -1;
 
   static final int MAX_FRAME_BYTES = 16 << 20;

@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 
 /**
- * Lends one buffer to every read of an event loop, so that a wake-up runs no allocator code and
+ * Reuses one buffer for every read of an event loop, so that a wake-up runs no allocator code and
  * touches the same memory each time. Confined to that loop.
  */
 final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
@@ -38,7 +38,7 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
     return new MaxMessageHandle() {
       @Override
       public ByteBuf allocate(ByteBufAllocator pool) {
-        return lendBuffer(pool);
+        return acquireSharedBuffer(pool);
       }
 
       @Override
@@ -65,7 +65,7 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
     buffer.release();
   }
 
-  private ByteBuf lendBuffer(ByteBufAllocator pool) {
+  private ByteBuf acquireSharedBuffer(ByteBufAllocator pool) {
     // A decoder that has read part of a message keeps the buffer.
     if (buffer.refCnt() > 1) {
       buffer.release();

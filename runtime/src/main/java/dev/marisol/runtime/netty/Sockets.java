@@ -35,7 +35,7 @@ public final class Sockets {
   /** Bounds the share of an iteration that new connections take. */
   private static final int MAX_ACCEPTS_PER_POLL = 64;
 
-  /** Linux's timeout, in seconds, for a closed socket whose peer has not closed its side. */
+  /** Linux's timeout, in seconds, for a closed socket whose remote end has not closed its side. */
   private static final ChannelOption<Integer> TCP_LINGER2 =
       new IntegerUnixChannelOption("TCP_LINGER2", /* level= */ 6, /* optname= */ 8);
 

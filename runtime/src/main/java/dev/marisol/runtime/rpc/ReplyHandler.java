@@ -1,9 +1,25 @@
 package dev.marisol.runtime.rpc;
 
 import dev.marisol.runtime.Message;
+import java.util.function.Consumer;
 
 /** Receives the outcome of one call: exactly one of {@code onReply} and {@code onFailure}. */
 public interface ReplyHandler {
+  /** Returns a handler that ignores {@link #onEndpointSilent}. */
+  static ReplyHandler of(Consumer<Message> onReply, Consumer<CallFailure> onFailure) {
+    return new ReplyHandler() {
+      @Override
+      public void onReply(Message reply) {
+        onReply.accept(reply);
+      }
+
+      @Override
+      public void onFailure(CallFailure failure) {
+        onFailure.accept(failure);
+      }
+    };
+  }
+
   void onReply(Message reply);
 
   void onFailure(CallFailure failure);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a connection. Frames arrive in order, as the same objects that were sent. */
 final class SimulatedConnection implements Connection {
-  private final Scheduler scheduler;
+  private final EventScheduler scheduler;
   private final SimulatedTransport transport;
   private final SimulatedConnection remote;
   private @Nullable ConnectionHandler handler;
@@ -36,7 +36,8 @@ final class SimulatedConnection implements Connection {
   }
 
   /** Creates both ends. This one belongs to {@code transport}. */
-  SimulatedConnection(Scheduler scheduler, SimulatedTransport transport, SimulatedTransport other) {
+  SimulatedConnection(
+      EventScheduler scheduler, SimulatedTransport transport, SimulatedTransport other) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.remote = new SimulatedConnection(this, other);

@@ -23,7 +23,7 @@ public final class SimulatedDisk implements Storage {
   private static final long MIN_SYNC_NANOS = MICROSECONDS.toNanos(300);
   private static final long MAX_SYNC_NANOS = MICROSECONDS.toNanos(900);
 
-  private final Scheduler scheduler;
+  private final EventScheduler scheduler;
   private final SplittableRandom random;
   private final Map<String, Contents> syncedFiles = new TreeMap<>();
   private final Map<String, Contents> unsyncedBytes = new HashMap<>();
@@ -52,7 +52,7 @@ public final class SimulatedDisk implements Storage {
       int previousSize,
       int appendedSize) {}
 
-  SimulatedDisk(Scheduler scheduler, SplittableRandom random) {
+  SimulatedDisk(EventScheduler scheduler, SplittableRandom random) {
     this.scheduler = scheduler;
     this.random = random;
   }

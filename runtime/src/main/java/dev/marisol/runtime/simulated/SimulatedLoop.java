@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedLoop implements EventLoop {
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final Scheduler scheduler;
+  private final EventScheduler scheduler;
   private final long clockOffsetNanos;
   private final Consumer<RuntimeException> crashHandler;
   private final ArrayDeque<Event> backlog = new ArrayDeque<>();
@@ -45,7 +45,7 @@ final class SimulatedLoop implements EventLoop {
   }
 
   SimulatedLoop(
-      Scheduler scheduler, long clockOffsetNanos, Consumer<RuntimeException> crashHandler) {
+      EventScheduler scheduler, long clockOffsetNanos, Consumer<RuntimeException> crashHandler) {
     this.scheduler = scheduler;
     this.clockOffsetNanos = clockOffsetNanos;
     this.crashHandler = crashHandler;

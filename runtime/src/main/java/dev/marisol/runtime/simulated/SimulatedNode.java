@@ -23,7 +23,7 @@ public final class SimulatedNode {
   private static final long MAX_CLOCK_OFFSET_NANOS = DAYS.toNanos(1);
 
   private final SimulatedWorld world;
-  private final Scheduler scheduler;
+  private final EventScheduler scheduler;
   private final int index;
   private final SplittableRandom random;
   private final SimulatedDisk disk;
@@ -33,7 +33,8 @@ public final class SimulatedNode {
   private @Nullable SimulatedTransport replicationPort;
   private List<SimulatedTransport> ports = List.of();
 
-  SimulatedNode(SimulatedWorld world, Scheduler scheduler, int index, SplittableRandom random) {
+  SimulatedNode(
+      SimulatedWorld world, EventScheduler scheduler, int index, SplittableRandom random) {
     this.world = world;
     this.scheduler = scheduler;
     this.index = index;

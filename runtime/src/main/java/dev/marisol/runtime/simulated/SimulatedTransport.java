@@ -21,12 +21,12 @@ final class SimulatedTransport implements Transport {
   final NetworkFaults faults;
   final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
 
-  private final Scheduler scheduler;
+  private final EventScheduler scheduler;
   private final IntFunction<@Nullable SimulatedTransport> portsByNodeIndex;
   private @Nullable Function<Connection, ConnectionHandler> acceptor;
 
   SimulatedTransport(
-      Scheduler scheduler,
+      EventScheduler scheduler,
       SimulatedNode node,
       SimulatedLoop loop,
       IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class SimulatedWorld {
   private final long seed;
-  private final Scheduler scheduler = new Scheduler();
+  private final EventScheduler scheduler = new EventScheduler();
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final SimulatedLoop controlLoop =
       new SimulatedLoop(

@@ -18,7 +18,7 @@ public record CacheLayout(ChainSettings settings) {
   /** All near caches together hold at most this share of the cache tier's entries. */
   static final double NEAR_SHARE = 0.25;
 
-  /** Keys that are not cached must be counted too, or none could earn its admission. */
+  /** Keys that are not cached must be counted too, or none would ever be admitted. */
   private static final int COUNTED_KEYS_PER_ENTRY = 4;
 
   /**

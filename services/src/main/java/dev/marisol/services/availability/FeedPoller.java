@@ -5,7 +5,6 @@ import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.Responder;
@@ -165,14 +164,6 @@ public final class FeedPoller {
         poll,
         RequestContext.DEFAULT,
         settings.maxStalenessNanos(),
-        new ReplyHandler() {
-          @Override
-          public void onReply(Message reply) {
-            onReply.reply(reply);
-          }
-
-          @Override
-          public void onFailure(CallFailure failure) {}
-        });
+        ReplyHandler.of(onReply::reply, failure -> {}));
   }
 }

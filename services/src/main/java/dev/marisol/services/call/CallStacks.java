@@ -74,7 +74,7 @@ public final class CallStacks {
     this.endpoints = new EndpointFactory(environment, limit, metrics, failover);
     RetryBudget callBudget = createBudget(isGateway ? FUTILE_RETRY_RATIO : STORE_RETRY_RATIO);
     RetryExecutor.Builder executor =
-        RetryExecutor.newBuilder(callBudget, loop)
+        RetryExecutor.builder(callBudget, loop)
             .maxRetries(calls.retries())
             .backoff(calls.backoff())
             .random(environment.random());
@@ -145,7 +145,7 @@ public final class CallStacks {
 
   private CallFilter createCacheHedges(RetryBudget budget, FailoverTimes failover) {
     RetryExecutor executor =
-        RetryExecutor.newBuilder(budget, loop)
+        RetryExecutor.builder(budget, loop)
             .hedgeAfter(failover.getMinHedgeDelay(Tier.CACHE))
             .refundOnSuccess()
             .build();

@@ -272,23 +272,19 @@ public final class ShardClient extends HoldingDestination {
         new ReadLeader(),
         RequestContext.DEFAULT,
         PROBE_TIMEOUT_NANOS + replicas[replica].getRoundTripNanos(),
-        new ReplyHandler() {
-          @Override
-          public void onReply(Message reply) {
-            if (reply instanceof LeaderStatus status) {
-              applyStatus(replica, status, loop.nanoTime() - sentNanos);
-            } else {
-              forgetLeader(replica);
-            }
-          }
-
-          @Override
-          public void onFailure(CallFailure failure) {
-            if (replica == leaderReplica) {
-              searchLeader();
-            }
-          }
-        });
+        ReplyHandler.of(
+            reply -> {
+              if (reply instanceof LeaderStatus status) {
+                applyStatus(replica, status, loop.nanoTime() - sentNanos);
+              } else {
+                forgetLeader(replica);
+              }
+            },
+            failure -> {
+              if (replica == leaderReplica) {
+                searchLeader();
+              }
+            }));
   }
 
   private void applyStatus(int replica, LeaderStatus status, long roundTripNanos) {

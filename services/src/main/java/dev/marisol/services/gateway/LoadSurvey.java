@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
@@ -103,22 +102,16 @@ final class LoadSurvey {
         request,
         RequestContext.DEFAULT,
         TIMEOUT_NANOS,
-        new ReplyHandler() {
-          @Override
-          public void onReply(Message reply) {
-            if (reply instanceof LoadReport load) {
-              loads[nodeIndex] = load;
-            } else if (reply instanceof PopularityReport report && !report.groups().isEmpty()) {
-              popularityByNode.put(nodeIndex, report);
-            }
-            endCall();
-          }
-
-          @Override
-          public void onFailure(CallFailure failure) {
-            endCall();
-          }
-        });
+        ReplyHandler.of(
+            reply -> {
+              if (reply instanceof LoadReport load) {
+                loads[nodeIndex] = load;
+              } else if (reply instanceof PopularityReport report && !report.groups().isEmpty()) {
+                popularityByNode.put(nodeIndex, report);
+              }
+              endCall();
+            },
+            failure -> endCall()));
   }
 
   private void endCall() {

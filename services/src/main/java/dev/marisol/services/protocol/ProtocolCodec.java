@@ -231,17 +231,12 @@ public final class ProtocolCodec implements MessageCodec {
 
   private static void writeConflict(SoldOutConflict conflict, ByteBuf output) {
     output.writeByte(Arrays.binarySearch(BOOKING_STATUSES, conflict.result().status()));
-    output.writeShort(conflict.idHashes().size());
-    conflict.idHashes().forEach(output::writeInt);
+    writeList(conflict.idHashes(), output, output::writeInt);
   }
 
   private static SoldOutConflict readConflict(ByteBuf input) {
     BookingResult result = BookingResult.withoutBooking(BOOKING_STATUSES[input.readByte()]);
-    List<Integer> idHashes = new ArrayList<>();
-    for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
-      idHashes.add(input.readInt());
-    }
-    return new SoldOutConflict(result, idHashes);
+    return new SoldOutConflict(result, readList(input, input::readInt));
   }
 
   private static void writeAvailability(Availability availability, ByteBuf output) {

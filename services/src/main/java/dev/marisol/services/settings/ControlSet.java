@@ -21,7 +21,7 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
   public static final ControlSet ON =
       new ControlSet("on", EnumSet.complementOf(EnumSet.of(Control.STALE_WHILE_REVALIDATE)), null);
 
-  /** What a competent team builds from known parts; see docs/peers.md. */
+  /** The baseline of standard overload controls; see docs/peers.md. */
   public static final ControlSet INDUSTRY =
       new ControlSet(
           "industry",

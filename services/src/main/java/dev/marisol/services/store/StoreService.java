@@ -213,7 +213,7 @@ public final class StoreService implements Service {
     switch (request) {
       case NO_OPERATION -> responder.reply(new Measurement(0));
       case READ_SERVICE_TIME, BOOKING_SERVICE_TIME ->
-          stage.submit(request, context, new ServiceProbe(responder));
+          stage.submit(request, context, new ServiceTimeProbe(responder));
       case REPLICATION_LATENCY -> measureLatency(nanos -> responder.reply(new Measurement(nanos)));
     }
   }

@@ -140,7 +140,7 @@ class RetryFilterTest {
           }
         };
     RetryExecutor executor =
-        RetryExecutor.newBuilder(budget, loop).maxRetries(1).backoff(Backoff.NONE).build();
+        RetryExecutor.builder(budget, loop).maxRetries(1).backoff(Backoff.NONE).build();
     new FilteredDestination(
             new RetryFilter(
                 executor,

@@ -60,15 +60,7 @@ final class MonitoredGateway implements Caller, FailureDetector.Target, Endpoint
         new Ping(),
         RequestContext.DEFAULT,
         timeoutNanos,
-        new ReplyHandler() {
-          @Override
-          public void onReply(Message reply) {
-            onReply.run();
-          }
-
-          @Override
-          public void onFailure(CallFailure failure) {}
-        });
+        ReplyHandler.of(reply -> onReply.run(), failure -> {}));
   }
 
   @Override

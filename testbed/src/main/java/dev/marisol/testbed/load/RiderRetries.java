@@ -15,7 +15,7 @@ record RiderRetries(RetryExecutor executor, RetryBudget budget, RandomGenerator 
     RetryBudget budget =
         new RetryBudget(CallStacks.FUTILE_RETRY_RATIO, CallStacks.CREDIT_LIFETIME, scheduler);
     RetryExecutor.Builder executor =
-        RetryExecutor.newBuilder(budget, scheduler)
+        RetryExecutor.builder(budget, scheduler)
             .maxRetries(policy.retries())
             .backoff(policy.backoff())
             .random(random);

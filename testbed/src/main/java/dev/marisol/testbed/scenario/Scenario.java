@@ -171,7 +171,7 @@ public record Scenario(
     };
   }
 
-  /** Returns the settings of every node for a run with the control set named {@code controls}. */
+  /** Returns the settings of every node for a run with {@code controls}. */
   public ChainSettings toChainSettings(ControlSet controls) {
     return new ChainSettings(
         seed,

@@ -23,7 +23,10 @@ final class HealthGate {
   /** The condition under which the checker accepts a run. */
   private static final Bound BEFORE_FAULT = new Bound(10, 0.99);
 
-  /** Ends a hopeless run early. It is looser, since a short window is noisier. */
+  /**
+   * Ends a run early that would fail {@link #BEFORE_FAULT}. It is looser, since a short window is
+   * noisier.
+   */
   private static final Bound EVERY_SECOND = new Bound(3, 0.97);
 
   private record Bound(int seconds, double minGoodput) {}
@@ -77,7 +80,7 @@ final class HealthGate {
     }
   }
 
-  /** Does not blame the service for requests that the generators had no time to send. */
+  /** Distinguishes an unhealthy service from generators that fell behind their schedule. */
   private String describeFailure(double goodput, int seconds, long sentCount) {
     long startNanos = (countsBySecond.size() - 1 - seconds) * SECOND_NANOS;
     double scheduledCount =

@@ -78,7 +78,7 @@ final class ServiceProbe {
                 url.getScheme().equals("https")
                     ? "no connection or no trusted certificate"
                     : "no connection";
-            default -> "no valid response before the connection closed";
+            case CONNECTION_LOST -> "no valid response before the connection closed";
           });
     }
 

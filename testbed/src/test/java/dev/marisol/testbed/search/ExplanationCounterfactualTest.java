@@ -64,8 +64,8 @@ class ExplanationCounterfactualTest {
 
   @ParameterizedTest
   @CsvSource({"0.01, false", "0.15, true"})
-  void blamesLoadAfterRampOnlyIfFilledCacheCouldNotBearIt(double bookingShare, boolean expected)
-      throws Exception {
+  void reportsExcessLoadAfterRampOnlyIfItOverloadsAFilledCache(
+      double bookingShare, boolean expected) throws Exception {
     ScenarioDocument document =
         assign(
             ScenarioDocument.load("steady"),

@@ -25,9 +25,7 @@ class RoutingSnippetsTest {
   void retriesFailedCall() {
     RetryBudget budget = new RetryBudget(0.05);
     RetryExecutor retries =
-        RetryExecutor.newBuilder(budget, Scheduler.SYSTEM)
-            .hedgeAfter(Duration.ofMillis(50))
-            .build();
+        RetryExecutor.builder(budget, Scheduler.SYSTEM).hedgeAfter(Duration.ofMillis(50)).build();
     IntStream.range(0, 40).forEach(count -> budget.recordRequest());
 
     CompletableFuture<String> fare =

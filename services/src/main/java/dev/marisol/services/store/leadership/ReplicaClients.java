@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.protocol.Refusal;
@@ -74,16 +73,6 @@ public final class ReplicaClients {
             request,
             RequestContext.DEFAULT,
             CALL_TIMEOUT_NANOS,
-            new ReplyHandler() {
-              @Override
-              public void onReply(Message reply) {
-                onReply.accept(reply);
-              }
-
-              @Override
-              public void onFailure(CallFailure failure) {
-                onReply.accept(Refusal.UNAVAILABLE);
-              }
-            });
+            ReplyHandler.of(onReply, failure -> onReply.accept(Refusal.UNAVAILABLE)));
   }
 }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.OptionalInt;
 
 /**
- * Keeps leadership from circling when every replica has some fault. It prefers the follower that
- * has led least recently, and doubles the interval between this replica's transfers.
+ * Bounds the rate of leadership transfers when every replica has some fault. It prefers the
+ * follower that has led least recently, and doubles the interval between this replica's transfers.
  */
 public final class SuccessorSelector {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(500);

@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
-import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.settings.Topology;
@@ -62,17 +60,13 @@ final class Members {
             request,
             RequestContext.DEFAULT,
             CALL_TIMEOUT_NANOS,
-            new ReplyHandler() {
-              @Override
-              public void onReply(Message reply) {
-                if (replyType.isInstance(reply)) {
-                  onReply.accept(replyType.cast(reply));
-                }
-              }
-
-              @Override
-              public void onFailure(CallFailure failure) {}
-            });
+            ReplyHandler.of(
+                reply -> {
+                  if (replyType.isInstance(reply)) {
+                    onReply.accept(replyType.cast(reply));
+                  }
+                },
+                failure -> {}));
   }
 
   /** Sends a message that has no reply. */

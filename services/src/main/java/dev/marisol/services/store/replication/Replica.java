@@ -153,7 +153,7 @@ public final class Replica {
             : currentGate.findAbsentReplicas());
   }
 
-  private void handleMessage(Message message, RequestContext callContext, Responder responder) {
+  private void handleMessage(Message message, RequestContext unusedContext, Responder responder) {
     if (message instanceof Probe probe) {
       if (session != null) {
         session.answerProbe(probe, responder);

@@ -6,7 +6,7 @@ package dev.marisol.runtime.simulated;
  * <p>A task takes no virtual time, except in a blocking call. {@link #blockTask} advances the clock
  * for the rest of that task only, so other loops still run during the blocked interval.
  */
-final class Scheduler {
+final class EventScheduler {
   private static final long TICK_NANOS = 1_000;
 
   private final EventQueue events = new EventQueue();

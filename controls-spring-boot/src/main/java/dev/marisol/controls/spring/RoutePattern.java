@@ -9,9 +9,9 @@ import org.springframework.web.util.pattern.PathPattern;
 import org.springframework.web.util.pattern.PathPatternParser;
 
 /** A path pattern and an HTTP method, or null for any method. */
-record Route(@Nullable RequestMethod method, PathPattern pattern) {
+record RoutePattern(@Nullable RequestMethod method, PathPattern pattern) {
   /** Parses {@code text}, an element of the property {@code key}. */
-  static Route parseRoute(String key, String text) {
+  static RoutePattern parseRoute(String key, String text) {
     String[] words = text.strip().split("\\s+", 2);
     RequestMethod method = words.length == 2 ? RequestMethod.resolve(words[0]) : null;
     String path = words[words.length - 1];
@@ -26,7 +26,7 @@ record Route(@Nullable RequestMethod method, PathPattern pattern) {
       throw new IllegalArgumentException(message);
     }
     try {
-      return new Route(method, PathPatternParser.defaultInstance.parse(path));
+      return new RoutePattern(method, PathPatternParser.defaultInstance.parse(path));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(message, e);
     }

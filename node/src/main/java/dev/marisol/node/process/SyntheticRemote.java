@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RequestHandler;
@@ -30,8 +29,8 @@ import dev.marisol.services.settings.Tier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The upstream and downstream peers of the temporary node of {@link SelfWarmUp}. */
-final class SyntheticPeer implements RequestHandler {
+/** The callers and callees of the temporary node of {@link SelfWarmUp}. */
+final class SyntheticRemote implements RequestHandler {
   private static final int REQUEST_COUNT = 4000;
   private static final int CONCURRENCY = 16;
   private static final int KEY_COUNT = 256;
@@ -46,7 +45,7 @@ final class SyntheticPeer implements RequestHandler {
   private int sentCount;
   private int resultCount;
 
-  SyntheticPeer(EventLoop loop, Inventory inventory) {
+  SyntheticRemote(EventLoop loop, Inventory inventory) {
     this.loop = loop;
     keyCount = Math.min(KEY_COUNT, inventory.countKeys());
     sold = SeatMap.createEmpty(inventory.seats());
@@ -93,21 +92,15 @@ final class SyntheticPeer implements RequestHandler {
         createRequest(tier, key),
         RequestContext.DEFAULT,
         TIMEOUT_NANOS,
-        new ReplyHandler() {
-          @Override
-          public void onReply(Message reply) {
-            resultCount += reply instanceof Refusal ? 0 : 1;
-            if (reply instanceof Miss miss && caller instanceof RpcClient cache) {
-              cache.send(new Fill(key, miss.token(), sold, 0, TIMEOUT_NANOS));
-            }
-            sendRequest(caller, tier);
-          }
-
-          @Override
-          public void onFailure(CallFailure failure) {
-            sendRequest(caller, tier);
-          }
-        });
+        ReplyHandler.of(
+            reply -> {
+              resultCount += reply instanceof Refusal ? 0 : 1;
+              if (reply instanceof Miss miss && caller instanceof RpcClient cache) {
+                cache.send(new Fill(key, miss.token(), sold, 0, TIMEOUT_NANOS));
+              }
+              sendRequest(caller, tier);
+            },
+            failure -> sendRequest(caller, tier)));
   }
 
   private Message createRequest(Tier tier, int key) {

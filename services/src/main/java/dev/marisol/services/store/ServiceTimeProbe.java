@@ -6,7 +6,7 @@ import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.tier.ServiceStage;
 
 /** Work that only reports how long it held a worker. */
-record ServiceProbe(Responder responder) implements ServiceStage.Work {
+record ServiceTimeProbe(Responder responder) implements ServiceStage.Work {
   /** A follower's workers are no part of its shard's capacity. */
   @Override
   public boolean isMetered() {
