@@ -134,7 +134,17 @@ final class NodeProcess implements NodeCommand.Handler {
 
   private void publishSamples() {
     publishEvent(takeSample());
-    loop.schedule(tier == Tier.STORE ? STORE_SAMPLE_NANOS : SAMPLE_NANOS, this::publishSamples);
+    loop.schedule(getSampleIntervalNanos(), this::publishSamples);
+  }
+
+  /** In a tier of hundreds of nodes, sampling every 500 ms takes a tenth of the tier's CPU. */
+  private long getSampleIntervalNanos() {
+    if (tier == Tier.STORE) {
+      return STORE_SAMPLE_NANOS;
+    }
+    return tier == Tier.CACHE && topology.cacheNodes() >= JvmCommand.MIN_COMPACT_NODE_COUNT
+        ? 2 * SAMPLE_NANOS
+        : SAMPLE_NANOS;
   }
 
   private NodeEvent.MetricsRead takeSample() {

@@ -6,10 +6,13 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
 import java.util.ArrayDeque;
 
-/** A node's arrival rate and measured capacity over the last 1.5 s. */
+/**
+ * A node's arrival rate and measured capacity over the last 1.5 s or so. It samples when it or its
+ * metric is read, since a timer would wake each of a thousand processes.
+ */
 public final class LoadMeter {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(250);
-  private static final int WINDOW_SAMPLE_COUNT = 6;
+  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(1400);
 
   private record Totals(long timeNanos, long requestCount, long servedCount, long busyNanos) {}
 
@@ -22,7 +25,7 @@ public final class LoadMeter {
   public LoadMeter(EventLoop loop, Metrics metrics) {
     this.loop = loop;
     this.metrics = metrics;
-    metrics.bind(Metric.MEASURED_CAPACITY, () -> Math.round(capacity));
+    metrics.bind(Metric.MEASURED_CAPACITY, () -> Math.round(getReport().capacity()));
   }
 
   public void start() {
@@ -30,6 +33,9 @@ public final class LoadMeter {
   }
 
   public LoadReport getReport() {
+    if (loop.nanoTime() - samples.getLast().timeNanos() >= SAMPLE_NANOS) {
+      takeSample();
+    }
     return new LoadReport(arrivalRate, capacity);
   }
 
@@ -41,7 +47,12 @@ public final class LoadMeter {
             metrics.getValue(Metric.SERVED),
             metrics.getValue(Metric.BUSY_NANOS));
     if (!samples.isEmpty()) {
-      Totals oldest = samples.size() < WINDOW_SAMPLE_COUNT ? samples.element() : samples.remove();
+      Totals oldest = samples.remove();
+      while (!samples.isEmpty()
+          && newest.timeNanos() - samples.element().timeNanos() >= WINDOW_NANOS) {
+        oldest = samples.remove();
+      }
+      samples.addFirst(oldest);
       arrivalRate =
           1e9
               * (newest.requestCount() - oldest.requestCount())
@@ -54,6 +65,5 @@ public final class LoadMeter {
       }
     }
     samples.add(newest);
-    loop.schedule(SAMPLE_NANOS, this::takeSample);
   }
 }
