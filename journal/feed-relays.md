@@ -38,3 +38,16 @@ instead of 500 at 1,000 nodes.
 
 The partition was expected to need booking nodes that bring a cache's stale entry up to date from their own feed. With
 relays in both tiers the entry never becomes stale, so that code was not written.
+
+## Losing one of twelve machines
+
+With 1,000 processes on twelve hosts, pausing or cutting off one host's nodes lost nothing, but killing them lost 5,916
+requests. The feed was not the cause. Each booking node that took over keys opened 122 connections to their cache nodes,
+stalled, and had its own keys moved to the others, which then connected to all 973. Each loop was busy for most of 1.5 s.
+
+Connections outside a node's own range now open at 40 a second, and until then such a key is loaded from the store. The
+same kill lost 705, and that of another host 521.
+
+These runs also showed a store at 1.7% utilization. With `--generator-hosts`, a host without generators began its drain at the
+end of the trigger, which made its replicas 50 times faster. The 5,916 was measured with that help, and the later figures
+without it.
