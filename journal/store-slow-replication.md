@@ -26,6 +26,9 @@ With 300 ms added to every link, a leader that returned its work after 325 ms wi
 that keeps it costs 87. With `failover`, callers find a real successor themselves: a leader cut off from its followers
 lost 0 requests either way, and 1 against 2 with a rider timeout of 100 ms.
 
+Keeping it for 53 ticks broke the bound on refusals when the quorum was really gone: callers went on confirming that
+leader, and then held their calls anew. It is now 36 ticks (28 lost 10,598 requests at 400 ms of latency), and a leader with an overdue round confirms nothing.
+
 Leader leases would save a read its round trip. They were not built: they trust clocks, and forbid the election that
 now begins as soon as a connection closes.
 

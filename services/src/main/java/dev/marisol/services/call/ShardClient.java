@@ -210,7 +210,7 @@ public final class ShardClient extends HoldingDestination {
               forgetLeader(replica);
             } else if (reply == Refusal.UNAVAILABLE || reply == Refusal.OUTCOME_UNKNOWN) {
               searchLeader();
-            } else {
+            } else if (reply != Refusal.SHED) {
               recordConfirmation(loop.nanoTime() - sentNanos);
             }
             super.onReply(reply);
@@ -300,7 +300,11 @@ public final class ShardClient extends HoldingDestination {
     } else if (status.term() >= leaderTerm) {
       commitNanos = status.commitNanos();
       readNanos = status.readNanos();
-      recordConfirmation(roundTripNanos);
+      // A leader whose round is overdue may have lost its quorum, which must not renew the hold
+      // time.
+      if (readNanos < KEEP_ALIVE_NANOS) {
+        recordConfirmation(roundTripNanos);
+      }
       setLeader(replica, status.term());
     }
   }

@@ -29,9 +29,10 @@ record StoreControls(
 
   /**
    * Callers with {@code failover} find a successor themselves, and work that is returned while the
-   * links are only slow costs them two more round trips.
+   * links are only slow costs them two more round trips. With the quorum timeout this makes 90% of
+   * the rider's timeout, and at most 0.9 s.
    */
-  private static final int SUSPENSION_DELAY_TICKS = TICKS_PER_RIDER_TIMEOUT;
+  private static final int SUSPENSION_DELAY_TICKS = 23;
 
   static StoreControls of(ChainSettings settings) {
     boolean hasFailover = settings.controls().has(Control.FAILOVER);

@@ -88,6 +88,7 @@ class StoreIncidentsTest {
   @ValueSource(
       strings = {
         "type: slow_disk, target: store, latency: 1500ms",
+        "type: partition, target: store, from: store",
         "type: slow_disk, target: [store-0-1, store-0-2], latency: 700ms",
         "type: delay, target: store, latency: 400ms"
       })
