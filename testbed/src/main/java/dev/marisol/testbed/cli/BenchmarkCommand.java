@@ -44,7 +44,7 @@ final class BenchmarkCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SCENARIO",
       completionCandidates = ScenarioOptions.ShippedNames.class,
-      description = "Files or shipped names. Default: the nine reference scenarios.")
+      description = "Files or shipped names. Default: the reference scenarios.")
   private List<String> scenarios = ShippedScenarios.REFERENCE_NAMES;
 
   @Option(
@@ -52,8 +52,7 @@ final class BenchmarkCommand implements Callable<Integer> {
       paramLabel = "LIST",
       split = ",",
       hideParamSyntax = true,
-      description =
-          ControlLists.SYNTAX + " Default: off, on, on-without-deferred-expiry and every peer.")
+      description = ControlLists.SYNTAX + " Default: off,industry,on.")
   private List<ControlSet> controlSets = ControlSet.parseAll("off", "industry", "on");
 
   @Option(names = "--simulate", description = "Runs on a virtual clock, several at a time.")
