@@ -126,3 +126,126 @@ failed. Each fix has a test that fails without it.
 
 Reading the send window and the in-place cache entries found no fault. The audit's load does not saturate a booking node,
 so it does not exercise a full send window.
+
+## Third audit
+
+The first two audits passed while a seat could be sold twice. Their faults came one at a time from a list, and their
+client spoke only h2c. This one derives overlapping faults from the code, and tests the schedules themselves on builds
+with known bugs. Its client and checker are model-written in Go, share no code with the product, and are not in this
+repository.
+
+### What is checked
+
+| promise | rule on the recorded attempts |
+|---|---|
+| Durability | Every 200 or 201 agrees with the read-back. A lookup gets no 404 after any reply has revealed the booking |
+| No double sale | One booking a seat, and one 201 a booking |
+| A 503 is definite | A saved booking had an attempt that got a 2xx, a 504 or no reply, sent before anything revealed it |
+| A 409 or 422 is true | The seats had holders by then, and none is this booking |
+| Staleness | `age_ms` is at most 2,000. A reply shows each sale that any reply revealed more than `age_ms` before it was requested, and no seat that nobody booked |
+| Shed latency | A failure takes at most 50 ms, outside a fault's first second. It ignores the path, so it is weaker than the product's rule |
+| Amplification, recovery | At most 1.1 queries a request in each 10 s. Reads and bookings are each back at 90% within 60 s |
+| Rider API, store | Only documented statuses and codes, `Retry-After` on a 503, no stack trace in a log, and every replica catches up |
+
+The load is about 900 requests/s on 11 to 14 processes: half h2c, half keep-alive HTTP/1.1 that reconnects after a
+timeout, and 4% on a new connection. Trains have 48 seats and sell out continually. Bookings are repeated after their
+train has sold out, sent twice at once, reused with another body, given an id with another's hash code, or given a
+deadline of a few milliseconds.
+
+| schedules | aimed at |
+|---|---|
+| gate, five-replicas, repair | A pre-vote that outlives its process, whose log is then old, corrupt, empty or short. Two wiped disks of a bare majority |
+| elections\*, transfer\*, transfer-races, slow-disks | Each cause of a transfer, with a second fault during it. Power loss while followers share a sync |
+| deposed-leader | One gateway and booking node reach only the former leader |
+| hedges\*, hedges-overload | Replies are lost after the booking executed. One attempt waits in a link while its sibling is refused |
+| relays, relays-industry, relays-gateway, near-cache\*, no-feed\* | Each holder of a copy is paused, delayed or cut off for longer than the bound while sales go on |
+| overload\* | Twice the store's capacity, with a leader restart and a gateway pause |
+| switches, four random ones | About 60 overlapping faults in 35 s. The first also switches controls about once a second |
+| upgrade | Release 0.1.0 writes about 10,000 bookings and is killed. The new build reopens them three times |
+
+Shed latency is judged in those marked \*. In the others most attempts lie in some fault's first second.
+
+### The audit can fail
+
+Sixteen changes to a record, such as a 503 for a saved booking or every `age_ms` 100 ms lower, are all detected. So are
+these bugs in the running product:
+
+| bug | schedule | violations |
+|---|---|---|
+| A call reports only its last attempt's refusal | hedges-overload | 4 refused bookings exist |
+| A relay's age counts for at most 600 ms | relays | 1,568 stale reads |
+| A sold-out answer ignores the booking ids | hedges | 152 false 409s |
+| Reads need no ReadIndex round | deposed-leader | 1,020 stale reads, 192 false 404s |
+| An unrecovered replica may campaign | gate | Replicas exit with an exception |
+| Release 0.1.0, unchanged | gate | A replica exits on a booking that contradicts its ledger |
+
+Release 0.1.0 passed the first two versions of `gate`. Its bug needs the damaged replica to be the one that campaigns at
+once after a start, so the schedule now moves the leadership first. A schedule that has never failed proves little.
+
+### Results
+
+| code | runs | attempts | 201s | result |
+|---|---|---|---|---|
+| `fa89607` | 22 schedules, each alone on 8 cores | 1,057,963 | 111,667 | 21 pass. `overload` breaks shed latency |
+| `fa89607` | Four machines under `run --hosts`: 15,000 more requests/s, 40 random faults, and the nodes of three hosts frozen in turn | 138,898 | 12,724 | Safety and recovery pass. Shed latency and amplification were not judged |
+
+Over 50 runs on earlier commits also had no safety violation. A run recorded by 0.1.0 is checked to the same verdicts,
+losses and safety figures.
+
+| finding | state |
+|---|---|
+| After a 2 s pause of a gateway with 1,400 requests/s and an overloaded store, 27 to 101 requests sent in the next 0.2 s are refused late, by up to about 150 ms | Open |
+| A leader that resumes without a quorum names itself leader for 1 s more, so callers hold their calls again: 975 late refusals in a simulation | Fixed in `a0862ba`, which has none |
+| Retry credit outlives a fall in the rate. Store errors at the end of a fivefold surge of bookings give an amplification of 1.16 | Open. Credit now follows the rate within 0.6 s, which is too late for that case |
+| With no credit for a hedge, bookings at a silent booking node get their 504 after 670 ms | Open |
+| A leader that is cut off while a sync blocks it keeps taking queries, which time out | Open, for callers that reach no other replica |
+| In 3 of 7 runs, 2 to 6 refusals took 51 to 81 ms while a whole shard restarted | Not traced. Three JVMs were starting |
+
+### The product's checker
+
+A fault or action that harms nothing must not excuse a late failure. The base is `bookings-overload --simulate --scale 0.2
+--controls on-without-admission`, which has 2,758. Each hole is fixed and has a test.
+
+| added | before | cause |
+|---|---|---|
+| An action that sets the unused cache's TTL | Pass | Any action moved the start of the overload promises to the recovery |
+| Threefold slowdowns of idle gateways | Pass, 2,765 exempt | A slowdown multiplied the slowest answer of the whole chain, even at a node without a queue |
+| A 2 s delay on one booking node, with a 150 ms `queue_timeout` (1,981 without the delay) | Pass, none even exempt | It widened every refusal's bound, although the node got no requests |
+| Partitions of a booking node that was killed earlier | 429 exempt | Each fault had its own time for detection |
+
+A delay with `from` also counted in both directions. Hedges hide nothing: a failure is superseded only by an answer in
+time, and an abandoned attempt otherwise counts as a timeout. One gap remains. Riders do not see their booking node, so a
+fault on one that is in use excuses failures of up to 500 ms for all traffic, for 1 s.
+
+### Changed tests
+
+Every removed or changed line of the chain's tests was compared with release 0.1.0. These are looser:
+
+| test | how |
+|---|---|
+| `WorkerStageTest.keepsItsCapacityWhen...` | In the first 2.4 s of 4 s the latency bound is 500 ms, not 143 ms. Admission now lets a burst queue |
+| `ExemptionTest`, which replaced six tests | It exempts slowdowns under 50-fold, starts some detection times at the first attempt, and adds a delay's latency to its own. With a timeout over 1 s it covers older attempts. It is stricter on path and size |
+| `PlantedBugsTest` | The empty replica's vote is now shown with a delay instead of a partition, and with controls off. The feed bug needs relay polls dropped too |
+| `LoadGeneratorTest` | Two resend rows and the backoff test run without `failover`, which changes resends |
+| Pinned store seeds 69, 2452 and 3844 | They still pass, but no longer replay the traces that they were chosen for |
+
+`ControlSwitchesTest`, `VerdictTest` and the moved tests are as strict, and `StoreElectionTest` and `ProcessRunnerIT` are
+stricter. The test that resends earn no retry credit had been lost, and is now `RetryAccountTest`.
+
+### Fair comparison
+
+Simulated at full scale with `off`, `industry` and `on`, for 32 shipped scenarios.
+
+| rule | result |
+|---|---|
+| Equal arrivals | Equal request counts in all |
+| Store utilizations within two points | Held in 30. `wide-store` has 77.3%, 73.9% and 77.0%. `bronson-retries` had 96.6%, 88.0% and 92.6%; see below |
+| A steady start | With the fault at 10 s and 150 s, `on` loses 4,620 and 4,862 requests in `cold-cache`, and 14,779 and 14,531 in `store-slowdown-eviction` |
+| Near caches hold a quarter, and fallback caches start empty | At most 25.0% in all, and none without `near-cache` |
+| No control sees the configuration | Held, by reading. The send window depends on whether the booking tier has a capacity, and peer limiters are sized from it, both as before |
+| None is sized to an exemption | The 650 ms hold was, by its own comment. It is now two thirds of the timeout, which is 667 ms by default |
+| One query a key | Held, by reading. A sold-out train's booking ids come with a paid query |
+| No softened fault | A simulated `delay` now releases its messages when it ends, as a real one did. Figures of 0.1.0 with long delays are not comparable |
+
+The three retry-only scenarios promise no hits, but their expired entries were preloaded and served. So `on` lost nothing
+in the two `huang` ones. They now have one cache entry, and it loses 3,750 and 1,976 requests.
