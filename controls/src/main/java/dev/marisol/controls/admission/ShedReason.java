@@ -6,11 +6,11 @@ import java.util.Locale;
 public enum ShedReason {
   /** Its deadline had already expired. */
   DEADLINE_EXPIRED,
-  /** The predicted queue delay and service time exceed the time that it has left. */
+  /** The predicted service time exceeds the time that it has left. */
   DEADLINE_UNREACHABLE,
   /** The predicted queue delay exceeds the limit for its priority. */
   QUEUE_DELAY,
-  /** A {@link WorkerGate} already blocks as many threads as it may. */
+  /** A {@link WorkerGate} already has {@code maxWaitingCount} waiting requests. */
   QUEUE_FULL;
 
   /** Returns the name used in replies and metric tags, such as {@code queue_delay}. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether an entry will still be within {@code maxNanos} when it reaches the client. */
 record StalenessBound(long maxNanos) {
   /** The client adds its round trip, and the way back may take as long as the way here. */
-  boolean permits(CacheEntry<?> entry, RequestContext context) {
+  boolean isFreshEnough(CacheEntry<?> entry, RequestContext context) {
     long elapsedNanos = context.deadline().getElapsedNanos();
     long returnNanos = Math.min(elapsedNanos, maxNanos / 8);
     // The cap keeps a long queue from turning every hit into a load that cannot do better.
@@ -17,7 +17,7 @@ record StalenessBound(long maxNanos) {
   /** Returns the entry of {@code lookup}, expired or not, if its age permits serving it. */
   <V> @Nullable CacheEntry<V> findEntry(CacheLookup<V> lookup, RequestContext context) {
     CacheEntry<V> entry = lookup.entry();
-    return entry != null && permits(entry, context) ? entry : null;
+    return entry != null && isFreshEnough(entry, context) ? entry : null;
   }
 
   /** Returns the entry of {@code lookup}, if both its TTL and its age permit serving it. */

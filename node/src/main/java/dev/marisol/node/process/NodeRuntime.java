@@ -25,32 +25,32 @@ import org.jspecify.annotations.Nullable;
 
 /** The event loops, transports and storage of one node process. */
 final class NodeRuntime {
-  private final List<Endpoint> endpoints = new ArrayList<>();
-  private final Endpoint requests;
+  private final List<NetworkLoop> networkLoops = new ArrayList<>();
+  private final NetworkLoop requests;
   private final Environment environment;
   private @Nullable FileStorage storage;
 
-  private record Endpoint(NettyEventLoop loop, NetworkFaults faults, NettyTransport transport) {}
+  private record NetworkLoop(NettyEventLoop loop, NetworkFaults faults, NettyTransport transport) {}
 
   NodeRuntime(NodeLaunch launch) throws IOException {
     Tier tier = launch.settings().topology().getTier(launch.nodeIndex());
     requests =
-        createEndpoint(
+        createNetworkLoop(
             launch,
             NettyEventLoop.start("requests", PollSchedules.readEnvironment().getSchedule(tier)),
             new ProtocolCodec(),
             NodeAddress::rpcPort);
-    endpoints.add(requests);
+    networkLoops.add(requests);
     Environment.Replication replication = null;
     if (tier == Tier.STORE) {
       storage = FileStorage.open(Path.of(launch.dataDirectory()));
-      Endpoint raft =
-          createEndpoint(
+      NetworkLoop raft =
+          createNetworkLoop(
               launch,
               NettyEventLoop.start("replication", PollSchedule.IMMEDIATE),
               new ReplicationCodec(),
               NodeAddress::tierPort);
-      endpoints.add(raft);
+      networkLoops.add(raft);
       replication = new Environment.Replication(raft.loop(), raft.transport(), storage);
     }
     environment =
@@ -76,22 +76,22 @@ final class NodeRuntime {
     if (storage != null) {
       storage.setAddedLatency(conditions.diskLatencyNanos());
     }
-    for (Endpoint endpoint : endpoints) {
-      endpoint
+    for (NetworkLoop networkLoop : networkLoops) {
+      networkLoop
           .loop()
           .runAndWait(
               () ->
-                  endpoint
+                  networkLoop
                       .faults()
                       .setConditions(conditions.links(), conditions.expiresAfterNanos()));
     }
   }
 
   void waitUntilListening() {
-    endpoints.forEach(endpoint -> endpoint.transport().waitUntilListening());
+    networkLoops.forEach(networkLoop -> networkLoop.transport().waitUntilListening());
   }
 
-  private static Endpoint createEndpoint(
+  private static NetworkLoop createNetworkLoop(
       NodeLaunch launch, NettyEventLoop loop, MessageCodec codec, ToIntFunction<NodeAddress> port) {
     NodeAddress local = launch.addresses().get(launch.nodeIndex());
     List<NodeAddress> addresses = launch.addresses();
@@ -107,7 +107,7 @@ final class NodeRuntime {
                 ::get,
             launch.token());
     NetworkFaults faults = new NetworkFaults(loop);
-    return new Endpoint(loop, faults, new NettyTransport(loop, codec, faults, settings));
+    return new NetworkLoop(loop, faults, new NettyTransport(loop, codec, faults, settings));
   }
 
   /** Nodes that are all on loopback use Unix sockets, whose system calls cost less than TCP's. */

@@ -2,7 +2,10 @@ package dev.marisol.services.settings;
 
 import java.util.Locale;
 
-/** A rival library whose limiter can stand in for {@link Control#ADMISSION}. */
+/**
+ * A peer: another overload-control library, whose limiter can stand in for {@link
+ * Control#ADMISSION}.
+ */
 public enum PeerLimiter {
   NETFLIX,
   RESILIENCE4J,

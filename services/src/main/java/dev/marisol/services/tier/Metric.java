@@ -16,7 +16,7 @@ public enum Metric {
   MEASURED_CAPACITY(Kind.GAUGE, "Requests per second that this node measures it can serve."),
   RETRIES(Kind.COUNTER, "Calls that repeated an earlier one."),
   HEDGES(Kind.COUNTER, "Retries that were sent while an earlier attempt was still open."),
-  RETRIES_DENIED(Kind.COUNTER, "Retries that the retry policy refused."),
+  RETRIES_DENIED(Kind.COUNTER, "Retries that the retry budget refused."),
 
   RIDER_ANSWERS(Kind.COUNTER, "Rider requests that a gateway answered."),
   RIDER_ANSWER_NANOS(Kind.COUNTER, "Total time that a gateway took for its answers."),
@@ -27,7 +27,7 @@ public enum Metric {
   EJECTIONS(Kind.COUNTER, "Times that a node was avoided for doing far worse than its siblings."),
 
   CONNECTIONS_ACCEPTED(Kind.COUNTER, "Rider connections that a gateway accepted."),
-  READ_HITS(Kind.COUNTER, "Reads that a booking node answered from a cache."),
+  READ_HITS(Kind.COUNTER, "Reads that a booking node or gateway answered from a cache."),
   READ_MISSES(Kind.COUNTER, "Reads for which a booking node needed the store."),
   READS_COALESCED(Kind.COUNTER, "Reads that shared another read's lookup."),
   EXPIRIES_DEFERRED(Kind.COUNTER, "Reads answered from a fresh entry past its TTL."),

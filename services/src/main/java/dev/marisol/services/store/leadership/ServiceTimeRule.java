@@ -65,7 +65,7 @@ final class ServiceTimeRule implements TransferRule {
         windowSizes.stream()
             .anyMatch(
                 size ->
-                    times.exceeds(
+                    times.exceedsThreshold(
                         times.getBaselineNanos() * times.getSignificantRatio(size), size));
     comparisons.values().forEach(comparison -> comparison.onTick(isSlow));
   }
@@ -74,7 +74,7 @@ final class ServiceTimeRule implements TransferRule {
   public boolean prefersFollower(int follower) {
     Evidence evidence = requireNonNull(comparisons.get(follower)).evidence;
     return evidence != null
-        && times.exceeds(
+        && times.exceedsThreshold(
             evidence.thresholdNanos(),
             evidence.windowSize() / 2,
             clock.nanoTime() - evidence.timeNanos());
@@ -92,7 +92,8 @@ final class ServiceTimeRule implements TransferRule {
     }
 
     void onTick(boolean isLeaderSlow) {
-      if (evidence != null && !times.exceeds(evidence.thresholdNanos(), evidence.windowSize())) {
+      if (evidence != null
+          && !times.exceedsThreshold(evidence.thresholdNanos(), evidence.windowSize())) {
         evidence = null;
       }
       if (isLeaderSlow && !isProbing && clock.nanoTime() - nextProbeNanos >= 0) {
@@ -128,10 +129,10 @@ final class ServiceTimeRule implements TransferRule {
       long upperMedianNanos = probeNanos.get(windowSize / 2 + 1);
       times.lowerBaseline(upperMedianNanos);
       double thresholdNanos = upperMedianNanos * times.getSignificantRatio(windowSize);
-      if (evidence == null && times.exceeds(thresholdNanos, windowSize)) {
+      if (evidence == null && times.exceedsThreshold(thresholdNanos, windowSize)) {
         evidence = new Evidence(thresholdNanos, windowSize, clock.nanoTime());
       }
-      return times.exceeds(PROMISING_RATIO * probeNanos.get(windowSize / 2), windowSize);
+      return times.exceedsThreshold(PROMISING_RATIO * probeNanos.get(windowSize / 2), windowSize);
     }
   }
 }

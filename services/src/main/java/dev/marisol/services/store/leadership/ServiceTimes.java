@@ -65,8 +65,8 @@ final class ServiceTimes {
     return MIN_RATIO * StrictMath.exp(errorCount * Math.sqrt(2 * variance / windowSize));
   }
 
-  boolean exceeds(double thresholdNanos, int windowSize) {
-    return exceeds(thresholdNanos, windowSize, Long.MAX_VALUE);
+  boolean exceedsThreshold(double thresholdNanos, int windowSize) {
+    return exceedsThreshold(thresholdNanos, windowSize, Long.MAX_VALUE);
   }
 
   /**
@@ -74,7 +74,7 @@ final class ServiceTimes {
    * taken longer than {@code thresholdNanos}. It skips those that ended over {@code maxAgeNanos}
    * ago, and those that may yet end within the threshold.
    */
-  boolean exceeds(double thresholdNanos, int windowSize, long maxAgeNanos) {
+  boolean exceedsThreshold(double thresholdNanos, int windowSize, long maxAgeNanos) {
     long nowNanos = clock.nanoTime();
     int serviceCount = 0;
     int slowCount = 0;
