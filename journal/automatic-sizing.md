@@ -55,3 +55,10 @@ at most 19 ms, with peaks of 84 to 100%. The sizes were therefore kept, but the 
 Measured later, the default run's nodes held 3.7 GiB before the trigger and 18.6 GiB at the end, against an estimate of
 11.7 GiB for the whole run. Queued requests outlive the young generation, and the heaps of gateways and booking nodes
 grow to their 2 GiB limit. A 16 GiB machine would have been given full scale. The estimate now includes that growth.
+
+## After the 2 ms schedule
+
+With more frequent polls and a costlier booking tier, scale 0.7 on a slow 8-core machine was invalid with controls off: the
+host peaked at 97%, where version 0.1.0 reached 86%. The work per request is now estimated at 115 µs instead of 75. That
+gives scale 0.06 on 2 cores, 0.25 on 4 and 0.6 on 8; full scale needs 14.
+The total for unbounded pools is unchanged, since their loops never sleep; it was not measured again.

@@ -27,7 +27,9 @@ per 5,000 requests/s instead of 25,000, and short-lived connections during the w
 
 With the store overloaded as well, an independent client still saw 36 to 59 requests, sent 50 to 170 ms after the resume,
 refused after 60 to 136 ms. They wait behind the backlog, which also uses up the allowance that the store has for overdue
-requests. Streams that were reset during the pause are now dropped too.
+requests. Two changes followed, each tried once on a busy machine. With streams that were reset during the pause dropped,
+105 failures were late. With fresh requests also served ahead of the backlog, 71 were. So this is not solved: a new
+connection still waits in the accept queue behind the abandoned ones.
 
 Also, the kernel drops a SYN while the accept queue is full, and the client repeats it after 1 s. With 3,750
 uncooperative requests/s per gateway, 27 attempts sent just after the resume timed out, most likely for that reason.

@@ -24,6 +24,7 @@ public final class SaturationQueue {
   private static final long SATURATED_LAG_NANOS = MILLISECONDS.toNanos(8);
   private static final long TARGET_LAG_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_BURST_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_BACKLOG_DELAY_NANOS = MILLISECONDS.toNanos(400);
   private static final int BURST_DELAYS_PER_TIMEOUT = 10;
 
   /** Bounds the queue of requests without a deadline. */
@@ -42,7 +43,8 @@ public final class SaturationQueue {
   private final LongSupplier lagNanos;
   private final Executor nextIteration;
   private final long promptShedNanos;
-  private final Queue<Entry> entries = new ArrayDeque<>();
+  private final Queue<Entry> freshEntries = new ArrayDeque<>();
+  private final Queue<Entry> overdueEntries = new ArrayDeque<>();
   private int batchSize = MIN_BATCH_SIZE;
   private int arrivalCount;
   private boolean isBatchScheduled;
@@ -73,17 +75,23 @@ public final class SaturationQueue {
 
   /** Returns how long the oldest queued task has waited. */
   public long getQueueDelayNanos() {
-    return entries.isEmpty() ? 0 : clock.nanoTime() - entries.element().enqueuedNanos();
+    return getQueueDelayNanos(clock.nanoTime());
   }
 
-  /** Returns false if the request is to be refused. Otherwise {@code task} will run, in order. */
+  private long getQueueDelayNanos(long nowNanos) {
+    return Math.max(getDelayNanos(freshEntries, nowNanos), getDelayNanos(overdueEntries, nowNanos));
+  }
+
+  /** Returns false if the request is to be refused. Otherwise {@code task} will run. */
   public boolean tryEnqueue(Deadline deadline, Runnable task) {
     long nowNanos = clock.nanoTime();
     arrivalCount++;
-    if (entries.size() >= MAX_QUEUED_BATCHES * batchSize && !mayWait(deadline, nowNanos)) {
+    boolean isOverdue = deadline.getElapsedNanos() > promptShedNanos;
+    if (countEntries() >= MAX_QUEUED_BATCHES * batchSize
+        && !mayWait(deadline, isOverdue, nowNanos)) {
       return false;
     }
-    entries.add(new Entry(task, nowNanos));
+    (isOverdue ? overdueEntries : freshEntries).add(new Entry(task, nowNanos));
     if (!isBatchScheduled) {
       isBatchScheduled = true;
       nextIteration.execute(this::runBatch);
@@ -91,13 +99,22 @@ public final class SaturationQueue {
     return true;
   }
 
-  private boolean mayWait(Deadline deadline, long nowNanos) {
-    long delayNanos = nowNanos - entries.element().enqueuedNanos();
-    long elapsedNanos = deadline.getElapsedNanos();
-    if (elapsedNanos > promptShedNanos) {
-      return delayNanos < Math.min(MAX_DELAY_NANOS, deadline.getTimeoutNanos() - elapsedNanos);
+  private int countEntries() {
+    return freshEntries.size() + overdueEntries.size();
+  }
+
+  private static long getDelayNanos(Queue<Entry> entries, long nowNanos) {
+    return entries.isEmpty() ? 0 : nowNanos - entries.element().enqueuedNanos();
+  }
+
+  private boolean mayWait(Deadline deadline, boolean isOverdue, long nowNanos) {
+    if (isOverdue) {
+      return getQueueDelayNanos(nowNanos) < Math.min(MAX_DELAY_NANOS, deadline.getRemainingNanos());
     }
-    if (delayNanos > MAX_BURST_DELAY_NANOS || nowNanos - overloadedUntilNanos < 0) {
+    long delayNanos = getDelayNanos(freshEntries, nowNanos);
+    if (nowNanos - overloadedUntilNanos < 0
+        || delayNanos > MAX_BURST_DELAY_NANOS
+        || getDelayNanos(overdueEntries, nowNanos) > MAX_BACKLOG_DELAY_NANOS) {
       overloadedUntilNanos = nowNanos + OVERLOAD_LIFETIME_NANOS;
       return false;
     }
@@ -108,15 +125,20 @@ public final class SaturationQueue {
   private void runBatch() {
     if (lagNanos.getAsLong() > TARGET_LAG_NANOS) {
       batchSize = Math.max(MIN_BATCH_SIZE, batchSize - batchSize / 4);
-    } else if (entries.size() > batchSize) {
+    } else if (countEntries() > batchSize) {
       batchSize += batchSize / 8;
     }
     int taskCount = Math.max(batchSize, arrivalCount / MAX_ARRIVALS_PER_TASK);
     arrivalCount = 0;
-    for (; taskCount > 0 && !entries.isEmpty(); taskCount--) {
-      entries.remove().task().run();
+    // Behind the backlog of a stall, a fresh request would become too old for a later tier to
+    // refuse.
+    boolean isOverloaded = clock.nanoTime() - overloadedUntilNanos < 0;
+    Queue<Entry> first = isOverloaded ? overdueEntries : freshEntries;
+    Queue<Entry> second = isOverloaded ? freshEntries : overdueEntries;
+    for (; taskCount > 0 && countEntries() > 0; taskCount--) {
+      (first.isEmpty() ? second : first).remove().task().run();
     }
-    isBatchScheduled = !entries.isEmpty();
+    isBatchScheduled = countEntries() > 0;
     if (isBatchScheduled) {
       nextIteration.execute(this::runBatch);
     }

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.Deadline;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +53,18 @@ class SaturationQueueTest {
 
     assertThat(refusalCount).isZero();
     assertThat(getGoodput()).isGreaterThan(0.99 * load);
+  }
+
+  @Test
+  void servesFreshRequestsBeforeTheBacklogOfAStall() {
+    List<String> served = new ArrayList<>();
+    nowNanos = MILLISECONDS.toNanos(200);
+    queue.tryEnqueue(Deadline.of(() -> nowNanos, 0, TIMEOUT_NANOS), () -> served.add("old"));
+    queue.tryEnqueue(
+        Deadline.of(() -> nowNanos, nowNanos, TIMEOUT_NANOS), () -> served.add("fresh"));
+    nextIterationTasks.remove().run();
+
+    assertThat(served).containsExactly("fresh", "old");
   }
 
   private double getGoodput() {

@@ -12,7 +12,7 @@ import java.util.Locale;
 public record ResourceEstimate(double cores, long processMemoryBytes, long memoryBytes) {
   private static final long MEBIBYTE = 1 << 20;
   private static final double IDLE_CORES_PER_NODE = 0.005;
-  private static final double WORK_SECONDS_PER_REQUEST = 75e-6;
+  private static final double WORK_SECONDS_PER_REQUEST = 115e-6;
 
   /** What HTTP/1.1 adds in the generator and the gateway, with a connection for each attempt. */
   private static final double HTTP1_SECONDS_PER_REQUEST = 200e-6;
@@ -44,7 +44,7 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
   private static final long MAX_GARBAGE_BYTES_PER_NODE = 2048 * MEBIBYTE;
 
   /** What the 64 store attempts of each request add when no pool bounds them. */
-  private static final double STORM_SECONDS_PER_REQUEST = 330e-6;
+  private static final double STORM_SECONDS_PER_REQUEST = 290e-6;
 
   private static final long STORM_BYTES_PER_REQUEST_RATE = 550_000;
 
