@@ -102,6 +102,13 @@ public final class RetryExecutor {
     }
   }
 
+  /** Charges again for a hedge that won against an attempt which then succeeded too. */
+  void revokeRefund() {
+    if (refundsOnSuccess && budget.getCredit() >= 1) {
+      budget.tryAcquireRetry();
+    }
+  }
+
   synchronized long drawBackoffNanos(int retryIndex) {
     return backoff.drawDelayNanos(retryIndex, random);
   }

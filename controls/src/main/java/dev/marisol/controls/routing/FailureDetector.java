@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * it down. Any answered probe restores it: latency is not failure, and is left to {@link
  * OutlierDetector}.
  *
+ * <p>For 2 s after a late reply, a probe may be twice as late, up to a quarter of the hold time.
+ *
  * <p>The hold time is for a silence that has just begun. An endpoint that was not heard recently,
  * as after a restart of this process, gets none.
  */
@@ -28,6 +30,7 @@ public final class FailureDetector {
   private static final long KEEP_ALIVE_NANOS = KEEP_ALIVE_INTERVAL.toNanos();
   private static final long CHECK_NANOS = MILLISECONDS.toNanos(10);
   private static final long BUSY_PROBE_NANOS = MILLISECONDS.toNanos(2000);
+  private static final long PAUSE_MEMORY_NANOS = MILLISECONDS.toNanos(2000);
   private static final long DOWN_CHECK_NANOS = MILLISECONDS.toNanos(50);
   private static final long PROBE_GRACE_NANOS = MILLISECONDS.toNanos(18);
 
@@ -69,6 +72,8 @@ public final class FailureDetector {
   private long probedNanos;
   private long lastSampleNanos;
   private long checkDueNanos;
+  private long pauseAllowanceNanos;
+  private long pauseEndNanos;
   private long previousStallNanos;
   private long sentProbeCount;
   private long answeredProbeNumber;
@@ -264,13 +269,20 @@ public final class FailureDetector {
       return true;
     }
     long silenceNanos = nowNanos - silentSinceNanos;
-    if (health == Health.HEALTHY && silenceNanos <= PROBE_GRACE_NANOS + 2 * roundTripNanos) {
+    if (health == Health.HEALTHY
+        && silenceNanos
+            <= PROBE_GRACE_NANOS + Math.max(2 * roundTripNanos, getPauseAllowanceNanos(nowNanos))) {
       return false;
     }
     boolean isHoldOver =
         silenceNanos > holdNanos || nowNanos - heardNanos > holdNanos + KEEP_ALIVE_NANOS;
     health = isHoldOver || health == Health.DOWN ? Health.DOWN : Health.SUSPECT;
     return true;
+  }
+
+  /** A busy host pauses again and again, and hedging each time would make it busier. */
+  private long getPauseAllowanceNanos(long nowNanos) {
+    return nowNanos - pauseEndNanos < PAUSE_MEMORY_NANOS ? pauseAllowanceNanos : 0;
   }
 
   private void beginSilence(long nowNanos) {
@@ -298,6 +310,12 @@ public final class FailureDetector {
       roundTripNanos = Math.min(heardNanos - sentNanos, lastSampleNanos);
       lastSampleNanos = heardNanos - sentNanos;
       isProbeLost = probeNumber > answeredProbeNumber + 1;
+      if (!isProbeLost
+          && lastSampleNanos > CHECK_NANOS
+          && 2 * lastSampleNanos >= getPauseAllowanceNanos(heardNanos)) {
+        pauseAllowanceNanos = Math.min(2 * lastSampleNanos, holdNanos / 4);
+        pauseEndNanos = heardNanos;
+      }
       answeredProbeNumber = Math.max(answeredProbeNumber, probeNumber);
       hasReplied = true;
       isSilent = false;

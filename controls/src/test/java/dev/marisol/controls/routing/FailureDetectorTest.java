@@ -79,6 +79,17 @@ class FailureDetectorTest implements FailureDetector.Target {
   }
 
   @Test
+  void suspectsOnlyTheFirstOfRepeatedPauses() {
+    for (int count = 0; count < 10; count++) {
+      latencyMillis = count % 2 == 0 ? 1 : 60;
+      detector.keepAlive();
+      clock.advance(Duration.ofMillis(200));
+    }
+
+    assertThat(changes).containsExactly(Health.SUSPECT, Health.HEALTHY);
+  }
+
+  @Test
   void doesNotHoldForEndpointThatWasNeverHeard() {
     isDropping = true;
     detector.keepAlive();
