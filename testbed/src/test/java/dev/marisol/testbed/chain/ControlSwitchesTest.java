@@ -23,6 +23,7 @@ class ControlSwitchesTest {
       faults:
         - {at: 2s, type: slowdown, target: store, factor: 10, duration: 2s}
         - {at: 3s, type: pause, target: [cache-0, booking-0, store-0-leader], duration: 1s}
+        - {at: 6s, type: restart, target: cache-1, duration: 1s}
       """;
 
   @TempDir Path outputDirectory;
