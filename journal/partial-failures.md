@@ -11,7 +11,8 @@ left a gateway, health was an absolute ping latency, any reply counted as health
 Failure detection, selection and retries moved first. Lost requests over the eight reference scenarios, simulated at
 full scale with seeds 1 to 3, changed by at most 0.11%: `cold-cache` 91,411 to 91,504, `bookings-overload` 12,507 to
 12,505, and 0 in the other six. That commit let retry credit expire after 0.4 s instead of 2 s. No reference scenario
-showed it; the test for sparse traffic did.
+showed it; the test for sparse traffic did. CPU per request in `steady`, in eight alternating pairs of runs on shared
+8-core hosts, was 88.1 µs before (57 to 104) and 88.6 µs after (70 to 101).
 
 ## What each change gains
 
@@ -57,3 +58,6 @@ changed in neither loss nor late failures.
   minority now refuses at once.
 - **More credit for deferred resends.** Doubling the store's budget, or quadrupling the gateway's refund, did not
   reduce the loss of the searched incidents that lose more than without controls. Their resends meet real overload.
+- **A fixed grace for pings on a saturated host.** With all 43 nodes at full scale on 8 cores, 82% busy, a partition of
+  20 ms was followed by 5 s of latency with up to 25% more attempts, and the run was invalid. The grace now follows recent
+  late replies, and a hedge whose original also succeeds is not refunded. Their gain on such a host was not measured.

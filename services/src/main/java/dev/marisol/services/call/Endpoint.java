@@ -58,7 +58,7 @@ public class Endpoint implements Caller, RpcClient.Listener {
   }
 
   /** Returns the round trip of a ping, or 0 if none is measured. */
-  long getRoundTripNanos() {
+  public long getRoundTripNanos() {
     return 0;
   }
 

@@ -19,6 +19,12 @@ public record FailoverTimes(long riderTimeoutNanos) {
   /** A read that takes much longer is stale on arrival, however long its rider waits. */
   private static final long MAX_LATENCY_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * If every link is slower than this, their latency explains an overdue call, and a hedge only
+   * adds load.
+   */
+  public static final long SLOW_LINK_NANOS = MILLISECONDS.toNanos(100);
+
   /** Shorter delays are ordinary on a busy host. */
   private static final long MIN_DELAY_NANOS = MILLISECONDS.toNanos(30);
 

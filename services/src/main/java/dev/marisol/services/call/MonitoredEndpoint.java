@@ -53,7 +53,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   }
 
   @Override
-  long getRoundTripNanos() {
+  public long getRoundTripNanos() {
     return detector.getRoundTripNanos();
   }
 

@@ -15,6 +15,7 @@ import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.EndpointFactory;
+import dev.marisol.services.call.FailoverTimes;
 import dev.marisol.services.call.ForwardingHandler;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
@@ -101,6 +102,17 @@ final class BookingTierClient implements Destination {
       health = node.getHealth() == Health.DOWN ? health : Health.SUSPECT;
     }
     return health;
+  }
+
+  @Override
+  public boolean isSlow() {
+    for (BookingNode node : nodes) {
+      if (node.getHealth() == Health.HEALTHY
+          && node.endpoint().getRoundTripNanos() <= FailoverTimes.SLOW_LINK_NANOS) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

@@ -64,6 +64,17 @@ final class GatewayRouter {
     return index == EndpointSelector.NO_ENDPOINT ? defaultIndex : index;
   }
 
+  /** Returns whether any gateway is known to answer within {@code maxRoundTripNanos}. */
+  boolean hasResponsiveGateway(long maxRoundTripNanos) {
+    for (Caller gateway : gateways) {
+      if (gateway instanceof MonitoredGateway monitored
+          && monitored.isResponsive(maxRoundTripNanos)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void recordFailure(int index) {
     if (selector != null) {
       selector.recordFailure(index);

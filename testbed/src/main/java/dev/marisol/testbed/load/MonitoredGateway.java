@@ -85,6 +85,11 @@ final class MonitoredGateway implements Caller, FailureDetector.Target, Endpoint
     warnOpenCalls();
   }
 
+  /** Returns whether a hedge sent here would be answered within {@code maxRoundTripNanos}. */
+  boolean isResponsive(long maxRoundTripNanos) {
+    return detector.isResponsive() && detector.getRoundTripNanos() <= maxRoundTripNanos;
+  }
+
   private void warnOpenCalls() {
     calls.stream().filter(call -> call.isOpen).toList().forEach(ReplyHandler::onEndpointSilent);
   }

@@ -13,6 +13,7 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.services.call.FailoverTimes;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.testbed.scenario.Scenario;
@@ -83,6 +84,7 @@ final class RiderClient {
     private int nextGateway;
     private int attemptCount;
     private int openCount;
+    private boolean mayBeLost;
     private boolean finished;
     private boolean counted;
 
@@ -108,12 +110,16 @@ final class RiderClient {
     @Override
     public boolean canRetry(long backoffNanos) {
       return hasResendLeft()
-          && (policy.failover() == null || attemptCount == 1 || getRemainingNanos() <= 0);
+          && (policy.failover() == null
+              || (getRemainingNanos() > 0 ? attemptCount == 1 : arrival.booking()));
     }
 
     @Override
     public boolean canHedge() {
-      return hasResendLeft() && getRemainingNanos() > 0;
+      return hasResendLeft()
+          && getRemainingNanos() > 0
+          && router.hasResponsiveGateway(
+              mayBeLost ? Long.MAX_VALUE : FailoverTimes.SLOW_LINK_NANOS);
     }
 
     @Override
@@ -208,6 +214,7 @@ final class RiderClient {
 
       @Override
       public void onEndpointSilent() {
+        mayBeLost = true;
         attempt.requestHedge();
       }
 
