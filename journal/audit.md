@@ -188,6 +188,7 @@ once after a start, so the schedule now moves the leadership first. A schedule t
 |---|---|---|---|---|
 | `fa89607` | 22 schedules, each alone on 8 cores | 1,057,963 | 111,667 | 21 pass. `overload` breaks shed latency |
 | `fa89607` | Four machines under `run --hosts`: 15,000 more requests/s, 40 random faults, and the nodes of three hosts frozen in turn | 138,898 | 12,724 | Safety and recovery pass. Shed latency and amplification were not judged |
+| `a0862ba` | 7 schedules | 346,973 | 34,202 | 6 pass. `overload` fails as before |
 
 Over 50 runs on earlier commits also had no safety violation. A run recorded by 0.1.0 is checked to the same verdicts,
 losses and safety figures.
@@ -234,12 +235,12 @@ stricter. The test that resends earn no retry credit had been lost, and is now `
 
 ### Fair comparison
 
-Simulated at full scale with `off`, `industry` and `on`, for 32 shipped scenarios.
+Simulated at full scale with `off`, `industry` and `on`, for 31 shipped scenarios.
 
 | rule | result |
 |---|---|
 | Equal arrivals | Equal request counts in all |
-| Store utilizations within two points | Held in 30. `wide-store` has 77.3%, 73.9% and 77.0%. `bronson-retries` had 96.6%, 88.0% and 92.6%; see below |
+| Store utilizations within two points | Held in 29. `wide-store` has 77.3%, 73.9% and 77.0%. `bronson-retries` had 96.6%, 88.0% and 92.6%; see below |
 | A steady start | With the fault at 10 s and 150 s, `on` loses 4,620 and 4,862 requests in `cold-cache`, and 14,779 and 14,531 in `store-slowdown-eviction` |
 | Near caches hold a quarter, and fallback caches start empty | At most 25.0% in all, and none without `near-cache` |
 | No control sees the configuration | Held, by reading. The send window depends on whether the booking tier has a capacity, and peer limiters are sized from it, both as before |
