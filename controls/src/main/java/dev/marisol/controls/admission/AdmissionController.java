@@ -146,7 +146,9 @@ public final class AdmissionController implements AdmissionStatistics {
     double intervalNanos = snapshot.estimateIntervalNanos();
     double delayNanos = (snapshot.waitingCount() + 1) * intervalNanos;
     if (snapshot.waitingCount() == 0) {
-      return SERVICE_MARGIN * delayNanos + getServiceAllowanceNanos(snapshot) > remainingNanos
+      // The next worker is free within a few intervals, and within one service.
+      double longestWaitNanos = SERVICE_MARGIN * delayNanos * Math.min(2, snapshot.runningCount());
+      return longestWaitNanos + getServiceAllowanceNanos(snapshot) > remainingNanos
           ? ShedReason.QUEUE_DELAY
           : null;
     }

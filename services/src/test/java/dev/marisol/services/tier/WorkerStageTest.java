@@ -243,6 +243,22 @@ class WorkerStageTest {
     assertThat(refusedCounts).containsEntry(Priority.NORMAL, 45);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 350, 450, 500, 600})
+  void answersEverythingAdmittedByAServiceThatStaysVerySlow(int serviceMillis) {
+    offerLoad(
+        createStage(5000.0 / serviceMillis, serviceMillis, createAdmission()),
+        90,
+        65 * SECOND,
+        Priority.CRITICAL);
+    world.runFor(5 * SECOND);
+    maxLatencyNanos = 0;
+    maxRefusalNanos = 0;
+    world.runFor(60 * SECOND);
+    assertThat(maxLatencyNanos).isLessThan(SECOND);
+    assertThat(maxRefusalNanos).isZero();
+  }
+
   @Test
   void admitsNoReadThatItsWaitWouldMakeStale() {
     timeoutNanos = 30 * SECOND;
