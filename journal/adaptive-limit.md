@@ -30,6 +30,7 @@ Simulated with the tests' `SimulatedService`: 10 s at 70% load from a cold gate,
 | Then measure one baseline batch, not two | Retrograde 0.56%. Latency shift 0.964 |
 | Do not halve if requests that started at low concurrency were as slow | Latency shift back to 0.985 |
 | Do not skip the first round of a saturation | Retrograde 0.37%, heavy-tailed pool of 60 0.24%, slow pool 0.965 to 0.984 |
+| Accept an undecided decrease whose estimated gain is large; step down by up to 1.44 under noise, and lengthen the step only after a clear result | Prompted by real runs of the mixed routes, which stayed at a limit of 20 and answered 771 to 843 a second, against 1,180 for a fixed 16. Now about 1,300. Simulated, 1.47 to 1.67. With steps of up to 2 the limit overshot to 6, and one heavy-tailed run shed 4% afterwards |
 
 Mixed routes exceed 1 because the cheap route is served in full and the expensive one is shed.
 
@@ -39,6 +40,6 @@ Rejected: batches of 100 ms instead of 40 ms (a pool of 200 sheds 5.4% instead o
 ## What still fails
 
 - 30 routes on two 80 ms connections reach about 0.4 in the first 20 s. Each route sees one completion a second, too few
-  for its controller to predict a wait. One route on the same pool reaches 0.98.
+  for its controller to predict a wait. One route on the same pool reaches 1.0.
 - The retrograde service must collapse once before the limit learns its peak. That costs about 20 requests.
 - In observe-only mode no trial has an effect, so the limit cannot find the capacity.

@@ -131,11 +131,14 @@ final class LimitEstimator {
 
     isIncreasing = limit == bounds.min() || (isIncreasing && limit < bounds.max());
     // Noise hides a short step.
-    double increase = Math.min(MAX_STEP, Math.max(step, 1 + Math.sqrt(dispersion) / 2));
+    double widenedStep = Math.min(MAX_STEP, Math.max(step, 1 + Math.sqrt(dispersion) / 2));
     long nextLimit =
         isIncreasing
-            ? Math.max(limit + 1L, Math.round(limit * increase))
-            : Math.min(limit - 1L, Math.round(limit / step));
+            ? Math.max(limit + 1L, Math.round(limit * widenedStep))
+            : Math.min(
+                limit - 1L,
+                Math.round(
+                    limit / Math.max(step, isPastPeak ? Math.min(widenedStep, FIRST_STEP) : 1)));
     limit = (int) Math.max(bounds.min(), Math.min(bounds.max(), nextLimit));
     trial = ThroughputSample.EMPTY;
     batchCount = 0;
@@ -156,13 +159,13 @@ final class LimitEstimator {
             ? elasticity + margin < MIN_INCREASE_ELASTICITY
             : elasticity - margin / 2 > MAX_DECREASE_ELASTICITY;
     boolean isOver = batchCount >= MAX_TRIAL_BATCHES || isSlow();
-    // Without a significant result, move only in the direction in which an error is cheap.
+    // Without a significant result, move only if an error is cheap or the estimated gain is large.
     boolean isProbablyBetter =
         isIncreasing
             ? elasticity > UNDECIDED_ELASTICITY
-            : isSlow() && elasticity < UNDECIDED_ELASTICITY;
+            : elasticity < (isSlow() ? UNDECIDED_ELASTICITY : RETROGRADE_ELASTICITY);
     if (isBetter || (isOver && isProbablyBetter)) {
-      acceptTrial(elasticity);
+      acceptTrial(elasticity, isIncreasing || Math.abs(elasticity) > 2 * margin);
     } else if (!isIncreasing
         && step == MAX_STEP
         && !hasAcceptedTrial
@@ -184,13 +187,13 @@ final class LimitEstimator {
     return threshold - Math.max(0, margin - DECREASE_TOLERANCE);
   }
 
-  private void acceptTrial(double elasticity) {
+  private void acceptTrial(double elasticity, boolean isSignificant) {
     baselineLimit = limit;
     baseline = trial;
     hasAcceptedTrial = true;
     requiredBaselineBatches = MIN_BASELINE_BATCHES;
     boolean isNearPeak = isIncreasing && elasticity < UNCONTENDED_ELASTICITY;
-    step = isNearPeak ? MIN_STEP : Math.min(MAX_STEP, step * step);
+    step = isNearPeak || !isSignificant ? MIN_STEP : Math.min(MAX_STEP, step * step);
     startTrial();
   }
 
