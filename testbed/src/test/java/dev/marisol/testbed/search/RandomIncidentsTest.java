@@ -19,7 +19,7 @@ class RandomIncidentsTest {
   private static final int INCIDENT_COUNT = 30;
 
   /** The controls still refuse late in some overlapping faults, so this bounds how often. */
-  private static final int MAX_LATE_INCIDENT_COUNT = 3;
+  private static final int MAX_LATE_INCIDENT_COUNT = 1;
 
   @Test
   void controlsKeepTheirPromisesAndDoNoWorseThanNone(@TempDir Path directory) throws Exception {
