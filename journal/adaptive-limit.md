@@ -43,3 +43,6 @@ Rejected: batches of 100 ms instead of 40 ms (a pool of 200 sheds 5.4% instead o
   for its controller to predict a wait. One route on the same pool reaches 1.0.
 - The retrograde service must collapse once before the limit learns its peak. That costs about 20 requests.
 - In observe-only mode no trial has an effect, so the limit cannot find the capacity.
+- The real CPU-bound service answered 324/s against Vegas's 368/s. The machine was noisy, and an earlier pair of runs gave 402
+  against 364. Untested causes: 20 runnable threads on two cores, which the limit keeps as harmless, and a shed that costs
+  more than Vegas's empty 429.
