@@ -47,3 +47,33 @@ The session saves 39% of a gateway's CPU, so it stays. Its price was conformance
 147 cases. Fifteen concerned stream states, trailers, required pseudo-headers and `Content-Length`. The last expects no
 HTTP/1.1 error after an invalid preface, so a first line that names no HTTP version now gets none. All 147 pass, and
 `Http2ServerSessionTest` covers each kind.
+
+## Toward 900,000 requests/s
+
+`marisol run store-slowdown --controls on --scale F --set topology.gateways=N`, shortened to 28 s, on a quiet 32-vCPU
+machine, one run each. Costs are µs of event loop time per request.
+
+| requests/s | gateways, generators | gateway | booking | caches and store | generator | result |
+|--:|---|--:|--:|--:|--:|---|
+| 450,000 | 8, 9 | 6.3 | 4.9 | 5.7 | 8.0 | All promises pass, none lost, 12 cores |
+| 630,000 | 10, 13 | 7.1 | 5.2 | 4.3 | 10.3 | All promises pass, none lost, 18 cores |
+| 765,000 | 10, 16, and 10 booking nodes | 7.1 | 5.1 | 4.1 | 10.9 | Recovered, 2,493 lost, 22 cores. 290 refusals were late, the slowest 72 ms |
+| 900,000 | 12, 12 | 7.7 | 6.0 | 3.5 | 10.4 | Invalid: a generator fell 1.2 s behind |
+| 900,000 | 12, 18, and 12 booking nodes | 8.1 | 5.4 | 3.5 | 12.3 | Invalid: 3.3 s behind |
+
+A third try at 900,000/s, with an 8 ms poll period, was stopped without a result after 145 s.
+
+**Rooflines.** The floors are estimates from unit costs, not measurements. At 900,000/s the budget is 35 µs per request.
+
+- A gateway must move about 500 bytes per request, under 0.3 µs, and make a read and a write on each of about 30
+  connections per batch. At about 4 µs a call and 300 requests per 4 ms batch, that is 0.8 µs. The floor is thus about
+  1.1 µs, or 900,000/s per core. It takes 4.6 µs alone at 160,000/s and 7 to 8 on the full machine. HPACK decoding is the
+  largest single item, at a fifth when saturated.
+- A generator has the same kind of floor with 12 connections, about 0.8 µs. Each also draws the arrivals of all
+  generators, to find its own. That takes 0.3 µs per arrival, so 27% of each generator's core at 900,000/s, and the cost
+  per request grows with their number. Independent streams per generator would free about 4.5 cores. They were not
+  built, since they change the arrivals of every seed.
+
+The availability body and the path are now written and parsed directly; Jackson and the regular expression had been 21% of
+a gateway's samples. Response header blocks are reused while the HPACK table is unchanged; encoding them had been 8%.
+Neither was timed alone.
