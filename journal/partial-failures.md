@@ -61,3 +61,25 @@ changed in neither loss nor late failures.
 - **A fixed grace for pings on a saturated host.** With all 43 nodes at full scale on 8 cores, 82% busy, a partition of
   20 ms was followed by 5 s of latency with up to 25% more attempts, and the run was invalid. The grace now follows recent
   late replies, and a hedge whose original also succeeds is not refunded. Their gain on such a host was not measured.
+- **`uniform-latency` on such a host is not solved.** It lost 12,079 to 310,958 in three runs, against 372 without
+  `failover` and 1.4 million without controls (one run each). Hedges now stop when every link is slow, which cut riders'
+  resends from 2,125 to 352 in simulation. Four more runs lost 0 on a host that needed 80 µs a request, and 118,953 to
+  328,179 on hosts that needed 108 to 114 µs. The generator fell behind in every bad run; it was not profiled. Spread over
+  four hosts, the incident loses 25.
+
+## Result
+
+`marisol search --vary all` on 1,000 seeds that were not used for tuning, before this work and after it. Admission, the
+cache and the store changed in between too, and the search began to vary the store's distribution and costs.
+
+| | before | after |
+|---|---|---|
+| Incidents that break a promise | 88 | 17 |
+| Incidents that lose more than 1.1 times `off` plus 50 | 81 | 7 |
+| Lost requests | 6,009,833 | 2,397,917 |
+| Lost bookings | 135,241 | 75,866 |
+| Late failures | 810,501 | 2,481 |
+| Exempt late failures | 616,580 | 239,087 |
+
+With one of four 8-core hosts away at 45,000 requests/s, a 10 s partition lost 0 requests, a 10 s pause 100 and a power
+loss 0. None lost a booking. One run each.
