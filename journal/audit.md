@@ -250,3 +250,9 @@ Simulated at full scale with `off`, `industry` and `on`, for 31 shipped scenario
 
 The three retry-only scenarios promise no hits, but their expired entries were preloaded and served. So `on` lost nothing
 in the two `huang` ones. They now have one cache entry, and it loses 3,750 and 1,976 requests.
+
+### Repeat after the last fix
+
+All 22 schedules ran again with a new seed on an idle 32-core machine, in 268 s. No safety promise was broken, all 16
+planted errors were detected, and the run recorded by 0.1.0 opened. `overload` still fails: 45 requests sent just after a
+paused gateway resumed, with the store overloaded too, were refused late.

@@ -1,0 +1,20 @@
+# 0.2.0 against 0.1.0
+
+65aa3aa against 4b5ad64 on real processes, with controls on, 32 reserved cores, alternating, three runs each. The host was
+contended during the first run of 0.1.0.
+
+| | 0.1.0 | 0.2.0 | target |
+|---|---|---|---|
+| `cold-cache`, lost | 101,084; 97,003; 98,613 | 5,002; 4,957; 4,993 | 20,000 |
+| Its median latency, ms | 8.6; 6.8; 6.9 | 2.9; 2.8; 3.0 | 3 |
+| Its CPU per request, µs | 91; 57; 56 | 65; 61; 67 | 45: missed |
+| `machine-loss`, lost | 107,242; 106,691; 106,489 | 0; 0; 0 | 2,500 |
+| Its lost bookings | 1,099; 1,095; 1,087 | 0; 0; 0 | 10 |
+| Its CPU per request, µs | 68; 69; 61 | 75; 75; 74 | |
+
+CPU per request rose by 10 to 14%. The poll period was halved for the latency, which adds wake-ups, and callers now keep
+hedge timers. The shares of those two were not separated.
+
+`uniform-latency` lost nothing with controls off in the simulation of 0.1.0, and now collapses. The likely cause is that
+the end of a simulated `delay` now releases the held messages at once, as it always did on real links. Simulated losses of
+long delays therefore cannot be compared across the two versions.
