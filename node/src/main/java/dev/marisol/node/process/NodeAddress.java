@@ -1,5 +1,7 @@
 package dev.marisol.node.process;
 
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
 /**
@@ -13,5 +15,14 @@ import java.net.InetSocketAddress;
 public record NodeAddress(String host, int rpcPort, int tierPort, int metricsPort) {
   public InetSocketAddress resolveTierAddress() {
     return new InetSocketAddress(host, tierPort);
+  }
+
+  /** Returns a loopback address with three ports from {@code ports}. */
+  public static NodeAddress acquireOnLoopback(PortLease ports) throws IOException {
+    return new NodeAddress(
+        InetAddress.getLoopbackAddress().getHostAddress(),
+        ports.acquirePort(),
+        ports.acquirePort(),
+        ports.acquirePort());
   }
 }

@@ -9,8 +9,6 @@ import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,11 +35,16 @@ class NodeMainIT {
   private static final String BOOKING_PATH = "/v1/trains/1/days/2/bookings/first";
 
   private final HttpClient client = HttpClient.newHttpClient();
-  private final List<NodeAddress> addresses = findFreeAddresses();
+  @AutoClose private final PortLease ports = new PortLease();
+  private final List<NodeAddress> addresses = new ArrayList<>();
   private final List<Process> processes = new ArrayList<>();
   @TempDir Path directory;
 
-  NodeMainIT() throws IOException {}
+  NodeMainIT() throws IOException {
+    while (addresses.size() <= STORE) {
+      addresses.add(NodeAddress.acquireOnLoopback(ports));
+    }
+  }
 
   @AfterEach
   void killProcesses() throws InterruptedException {
@@ -149,24 +153,5 @@ class NodeMainIT {
             .method(method, BodyPublishers.ofString("{\"rider\":7,\"seat\":5}"))
             .build(),
         BodyHandlers.ofString());
-  }
-
-  private static List<NodeAddress> findFreeAddresses() throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    List<NodeAddress> addresses = new ArrayList<>();
-    for (int nodeIndex = 0; nodeIndex <= STORE; nodeIndex++) {
-      addresses.add(
-          new NodeAddress("127.0.0.1", holdPort(sockets), holdPort(sockets), holdPort(sockets)));
-    }
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
-    return addresses;
-  }
-
-  private static int holdPort(List<ServerSocket> sockets) throws IOException {
-    ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-    sockets.add(socket);
-    return socket.getLocalPort();
   }
 }

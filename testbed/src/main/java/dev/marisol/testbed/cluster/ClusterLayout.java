@@ -1,6 +1,7 @@
 package dev.marisol.testbed.cluster;
 
 import dev.marisol.node.process.NodeAddress;
+import dev.marisol.node.process.PortLease;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.hosts.HostList;
 import java.io.IOException;
@@ -30,8 +31,7 @@ public record ClusterLayout(
     String host = InetAddress.getLoopbackAddress().getHostAddress();
     List<NodeAddress> addresses = new ArrayList<>();
     while (addresses.size() < topology.countNodes()) {
-      addresses.add(
-          new NodeAddress(host, ports.acquirePort(), ports.acquirePort(), ports.acquirePort()));
+      addresses.add(NodeAddress.acquireOnLoopback(ports));
     }
     return new ClusterLayout(addresses, host, UUID.randomUUID().toString(), 0, 1, 1);
   }

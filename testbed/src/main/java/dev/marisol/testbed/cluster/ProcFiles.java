@@ -17,23 +17,7 @@ final class ProcFiles {
   /** Cumulative CPU time of some cores. Time stolen by a hypervisor counts as busy. */
   record CpuTimes(long busyNanos, long totalNanos) {}
 
-  /** The ports from {@code first} to {@code last}, inclusive. */
-  record PortRange(int first, int last) {}
-
   private ProcFiles() {}
-
-  /**
-   * Returns the ports that outgoing connections use: IANA's range, on a system other than Linux.
-   */
-  static PortRange readEphemeralPorts() throws IOException {
-    Path file = ROOT.resolve("sys/net/ipv4/ip_local_port_range");
-    if (!Files.exists(file)) {
-      return new PortRange(49152, 65535);
-    }
-    // A sysctl file has to be read in one call, which Files.readString does not do.
-    String[] bounds = Files.readAllLines(file).get(0).split("\\s+", -1);
-    return new PortRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[1]));
-  }
 
   static boolean isAvailable() {
     return Files.exists(ROOT.resolve("stat"));

@@ -2,6 +2,7 @@ package dev.marisol.testbed.cluster;
 
 import dev.marisol.checker.events.EventLogWriter;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.node.process.PortLease;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;

@@ -8,6 +8,7 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.node.process.PortLease;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.run.ProgressListener;
@@ -62,19 +63,19 @@ class ProcessRunnerIT {
 
   @Test
   void recoversWithControlsOnAcrossThreeHosts() throws Exception {
+    Scenario scenario = createScenario("h2c");
     List<String> names = Collections.nCopies(3, LOOPBACK);
     List<Path> shares = new ArrayList<>();
     ExecutorService executor = Executors.newCachedThreadPool();
     try (PortLease ports = new PortLease()) {
-      int basePort = ports.acquirePort();
+      int basePort = ports.acquirePorts(names.size() + 3 * scenario.topology().countNodes());
       List<Callable<Path>> hosts = new ArrayList<>();
       for (int index = 0; index < names.size(); index++) {
         HostList list = new HostList(names, index, 2, basePort, LOOPBACK, "0123456789abcdef");
         Path share = Files.createDirectory(directory.resolve("host-" + index));
         hosts.add(
             () -> {
-              new ProcessRunner(list)
-                  .run(createScenario("h2c"), ControlSet.ON, share, ProgressListener.SILENT);
+              new ProcessRunner(list).run(scenario, ControlSet.ON, share, ProgressListener.SILENT);
               return share;
             });
       }

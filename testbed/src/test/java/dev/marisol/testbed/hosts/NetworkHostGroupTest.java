@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.node.process.PortLease;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
-import dev.marisol.testbed.cluster.PortLease;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ class NetworkHostGroupTest {
   @BeforeEach
   void acquirePorts() throws IOException {
     ports = new PortLease();
-    basePort = ports.acquirePort();
+    basePort = ports.acquirePorts(3);
   }
 
   @AfterEach

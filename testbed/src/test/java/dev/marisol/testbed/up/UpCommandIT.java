@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -96,11 +97,13 @@ class UpCommandIT {
         .singleElement()
         .satisfies(node -> assertThat(reply).contains(node.name()));
     assertThat(waitForReply("GET", "")).contains("\"rider\":42");
-    assertThat(runCommand(0, "status")).contains("leader", "advertised capacity");
+    // The status shows each node's latest sample, which may predate the election.
+    waitUntil("status shows a leader", () -> countNodesInState("leader") == 1);
+    assertThat(runCommand(0, "status")).contains("advertised capacity");
   }
 
   private void assertRepairsShardWithKilledReplica() throws Exception {
-    waitUntil("every replica has caught up", () -> !runCommand(0, "status").contains("recovering"));
+    waitUntil("every replica has caught up", () -> countNodesInState("leader|follower") == 3);
     runCommand(0, "fault", "kill", "store-0-2");
     runCommand(0, "fault", "restart", "store-0-1", "--duration=1ms", "--wait");
     String advice = "store-0-1 has no leader and waits for store-0-2.";
@@ -108,7 +111,8 @@ class UpCommandIT {
     assertThat(runCommand(0, "status"))
         .containsPattern("store-0-1 +[0-9]+ +recovering")
         .contains("active faults: kill store-0-2", "fault DIR restart store-0-2");
-    assertThat(getDirectory().resolve("logs/store-0-1.log")).content().contains(advice);
+    Path log = getDirectory().resolve("logs/store-0-1.log");
+    waitUntil("the log names the killed replica", () -> Files.readString(log).contains(advice));
 
     runCommand(0, "fault", "restart", "store-0-2", "--duration=1ms", "--disk=empty", "--wait");
 
@@ -131,6 +135,13 @@ class UpCommandIT {
       assertThat(children).map(ProcessHandle::pid).contains(pausedPid);
       waitUntil("no child runs", () -> children.stream().noneMatch(UpCommandIT::isRunning));
     }
+  }
+
+  private long countNodesInState(String statePattern) {
+    return Pattern.compile(" [0-9]+ +(" + statePattern + ") ")
+        .matcher(runCommand(0, "status"))
+        .results()
+        .count();
   }
 
   private void assertRefusesUp(String scale, String expectedMessage) throws Exception {

@@ -1,4 +1,4 @@
-package dev.marisol.testbed.cluster;
+package dev.marisol.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +23,7 @@ class PortLeaseTest {
       }
     }
 
-    ProcFiles.PortRange ephemeral = ProcFiles.readEphemeralPorts();
+    PortRange ephemeral = PortRange.readEphemeralPorts();
     assertThat(ephemeral.last()).isGreaterThan(ephemeral.first());
     assertThat(ports).doesNotHaveDuplicates();
   }
@@ -31,7 +31,7 @@ class PortLeaseTest {
   @ParameterizedTest
   @CsvSource({"16384, 32767", "32768, 60999", "10000, 65535"})
   void avoidsTheEphemeralRange(int first, int last) throws IOException {
-    try (PortLease lease = new PortLease(new ProcFiles.PortRange(first, last))) {
+    try (PortLease lease = new PortLease(new PortRange(first, last))) {
       int port = lease.acquirePort();
 
       assertThat(port < first || port > last).as("port %d", port).isTrue();
@@ -44,6 +44,17 @@ class PortLeaseTest {
         ServerSocket other =
             new ServerSocket(lease.acquirePort() + 1, 1, InetAddress.getLoopbackAddress())) {
       assertThat(lease.acquirePort()).isGreaterThan(other.getLocalPort());
+    }
+  }
+
+  @Test
+  void consecutivePortsIncludeNoneOnWhichAnotherProgramListens() throws IOException {
+    try (PortLease lease = new PortLease();
+        ServerSocket other =
+            new ServerSocket(lease.acquirePort() + 3, 1, InetAddress.getLoopbackAddress())) {
+      int firstPort = lease.acquirePorts(40);
+      assertThat(firstPort).isGreaterThan(other.getLocalPort());
+      assertThat(lease.acquirePorts(40)).isGreaterThanOrEqualTo(firstPort + 40);
     }
   }
 }

@@ -1,4 +1,4 @@
-package dev.marisol.testbed.cluster;
+package dev.marisol.node.process;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,10 +30,10 @@ public final class PortLease implements Closeable {
   private int blockEnd;
 
   public PortLease() throws IOException {
-    this(ProcFiles.readEphemeralPorts());
+    this(PortRange.readEphemeralPorts());
   }
 
-  PortLease(ProcFiles.PortRange ephemeral) {
+  PortLease(PortRange ephemeral) {
     blockStarts =
         IntStream.iterate(
                 FIRST_UNPRIVILEGED_PORT, port -> port < PORT_COUNT, port -> port + BLOCK_SIZE)
@@ -48,14 +48,24 @@ public final class PortLease implements Closeable {
 
   /** Returns a port that nothing listens on, and that no other lease returns until this closes. */
   public int acquirePort() throws IOException {
+    return acquirePorts(1);
+  }
+
+  /** Acquires {@code portCount} consecutive ports, at most 63, and returns the first. */
+  public int acquirePorts(int portCount) throws IOException {
+    if (portCount < 1 || portCount >= BLOCK_SIZE) {
+      throw new IllegalArgumentException(
+          "portCount must be from 1 to " + (BLOCK_SIZE - 1) + ", got " + portCount);
+    }
     while (true) {
       try {
-        if (nextPort == blockEnd) {
+        if (nextPort + portCount > blockEnd) {
           claimNextBlock();
         }
-        try (ServerSocket probe = bindPort(nextPort++)) {
-          return probe.getLocalPort();
+        for (int index = 0; index < portCount; index++) {
+          bindPort(nextPort++).close();
         }
+        return nextPort - portCount;
       } catch (BindException inUse) {
         // The next port or block is tried.
       }
