@@ -4,14 +4,10 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
-import java.util.Collections;
+import dev.marisol.services.settings.PeerLimiter;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.BiFunction;
 
-/** Creates the peer presets by name. Their parameters are listed in docs/peers.md. */
+/** Creates the peer presets. Their parameters are listed in docs/peers.md. */
 public final class PeerPresets {
   /** The best queue for a preset alone, where a slow fill is duplicated: journal/peer-tuning.md. */
   private static final double ALONE_QUEUE_MILLIS = 40;
@@ -22,24 +18,11 @@ public final class PeerPresets {
   /** The best queue with coalescing but no pacing, where it must survive a slowdown by itself. */
   private static final double INDUSTRY_QUEUE_MILLIS = 60;
 
-  private static final SortedMap<String, BiFunction<PresetParameters, Double, PeerLibrary>>
-      LIBRARIES =
-          new TreeMap<>(
-              Map.of(
-                  "netflix", NetflixLibrary::new,
-                  "resilience4j", Resilience4jLibrary::new,
-                  "sentinel", SentinelLibrary::new));
-
   private PeerPresets() {}
 
-  /** Returns the preset names in alphabetical order. */
-  public static Set<String> getNames() {
-    return Collections.unmodifiableSet(LIBRARIES.keySet());
-  }
-
-  /** Returns the preset {@code name} for the node at {@code nodeIndex}. */
+  /** Returns the preset of {@code peer} for the node at {@code nodeIndex}. */
   public static PeerPreset create(
-      String name, ChainSettings settings, int nodeIndex, EventLoop loop) {
+      PeerLimiter peer, ChainSettings settings, int nodeIndex, EventLoop loop) {
     double queueMillis =
         settings.controls().has(Control.STALE_WHILE_REVALIDATE)
             ? INDUSTRY_QUEUE_MILLIS
@@ -48,7 +31,7 @@ public final class PeerPresets {
                 : ALONE_QUEUE_MILLIS;
     double queueScale = Math.min(1, settings.riderTimeoutNanos() / 1e9);
     return new PlacedPreset(
-        configureLibrary(name, settings.controlParameters(), queueMillis, queueScale),
+        configureLibrary(peer, settings.controlParameters(), queueMillis, queueScale),
         settings,
         nodeIndex,
         loop);
@@ -60,7 +43,9 @@ public final class PeerPresets {
    * @throws IllegalArgumentException naming an unknown key or a bad value
    */
   public static void validateParameters(Map<String, String> parameters) {
-    LIBRARIES.keySet().forEach(name -> configureLibrary(name, parameters, ALONE_QUEUE_MILLIS, 1));
+    for (PeerLimiter peer : PeerLimiter.values()) {
+      configureLibrary(peer, parameters, ALONE_QUEUE_MILLIS, 1);
+    }
   }
 
   /**
@@ -71,19 +56,19 @@ public final class PeerPresets {
    */
   public static void validateSimulation(ControlSet controls, Map<String, String> parameters) {
     if (controls.peer() != null) {
-      configureLibrary(controls.peer().getName(), parameters, ALONE_QUEUE_MILLIS, 1)
-          .validateSimulation();
+      configureLibrary(controls.peer(), parameters, ALONE_QUEUE_MILLIS, 1).validateSimulation();
     }
   }
 
   private static PeerLibrary configureLibrary(
-      String name, Map<String, String> values, double defaultQueueMillis, double queueScale) {
-    BiFunction<PresetParameters, Double, PeerLibrary> constructor = LIBRARIES.get(name);
-    if (constructor == null) {
-      throw new IllegalArgumentException("preset must be one of " + getNames() + ", got " + name);
-    }
-    PresetParameters parameters = new PresetParameters(name, values, queueScale);
-    PeerLibrary library = constructor.apply(parameters, defaultQueueMillis);
+      PeerLimiter peer, Map<String, String> values, double defaultQueueMillis, double queueScale) {
+    PresetParameters parameters = new PresetParameters(peer.getName(), values, queueScale);
+    PeerLibrary library =
+        switch (peer) {
+          case NETFLIX -> new NetflixLibrary(parameters, defaultQueueMillis);
+          case RESILIENCE4J -> new Resilience4jLibrary(parameters, defaultQueueMillis);
+          case SENTINEL -> new SentinelLibrary(parameters, defaultQueueMillis);
+        };
     parameters.rejectUnknownKeys();
     return library;
   }

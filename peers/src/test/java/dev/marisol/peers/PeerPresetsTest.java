@@ -218,6 +218,10 @@ class PeerPresetsTest {
             new ChainSettings.Cache(SECOND, SECOND, true, 10, Eviction.LRU, SECOND),
             ControlSet.parse(name),
             parameters);
-    return PeerPresets.create(name, settings, TOPOLOGY.getStoreIndex(0, 0), world.getLoop());
+    return PeerPresets.create(
+        Objects.requireNonNull(settings.controls().peer()),
+        settings,
+        TOPOLOGY.getStoreIndex(0, 0),
+        world.getLoop());
   }
 }

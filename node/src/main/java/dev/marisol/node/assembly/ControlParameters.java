@@ -3,7 +3,9 @@ package dev.marisol.node.assembly;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.availability.CacheLayout;
+import dev.marisol.services.settings.PeerLimiter;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Reads a scenario's {@code control_parameters}. */
 public final class ControlParameters {
@@ -26,7 +28,8 @@ public final class ControlParameters {
     for (String key : parameters.keySet()) {
       if (!key.equals(SLOWDOWN_TOLERANCE)
           && !key.equals(CacheLayout.GATEWAY_SHARE)
-          && PeerPresets.getNames().stream().noneMatch(peer -> key.startsWith(peer + "."))) {
+          && Stream.of(PeerLimiter.values())
+              .noneMatch(peer -> key.startsWith(peer.getName() + "."))) {
         throw new IllegalArgumentException(
             "unknown parameter '"
                 + key

@@ -63,7 +63,7 @@ public final class NodeAssembly {
     this.peer =
         controls.peer() == null
             ? null
-            : PeerPresets.create(controls.peer().getName(), settings, nodeIndex, loop);
+            : PeerPresets.create(controls.peer(), settings, nodeIndex, loop);
     this.limit = createQueueDelayLimit(settings);
     this.deadlines =
         controls.has(Control.DEADLINES) ? DeadlinePolicy.END_TO_END : DeadlinePolicy.PER_ATTEMPT;

@@ -6,4 +6,13 @@ package dev.marisol.services.settings;
 public record CostModel(
     ServiceTimeDistribution distribution, double bookingCost, double refusalCost, double pollCost) {
   public static final CostModel DEFAULT = new CostModel(ServiceTimeDistribution.UNIFORM, 1, 0, 0);
+
+  public double getCost(Operation operation) {
+    return switch (operation) {
+      case READ -> 1;
+      case BOOKING -> bookingCost;
+      case REFUSAL -> refusalCost;
+      case POLL -> pollCost;
+    };
+  }
 }

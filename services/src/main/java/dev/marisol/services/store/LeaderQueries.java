@@ -16,6 +16,7 @@ import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
+import dev.marisol.services.settings.Operation;
 import dev.marisol.services.store.leadership.LeaderAssessment;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.Leader;
@@ -96,7 +97,7 @@ final class LeaderQueries {
 
   void pollChanges(PollChanges poll, RequestContext context, Responder responder) {
     assessment.recordAcceptedRequest();
-    stage.submitPoll(context, new Query(poll, context, responder));
+    stage.submitOverhead(Operation.POLL, context, new Query(poll, context, responder));
   }
 
   void transferLeadership(int successor) {

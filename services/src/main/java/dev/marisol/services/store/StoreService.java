@@ -25,6 +25,7 @@ import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Inventory;
+import dev.marisol.services.settings.Operation;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.ReplicaIdentity;
@@ -212,8 +213,10 @@ public final class StoreService implements Service {
   private void measureReplica(MeasureReplica request, RequestContext context, Responder responder) {
     switch (request) {
       case NO_OPERATION -> responder.reply(new Measurement(0));
-      case READ_SERVICE_TIME, BOOKING_SERVICE_TIME ->
-          stage.submit(request, context, new ServiceTimeProbe(responder));
+      case READ_SERVICE_TIME ->
+          stage.submitOverhead(Operation.READ, context, new ServiceTimeProbe(responder));
+      case BOOKING_SERVICE_TIME ->
+          stage.submitOverhead(Operation.BOOKING, context, new ServiceTimeProbe(responder));
       case REPLICATION_LATENCY -> measureLatency(nanos -> responder.reply(new Measurement(nanos)));
     }
   }

@@ -2,6 +2,7 @@ package dev.marisol.services.tier;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.Responder;
 import org.jspecify.annotations.Nullable;
 
 /** Admits what two policies both admit, and reports the outcome to both. */
@@ -21,7 +22,22 @@ public record ChainedAdmission(AdmissionPolicy first, AdmissionPolicy second)
     return new TicketPair(firstTicket, secondTicket);
   }
 
+  @Override
+  public boolean isDisplaceable(RequestContext context) {
+    return first.isDisplaceable(context) || second.isDisplaceable(context);
+  }
+
+  @Override
+  public Responder trackDownstream(Responder responder) {
+    return first.trackDownstream(second.trackDownstream(responder));
+  }
+
   private record TicketPair(Ticket first, Ticket second) implements Ticket {
+    @Override
+    public boolean isProbe() {
+      return first.isProbe() || second.isProbe();
+    }
+
     @Override
     public void onStart() {
       first.onStart();

@@ -79,11 +79,15 @@ public final class MeasuredAdmission implements AdmissionPolicy {
 
   @Override
   public boolean isDisplaceable(RequestContext context) {
-    return controller.isDisplaceable(context.priority(), context.deadline());
+    return controller.getMode() == Mode.ENFORCE
+        && controller.isDisplaceable(context.priority(), context.deadline());
   }
 
   @Override
   public Responder trackDownstream(Responder responder) {
+    if (controller.getMode() == Mode.OFF) {
+      return responder;
+    }
     long servedNanos = clock.nanoTime();
     return reply -> {
       controller.recordDownstreamCall(clock.nanoTime() - servedNanos, reply instanceof Refusal);

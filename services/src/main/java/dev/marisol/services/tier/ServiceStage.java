@@ -4,6 +4,7 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.settings.Operation;
 
 /** A node's admission, FIFO queue and service-time workers. Confined to its event loop. */
 public interface ServiceStage {
@@ -36,8 +37,8 @@ public interface ServiceStage {
     work.onRefused(Refusal.SHED);
   }
 
-  /** Serves a change feed poll ahead of the queue, without admission. */
-  default void submitPoll(RequestContext context, Work work) {
+  /** Serves work with the cost of {@code operation} ahead of the queue, without admission. */
+  default void submitOverhead(Operation operation, RequestContext context, Work work) {
     work.onServed();
   }
 

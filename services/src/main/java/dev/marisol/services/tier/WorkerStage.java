@@ -6,9 +6,9 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
-import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.CostModel;
+import dev.marisol.services.settings.Operation;
 import dev.marisol.services.tier.AdmissionPolicy.Ticket;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -79,7 +79,7 @@ public final class WorkerStage implements NodeStage {
   private final CostModel costs;
   private final ArrayDeque<Job> queue = new ArrayDeque<>();
 
-  /** Polls and refusals that have a cost. They go before {@link #queue}. */
+  /** Polls, measurements and refusals that have a cost. They go before {@link #queue}. */
   private final ArrayDeque<Job> overheadQueue = new ArrayDeque<>();
 
   private final PriorityQueue<RunningJob> runningJobs =
@@ -125,11 +125,6 @@ public final class WorkerStage implements NodeStage {
   @Override
   public void submit(Message request, RequestContext context, Work work) {
     finishDueJobs();
-    if (request instanceof MeasureReplica) {
-      enqueueOverhead(
-          work, context, request == MeasureReplica.BOOKING_SERVICE_TIME ? costs.bookingCost() : 1);
-      return;
-    }
     metrics.increment(Metric.REQUESTS);
     if (deadlines.isExpired(context, loop.nanoTime())) {
       refuseWork(work, context, Metric.EXPIRED);
@@ -140,7 +135,7 @@ public final class WorkerStage implements NodeStage {
       ticket = admission.tryAdmit(request, context);
     }
     if (ticket != null) {
-      double cost = request instanceof BookSeat ? costs.bookingCost() : 1;
+      double cost = costs.getCost(request instanceof BookSeat ? Operation.BOOKING : Operation.READ);
       enqueueJob(
           new Job(
               ticket.isProbe() ? new ProbeWork(work) : work,
@@ -162,12 +157,13 @@ public final class WorkerStage implements NodeStage {
   }
 
   @Override
-  public void submitPoll(RequestContext context, Work work) {
-    if (costs.pollCost() == 0) {
+  public void submitOverhead(Operation operation, RequestContext context, Work work) {
+    double cost = costs.getCost(operation);
+    if (cost == 0) {
       work.onServed();
     } else {
       finishDueJobs();
-      enqueueOverhead(work, context, costs.pollCost());
+      enqueueOverhead(work, context, cost);
     }
   }
 
@@ -187,8 +183,9 @@ public final class WorkerStage implements NodeStage {
 
   private void refuseWork(Work work, RequestContext context, Metric counter) {
     metrics.increment(counter);
-    if (costs.refusalCost() > 0) {
-      enqueueOverhead(UnansweredWork.REFUSAL, context, costs.refusalCost());
+    double cost = costs.getCost(Operation.REFUSAL);
+    if (cost > 0) {
+      enqueueOverhead(UnansweredWork.REFUSAL, context, cost);
     }
     work.onRefused(Refusal.SHED);
   }

@@ -5,6 +5,7 @@ import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.settings.Operation;
 import dev.marisol.services.tier.ServiceStage;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,6 +24,19 @@ final class DelayStage implements ServiceStage {
 
   @Override
   public void submit(Message request, RequestContext context, Work work) {
+    enqueueWork(work);
+  }
+
+  @Override
+  public void submitOverhead(Operation operation, RequestContext context, Work work) {
+    if (operation == Operation.POLL) {
+      work.onServed();
+    } else {
+      enqueueWork(work);
+    }
+  }
+
+  private void enqueueWork(Work work) {
     Runnable serve =
         () -> {
           queuedWork.remove(work);

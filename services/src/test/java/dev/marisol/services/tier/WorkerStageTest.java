@@ -19,6 +19,7 @@ import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.CostModel;
+import dev.marisol.services.settings.Operation;
 import dev.marisol.services.settings.ServiceTimeDistribution;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -128,9 +129,10 @@ class WorkerStageTest {
     assertThat(maxRefusalNanos).isZero();
   }
 
-  @Test
-  void probesWithSyntheticWorkWhileServiceTimeExceedsDeadline() {
-    WorkerStage stage = createStage(1000, 5, createAdmission());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void probesWithSyntheticWorkWhileServiceTimeExceedsDeadline(boolean isChained) {
+    WorkerStage stage = createStage(1000, 5, createAdmission(isChained));
     offerLoad(stage, 500, 20 * SECOND, Priority.NORMAL);
     world.runFor(SECOND);
     stage.setSlowdown(400);
@@ -185,7 +187,8 @@ class WorkerStageTest {
     offerLoad(stage, 2000, 10 * SECOND, Priority.NORMAL);
     List<Boolean> pollResults = new ArrayList<>();
     for (int poll = 1; poll <= 500; poll++) {
-      stage.submitPoll(
+      stage.submitOverhead(
+          Operation.POLL,
           RequestContext.DEFAULT,
           new ServiceStage.Work() {
             @Override
@@ -228,9 +231,10 @@ class WorkerStageTest {
     assertThat(maxLatencyNanos).isLessThan(timeoutNanos);
   }
 
-  @Test
-  void bookingsDisplaceReadsThatCanStillBeRefusedPromptly() {
-    WorkerStage stage = createStage(1000, 5, createAdmission());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bookingsDisplaceReadsThatCanStillBeRefusedPromptly(boolean isChained) {
+    WorkerStage stage = createStage(1000, 5, createAdmission(isChained));
     offerLoad(stage, 500, SECOND, Priority.NORMAL);
     world.runFor(2 * SECOND);
     for (int count = 0; count < 50; count++) {
@@ -267,9 +271,10 @@ class WorkerStageTest {
     assertThat(maxLatencyNanos).isLessThan(SECOND);
   }
 
-  @Test
-  void queuesOnlyBrieflyWhileTheNextTierSheds() {
-    WorkerStage stage = createStage(10_000, 1, createAdmission());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queuesOnlyBrieflyWhileTheNextTierSheds(boolean isChained) {
+    WorkerStage stage = createStage(10_000, 1, createAdmission(isChained));
     offerLoad(stage, 20_000, 5 * SECOND, Priority.NORMAL);
     for (int step = 0; step < 500; step++) {
       stage.trackDownstream(reply -> {}).reply(Refusal.SHED);
@@ -277,6 +282,12 @@ class WorkerStageTest {
     }
     assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(20));
     assertThat(metrics.getValue(Metric.SERVED)).isCloseTo(50_000, withinPercentage(1));
+  }
+
+  private AdmissionPolicy createAdmission(boolean isChained) {
+    return isChained
+        ? new ChainedAdmission(AdmissionPolicy.UNLIMITED, createAdmission())
+        : createAdmission();
   }
 
   private AdmissionPolicy createAdmission() {
@@ -293,9 +304,9 @@ class WorkerStageTest {
             queueTimeoutNanos,
             costs);
     DeadlinePolicy deadlines =
-        admission instanceof MeasuredAdmission
-            ? DeadlinePolicy.END_TO_END
-            : DeadlinePolicy.PER_ATTEMPT;
+        admission.equals(AdmissionPolicy.UNLIMITED)
+            ? DeadlinePolicy.PER_ATTEMPT
+            : DeadlinePolicy.END_TO_END;
     return new WorkerStage(
         settings, loop, clock, environment.random(), admission, deadlines, metrics);
   }
