@@ -14,5 +14,5 @@ faults:
   - at: 10s
     type: command
     start: [sh, -c, 'redis-cli -p "$REDIS_PORT" shutdown nosave']
-    stop: [sh, -c, 'redis-server "$REDIS_CONFIG"']
+    stop: [sh, -c, 'redis-server "$REDIS_CONFIG" --daemonize yes']
     duration: 5s
