@@ -40,7 +40,7 @@ public record ContextHeaders(Duration maxTimeout, boolean trustsPriority) {
   /** Passes the name and value of each header that describes {@code context} to {@code setter}. */
   public static void writeContext(RequestContext context, BiConsumer<String, String> setter) {
     Deadline deadline = context.deadline();
-    if (deadline.getTimeoutNanos() != Long.MAX_VALUE) {
+    if (deadline.getTimeoutNanos() != Deadline.NEVER) {
       long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadline.getRemainingNanos());
       setter.accept(TIMEOUT_HEADER, Long.toString(Math.max(0, remainingMillis)));
     }
@@ -61,7 +61,6 @@ public record ContextHeaders(Duration maxTimeout, boolean trustsPriority) {
    */
   public RequestContext readContext(
       Function<String, @Nullable String> getter, Priority localPriority) {
-
     RequestContext context =
         readContext(
             getter.apply(TIMEOUT_HEADER),

@@ -17,12 +17,8 @@ import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /**
  * Passes each request through a {@link WorkerGate}, and makes its {@link RequestContext} current
@@ -35,8 +31,6 @@ import java.util.regex.Pattern;
  */
 public final class AdmissionFilter extends HttpFilter {
   private static final long serialVersionUID = 1;
-  private static final Pattern BODY_HEADER =
-      Pattern.compile("(?i)content-(type|length|encoding|disposition)|etag|cache-control|expires");
 
   /** Unique to this filter, so that a request also passes the gate of any other. */
   private final String admittedAttribute =
@@ -174,25 +168,9 @@ public final class AdmissionFilter extends HttpFilter {
     try (RequestContext.Scope unused = context.attach()) {
       chain.doFilter(request, response);
     } catch (ServletException | RuntimeException e) {
-      ShedReason reason = ShedException.findReason(e);
-      if (reason == null || response.isCommitted()) {
+      if (!shedResponder.tryReplaceResponse(request, response, e)) {
         throw e;
       }
-      discardBody(response);
-      shedResponder.sendResponse(request, response, reason);
     }
-  }
-
-  /** Keeps the headers that do not describe the body, such as those of a CORS filter. */
-  private static void discardBody(HttpServletResponse response) {
-    Map<String, List<String>> keptHeaders = new LinkedHashMap<>();
-    for (String name : response.getHeaderNames()) {
-      if (!BODY_HEADER.matcher(name).matches()) {
-        keptHeaders.put(name, List.copyOf(response.getHeaders(name)));
-      }
-    }
-    response.reset();
-    keptHeaders.keySet().removeIf(response::containsHeader);
-    keptHeaders.forEach((name, values) -> values.forEach(value -> response.addHeader(name, value)));
   }
 }

@@ -3,10 +3,17 @@ package dev.marisol.controls.servlet;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the filter's {@code application/problem+json} responses. */
 final class ProblemWriter {
+  private static final Pattern BODY_HEADER =
+      Pattern.compile("(?i)content-(type|length|encoding|disposition)|etag|cache-control|expires");
+
   private ProblemWriter() {}
 
   /** {@code code} and {@code detail} hold no text from the request, so they need no escaping. */
@@ -18,5 +25,18 @@ final class ProblemWriter {
     response.setStatus(status);
     response.setContentType("application/problem+json");
     response.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Keeps the headers that do not describe the body, such as those of a CORS filter. */
+  static void discardBody(HttpServletResponse response) {
+    Map<String, List<String>> keptHeaders = new LinkedHashMap<>();
+    for (String name : response.getHeaderNames()) {
+      if (!BODY_HEADER.matcher(name).matches()) {
+        keptHeaders.put(name, List.copyOf(response.getHeaders(name)));
+      }
+    }
+    response.reset();
+    keptHeaders.keySet().removeIf(response::containsHeader);
+    keptHeaders.forEach((name, values) -> values.forEach(value -> response.addHeader(name, value)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.controls.servlet;
 
+import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -21,4 +22,20 @@ public interface ShedResponder {
   /** Writes {@code response}, which is not committed. */
   void sendResponse(HttpServletRequest request, HttpServletResponse response, ShedReason reason)
       throws IOException;
+
+  /**
+   * Replaces what a handler has written with the shed response, and returns true. Returns false if
+   * {@code failure} was not caused by a {@link ShedException}, or {@code response} is committed.
+   */
+  default boolean tryReplaceResponse(
+      HttpServletRequest request, HttpServletResponse response, Throwable failure)
+      throws IOException {
+    ShedReason reason = ShedException.findReason(failure);
+    if (reason == null || response.isCommitted()) {
+      return false;
+    }
+    ProblemWriter.discardBody(response);
+    sendResponse(request, response, reason);
+    return true;
+  }
 }

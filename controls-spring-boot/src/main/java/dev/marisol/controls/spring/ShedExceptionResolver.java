@@ -1,7 +1,6 @@
 package dev.marisol.controls.spring;
 
 import dev.marisol.controls.admission.ShedException;
-import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.servlet.ShedResponder;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -20,16 +19,11 @@ record ShedExceptionResolver(ShedResponder responder) implements HandlerExceptio
       HttpServletResponse response,
       @Nullable Object handler,
       Exception failure) {
-    ShedReason reason = ShedException.findReason(failure);
-    if (reason == null || response.isCommitted()) {
-      return null;
-    }
     try {
-      responder.sendResponse(request, response, reason);
+      return responder.tryReplaceResponse(request, response, failure) ? new ModelAndView() : null;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new ModelAndView();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.stream.Stream;
 import org.apache.catalina.Container;
 import org.apache.catalina.Globals;
 import org.apache.catalina.WebResourceRoot;
@@ -33,12 +34,16 @@ final class TomcatQueueTimer implements SmartLifecycle, DisposableBean {
   @Override
   public void start() {
     isInstalled = true;
-    if (servletContext.getAttribute(Globals.RESOURCES_ATTR) instanceof WebResourceRoot root) {
-      for (Connector connector : Container.getService(root.getContext()).findConnectors()) {
-        ProtocolHandler handler = connector.getProtocolHandler();
-        handler.setExecutor(wrapExecutor(handler.getExecutor()));
-      }
-    }
+    findHandlers().forEach(handler -> handler.setExecutor(wrapExecutor(handler.getExecutor())));
+  }
+
+  /** Returns an empty list if Tomcat is on the class path but another server runs. */
+  List<ProtocolHandler> findHandlers() {
+    return servletContext.getAttribute(Globals.RESOURCES_ATTR) instanceof WebResourceRoot root
+        ? Stream.of(Container.getService(root.getContext()).findConnectors())
+            .map(Connector::getProtocolHandler)
+            .toList()
+        : List.of();
   }
 
   @Override
@@ -63,7 +68,7 @@ final class TomcatQueueTimer implements SmartLifecycle, DisposableBean {
   }
 
   /** Tomcat reads its thread metrics through this interface. */
-  private record TimedPool(ThreadPoolExecutor pool) implements ResizableExecutor {
+  record TimedPool(ThreadPoolExecutor pool) implements ResizableExecutor {
     @Override
     public void execute(Runnable task) {
       pool.execute(ServerQueueTimer.wrapTask(task));

@@ -6,15 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.Writer;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -62,9 +64,9 @@ class StarterTest {
       return new SseEmitter(-1L);
     }
 
-    @GetMapping("/elapsed")
-    long getElapsedNanos() {
-      return RequestContext.getCurrent().deadline().getElapsedNanos();
+    @GetMapping("/start")
+    long getStartNanos() {
+      return RequestContext.getCurrent().deadline().getStartNanos();
     }
 
     @GetMapping("/upload/{id}")
@@ -79,6 +81,12 @@ class StarterTest {
           Connection nested = pool.getConnection()) {
         return outer.isValid(1) && nested.isValid(1);
       }
+    }
+
+    @GetMapping("/partial")
+    void writePartialBody(Writer body) throws IOException {
+      body.write("partial");
+      throw new ShedException(ShedReason.QUEUE_FULL);
     }
 
     @ExceptionHandler
@@ -148,19 +156,33 @@ class StarterTest {
   }
 
   @Test
+  void shedReplacesAPartialBody() throws Exception {
+    startApplication();
+
+    HttpResponse<String> response = sendRequest("/partial", 100_000).get();
+
+    assertThat(response.statusCode()).isEqualTo(429);
+    assertThat(response.body()).contains("queue_full").doesNotContain("partial");
+  }
+
+  @Test
   void waitForAServerThreadCountsAgainstTheDeadline() throws Exception {
     WorkerGate gate =
         startApplication("server.tomcat.threads.max=1", "server.tomcat.threads.min-spare=1");
     var upload = sendRequest("/upload/1", 100_000);
     waitUntil(() -> gate.getRunningCount() == 1);
 
-    var queued = sendRequest("/elapsed", 100_000);
-    Thread.sleep(1500);
+    var queued = sendRequest("/start", 100_000);
+    var executor =
+        (TomcatQueueTimer.TimedPool)
+            application.getBean(TomcatQueueTimer.class).findHandlers().get(0).getExecutor();
+    waitUntil(() -> !executor.pool().getQueue().isEmpty());
+    Thread.sleep(1000); // Exceeds the time from the start of a task to the filter.
+    long releaseNanos = System.nanoTime();
     application.getBean(Application.class).uploadEnd.countDown();
 
     assertThat(upload.get().statusCode()).isEqualTo(200);
-    assertThat(Duration.ofNanos(Long.parseLong(queued.get().body())))
-        .isGreaterThan(Duration.ofMillis(500));
+    assertThat(Long.parseLong(queued.get().body())).isLessThan(releaseNanos);
   }
 
   @ParameterizedTest

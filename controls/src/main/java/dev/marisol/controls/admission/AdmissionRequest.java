@@ -31,7 +31,7 @@ public record AdmissionRequest(RequestContext context, String partition, long se
   /** Returns a copy whose deadline, on the system clock, also covers the wait for a thread. */
   public AdmissionRequest backdateDeadline() {
     Deadline deadline = context.deadline();
-    if (serverQueueNanos == 0 || deadline.getTimeoutNanos() == Long.MAX_VALUE) {
+    if (serverQueueNanos == 0 || deadline.getTimeoutNanos() == Deadline.NEVER) {
       return this;
     }
     Deadline backdated =

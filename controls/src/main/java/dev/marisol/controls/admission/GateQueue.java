@@ -1,5 +1,6 @@
 package dev.marisol.controls.admission;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
@@ -160,7 +161,7 @@ final class GateQueue {
 
   private void enqueuePermit(GatePermit permit) {
     partitions.addWaiter(permit);
-    if (permit.deadline.getTimeoutNanos() != Long.MAX_VALUE) {
+    if (permit.deadline.getTimeoutNanos() != Deadline.NEVER) {
       permit.expiryTimer =
           scheduler.schedule(permit.deadline.getRemainingNanos(), () -> expirePermit(permit));
     }

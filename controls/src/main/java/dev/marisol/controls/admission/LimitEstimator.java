@@ -128,7 +128,6 @@ final class LimitEstimator {
   }
 
   private void startTrial() {
-
     isIncreasing = limit == bounds.min() || (isIncreasing && limit < bounds.max());
     // Noise hides a short step.
     double widenedStep = Math.min(MAX_STEP, Math.max(step, 1 + Math.sqrt(dispersion) / 2));

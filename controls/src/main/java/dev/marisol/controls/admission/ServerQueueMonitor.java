@@ -18,6 +18,7 @@ final class ServerQueueMonitor {
   private final QueueDelayLimit limit;
   private boolean isQueueEmpty = true;
   private long burstStartNanos;
+  private long lastDequeueNanos;
 
   ServerQueueMonitor(QueueDelayLimit limit) {
     this.limit = limit;
@@ -25,6 +26,9 @@ final class ServerQueueMonitor {
 
   /** Records the delay of {@code request}, and returns whether it is within the limit. */
   boolean tryAdmit(AdmissionRequest request, long nowNanos) {
+    // The queue was empty if this request entered it after the previous one had left.
+    isQueueEmpty |= nowNanos - lastDequeueNanos > request.serverQueueNanos();
+    lastDequeueNanos = nowNanos;
     if (request.serverQueueNanos() <= EMPTY_QUEUE_NANOS) {
       isQueueEmpty = true;
       return true;

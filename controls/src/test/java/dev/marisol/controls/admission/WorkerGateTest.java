@@ -222,9 +222,25 @@ class WorkerGateTest {
       assertThat(permit.isGranted()).isTrue();
     }
 
-    clock.advance(Duration.ofSeconds(1));
+    for (int count = 0; count < 3; count++) {
+      clock.advance(Duration.ofMillis(250));
+      try (Permit permit = gate.acquire(delayed)) {
+        assertThat(permit.isGranted()).isTrue();
+      }
+    }
+    clock.advance(Duration.ofMillis(250));
 
     assertThat(gate.acquire(delayed).getShedReason()).isEqualTo(ShedReason.QUEUE_DELAY);
+  }
+
+  @Test
+  void separateBurstsAreNotAStandingServerQueue() throws Exception {
+    AdmissionRequest delayed = new AdmissionRequest(DEFAULT, "", Duration.ofMillis(300).toNanos());
+    gate.acquire(delayed).close();
+
+    clock.advance(Duration.ofSeconds(10));
+
+    assertThat(gate.acquire(delayed).isGranted()).isTrue();
   }
 
   @Test
