@@ -25,6 +25,7 @@
     <module>runtime</module>
     <module>services</module>
     <module>peers</module>
+    <module>peers-servlet</module>
     <module>node</module>
     <module>checker</module>
     <module>testbed</module>
@@ -114,6 +115,21 @@
         <groupId>com.netflix.concurrency-limits</groupId>
         <artifactId>concurrency-limits-core</artifactId>
         <version>0.5.4</version>
+      </dependency>
+      <dependency>
+        <groupId>jakarta.servlet</groupId>
+        <artifactId>jakarta.servlet-api</artifactId>
+        <version>6.1.0</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lettuce</groupId>
+        <artifactId>lettuce-core</artifactId>
+        <version>7.9.0.RELEASE</version>
+      </dependency>
+      <dependency>
+        <groupId>com.h2database</groupId>
+        <artifactId>h2</artifactId>
+        <version>2.3.232</version>
       </dependency>
       <dependency>
         <groupId>org.eclipse.jetty.ee10</groupId>

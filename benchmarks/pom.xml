@@ -23,8 +23,9 @@
       <version>${spring-boot.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.netflix.concurrency-limits</groupId>
-      <artifactId>concurrency-limits-core</artifactId>
+      <groupId>dev.marisol</groupId>
+      <artifactId>marisol-peers-servlet</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -10,4 +10,12 @@
 
   <artifactId>marisol-controls</artifactId>
   <description>Overload controls for Java services, with no runtime dependency.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.h2database</groupId>
+      <artifactId>h2</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,14 +1,9 @@
 package dev.marisol.benchmarks;
 
-import com.netflix.concurrency.limits.Limiter;
 import com.netflix.concurrency.limits.limit.Gradient2Limit;
 import com.netflix.concurrency.limits.limit.VegasLimit;
-import com.netflix.concurrency.limits.limiter.SimpleLimiter;
-import jakarta.servlet.Filter;
-import jakarta.servlet.http.HttpServletRequest;
-import jakarta.servlet.http.HttpServletResponse;
+import dev.marisol.peers.servlet.NetflixFilter;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,6 +12,7 @@ import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RequestParam;
@@ -48,28 +44,14 @@ public final class BenchmarkServer {
 
   @Bean
   @ConditionalOnProperty("netflix")
-  static Filter netflixFilter(@Value("${netflix}") LimiterType type) {
-    Limiter<String> limiter =
-        SimpleLimiter.newBuilder()
-            .limit(
-                type == LimiterType.VEGAS ? VegasLimit.newDefault() : Gradient2Limit.newDefault())
-            .build();
-    return (request, response, chain) -> {
-      if (((HttpServletRequest) request).getRequestURI().equals("/healthz")) {
-        chain.doFilter(request, response);
-        return;
-      }
-      Optional<Limiter.Listener> listener = limiter.acquire("");
-      if (listener.isEmpty()) {
-        ((HttpServletResponse) response).setStatus(429);
-        return;
-      }
-      try {
-        chain.doFilter(request, response);
-      } finally {
-        listener.get().onSuccess();
-      }
-    };
+  static FilterRegistrationBean<NetflixFilter> netflixFilter(
+      @Value("${netflix}") LimiterType type) {
+    var registration =
+        new FilterRegistrationBean<>(
+            new NetflixFilter(
+                type == LimiterType.VEGAS ? VegasLimit.newDefault() : Gradient2Limit.newDefault()));
+    registration.addUrlPatterns("/work", "/slow");
+    return registration;
   }
 
   /** Returns {@code id}, for the client to check. */

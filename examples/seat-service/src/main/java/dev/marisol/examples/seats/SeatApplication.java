@@ -1,5 +1,7 @@
 package dev.marisol.examples.seats;
 
+import com.netflix.concurrency.limits.limit.Gradient2Limit;
+import dev.marisol.peers.servlet.NetflixFilter;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.api.StatefulRedisConnection;
@@ -41,6 +43,12 @@ public final class SeatApplication {
   @Profile("!semaphore")
   SeatRepository seats(JdbcClient jdbc) {
     return new SeatRepository(jdbc);
+  }
+
+  @Bean
+  @Profile("netflix")
+  NetflixFilter netflixFilter() {
+    return new NetflixFilter(Gradient2Limit.newDefault());
   }
 
   @Bean

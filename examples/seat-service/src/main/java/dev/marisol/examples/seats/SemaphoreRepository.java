@@ -1,5 +1,6 @@
 package dev.marisol.examples.seats;
 
+import com.zaxxer.hikari.HikariDataSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,14 +16,14 @@ import org.springframework.web.server.ResponseStatusException;
 @Component
 @Profile("semaphore")
 final class SemaphoreRepository extends SeatRepository {
-  private static final int POOL_SIZE = 10;
   private static final long ACQUIRE_TIMEOUT_MILLIS = 100;
 
-  private final Semaphore connections = new Semaphore(POOL_SIZE, /* fair= */ true);
+  private final Semaphore connections;
   private final Map<Integer, CompletableFuture<Availability>> reads = new ConcurrentHashMap<>();
 
-  SemaphoreRepository(JdbcClient jdbc) {
+  SemaphoreRepository(JdbcClient jdbc, HikariDataSource pool) {
     super(jdbc);
+    this.connections = new Semaphore(pool.getMaximumPoolSize(), /* fair= */ true);
   }
 
   @Override

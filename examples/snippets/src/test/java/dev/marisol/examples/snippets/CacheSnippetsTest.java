@@ -42,7 +42,7 @@ class CacheSnippetsTest {
 
   @Test
   @SuppressWarnings("FutureReturnValueIgnored") // A write that fails costs one miss.
-  void redisInFrontOfADatabase() {
+  void storesALoadedValueInRedis() {
     RedisAsyncCommands<String, String> redis = createFakeRedis();
 
     CacheStore<String, BigDecimal> store =
@@ -69,7 +69,7 @@ class CacheSnippetsTest {
   }
 
   @Test
-  void reportedBacklogAndMetrics() {
+  void countsALoadPacedByAReportedBacklog() {
     long replyBacklogNanos = Duration.ofMinutes(1).toNanos();
     MeterRegistry registry = new SimpleMeterRegistry();
 

@@ -59,7 +59,7 @@ class SnippetsTest {
   private final List<String> events = new ArrayList<>();
 
   @Test
-  void servletFilter() throws Exception {
+  void filtersServletRequests() throws Exception {
     ServletContextHandler handler = new ServletContextHandler();
 
     WorkerGate gate = new WorkerGate();
@@ -83,7 +83,7 @@ class SnippetsTest {
   }
 
   @Test
-  void grpcInterceptors() throws Exception {
+  void interceptsGrpcCalls() throws Exception {
     NettyServerBuilder serverBuilder =
         NettyServerBuilder.forAddress(LOOPBACK)
             .addService(new HealthStatusManager().getHealthService());
@@ -113,7 +113,7 @@ class SnippetsTest {
   }
 
   @Test
-  void gatedDataSource() throws Exception {
+  void gatesADataSource() throws Exception {
     JdbcDataSource pool = new JdbcDataSource();
     pool.setURL("jdbc:h2:mem:");
 
@@ -130,7 +130,7 @@ class SnippetsTest {
   }
 
   @Test
-  void gatedCall() throws Exception {
+  void gatesACall() throws Exception {
     WorkerGate gate = new WorkerGate();
 
     String fare = gate.runCall(() -> fetchFare("train-17"));
@@ -145,7 +145,7 @@ class SnippetsTest {
   }
 
   @Test
-  void asynchronousService() {
+  void acquiresPermitsAsynchronously() {
     WorkerGate gate = new WorkerGate();
 
     submitRequest(gate, Runnable::run, RequestContext.DEFAULT);
@@ -173,7 +173,7 @@ class SnippetsTest {
   }
 
   @Test
-  void contextPropagation() throws Exception {
+  void propagatesTheContext() throws Exception {
     Executor pool = ForkJoinPool.commonPool();
     URI uri = URI.create("http://localhost/fares");
     try (RequestContext.Scope unused = RequestContext.DEFAULT.asRetry().attach()) {
@@ -189,7 +189,7 @@ class SnippetsTest {
   }
 
   @Test
-  void retryBudget() {
+  void limitsRetriesToTheBudget() {
     RetryBudget budget = new RetryBudget(0.05); // 5 retries for 100 first attempts
 
     for (int count = 0; count < 1000; count++) {
@@ -214,7 +214,7 @@ class SnippetsTest {
   }
 
   @Test
-  void metricsAndModes() {
+  void reportsTheModeAsAMeter() {
     MeterRegistry registry = new SimpleMeterRegistry();
     WorkerGate gate = new WorkerGate(1);
     RetryBudget budget = new RetryBudget(0.05);

@@ -1,0 +1,114 @@
+package dev.marisol.controls.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Threads;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import javax.sql.DataSource;
+import org.h2.jdbcx.JdbcDataSource;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class GatedDataSourceTest {
+  private static final String MISSING_DATABASE_URL = "jdbc:h2:mem:missing;IFEXISTS=TRUE";
+
+  private final JdbcDataSource database = new JdbcDataSource();
+  private final WorkerGate gate = new WorkerGate(1);
+  private final DataSource dataSource = new GatedDataSource(database, gate);
+
+  @BeforeEach
+  void setDatabaseUrl() {
+    database.setURL("jdbc:h2:mem:");
+  }
+
+  @Test
+  void blocksAnotherThreadUntilTheConnectionIsClosed() throws Exception {
+    Connection first = dataSource.getConnection();
+    FutureTask<Connection> second = new FutureTask<>(dataSource::getConnection);
+    new Thread(second).start();
+    Threads.waitUntil(() -> gate.getWaitingCount() == 1);
+
+    first.close();
+    first.close();
+
+    assertThat(second.get().isClosed()).isFalse();
+    assertThat(gate.getRunningCount()).isEqualTo(1);
+    second.get().close();
+    assertThat(gate.getRunningCount()).isZero();
+  }
+
+  @Test
+  void usesOnePermitForNestedConnectionsAndAnotherAfterThem() throws SQLException {
+    try (Connection unused = dataSource.getConnection()) {
+      dataSource.getConnection().close();
+      assertThat(gate.getRunningCount()).isEqualTo(1);
+    }
+    dataSource.getConnection("user", "password").close();
+
+    assertThat(gate.getAdmittedCount()).isEqualTo(2);
+  }
+
+  @Test
+  void releasesThePermitOnAbortButNotOnAFailedStatement() throws SQLException {
+    try (Connection connection = dataSource.getConnection()) {
+      assertThatThrownBy(() -> connection.prepareStatement("malformed"))
+          .isInstanceOf(SQLException.class);
+      assertThat(gate.getRunningCount()).isEqualTo(1);
+
+      connection.abort(Runnable::run);
+
+      assertThat(gate.getRunningCount()).isZero();
+    }
+  }
+
+  @Test
+  void discardsThePermitOfAFailedConnection() {
+    database.setURL(MISSING_DATABASE_URL);
+
+    assertThatThrownBy(dataSource::getConnection).isInstanceOf(SQLException.class);
+    assertThatThrownBy(dataSource::getConnection).isInstanceOf(SQLException.class);
+
+    assertThat(gate.getAdmittedCount()).isEqualTo(2);
+    assertThat(gate.getRunningCount()).isZero();
+    assertThat(gate.getServiceTimeNanos()).isZero();
+  }
+
+  @Test
+  void shedsBeforeItConnects() {
+    database.setURL(MISSING_DATABASE_URL);
+
+    try (RequestContext.Scope unused =
+        RequestContext.DEFAULT.withDeadline(Deadline.after(Duration.ZERO)).attach()) {
+      assertThatThrownBy(dataSource::getConnection).isInstanceOf(ShedException.class);
+    }
+  }
+
+  @Test
+  void keepsTheInterruptStatusOfAWaitingThread() throws InterruptedException {
+    gate.acquire(RequestContext.DEFAULT);
+    Thread.currentThread().interrupt();
+
+    assertThatThrownBy(dataSource::getConnection)
+        .isInstanceOf(SQLException.class)
+        .hasCauseInstanceOf(InterruptedException.class);
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(gate.getWaitingCount()).isZero();
+  }
+
+  @Test
+  void unwrapsToThePoolOnlyForATypeThatItLacks() throws SQLException {
+    assertThat(dataSource.unwrap(DataSource.class)).isSameAs(dataSource);
+    assertThat(dataSource.unwrap(JdbcDataSource.class)).isSameAs(database);
+    assertThat(dataSource.isWrapperFor(JdbcDataSource.class)).isTrue();
+    assertThat(dataSource.isWrapperFor(String.class)).isFalse();
+  }
+}
