@@ -8,8 +8,8 @@ import java.time.Duration;
 record Availability(int freeSeats, long readAtMillis) {
   static final Duration TTL = Duration.ofSeconds(5);
 
-  /** The age that the service promises never to exceed. */
-  static final Duration MAX_STALENESS = Duration.ofSeconds(15);
+  /** The promised bound of 15 s, less the 1 s that a request may take after the cache checks it. */
+  static final Duration MAX_STALENESS = Duration.ofSeconds(14);
 
   static Availability parseText(String text) {
     String[] fields = text.split(",", 2);
