@@ -44,6 +44,39 @@ The first version counted a follower's fault whenever faults touched a majority 
 the second follower therefore put a crashed first follower on the path. Other faults now count towards a lost
 quorum, or a lost booking tier, only if they are at least half as large.
 
+## Second version: booking nodes and node reports
+
+Two wrong answers remained. A fault on one booking node excused failures of up to 500 ms for every key, and so
+timeouts too if `rider.timeout` was that short. And a replica that reported its leadership late postponed the
+detection of a slowdown, so a report could widen an exemption. Each option was tried on the same 1,031 recorded
+simulations with `on`: 791 searched incidents at scale 0.15, chosen to favour booking nodes, and 240 overloads with a
+fault on one booking node. Under the first version 21 of them failed.
+
+| Option | Failed | Finding |
+|---|---|---|
+| One booking node excuses nothing | 30 | Seven are wrong: an overloaded tier uses its delayed node for all keys, and those refusals must travel |
+| Only the key's home node is on the path, without a cap | not comparable | The same seven, and it newly excused reads held for most of the timeout at a node cut off from the store |
+| The home node, capped; another node's delay only if the home node is busy or faulted | 22 | Chosen |
+| The gateway names the node in its refusal | not built | It adds trust in a node, and a timeout has no reply |
+
+The history now records the home node. The cap also shrinks to a quarter of the timeout. Three runs changed: a booking
+timed out at 400 ms, 0.9 s after a kill of one booking node, and two runs that already failed have 10 and 12 more late failures.
+
+Making each use of a report monotone was dropped, since the parts of the rule interact. The rule runs twice instead,
+with and without samples. The first version fails the property test for that in 4 of 40 seeds.
+
+The first version was also looser than 0.1.0 in four ways. Each was tightened alone on those runs:
+
+| Change | Runs that changed |
+|---|---|
+| A slowdown multiplies at least two service times, not 50 ms | 0 |
+| A slowdown under the caller's timeout is detected sooner, in proportion | 0 |
+| A slowdown is detected from its start, or when the first attempt that met it ends | 0 |
+| An attempt sent over 1 s before a fault is never exempt | 0 |
+| `latency` does not lengthen detection | 2, both `slow_disk`, whose sync must end to be measured. So only `delay` lost it |
+
+A slowdown under 50-fold can still excuse a failure, which 0.1.0 never did. That step was itself a wrong answer.
+
 ## Hedges
 
 `last` marks the final record of a request, and the first answer decides it. Marking the winner instead was

@@ -43,6 +43,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   private final long riderTimeoutNanos;
   private final int shardCount;
   private final int cacheCount;
+  private final int bookingNodeCount;
   private final int gatewayCount;
 
   /** The first answer of each request that still has an open attempt. */
@@ -53,6 +54,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     riderTimeoutNanos = events.run().riderTimeoutNanos();
     shardCount = Math.max(1, events.run().countGroups(Tier.STORE));
     cacheCount = events.run().findNodes(Tier.CACHE).size();
+    bookingNodeCount = events.run().findNodes(Tier.BOOKING).size();
     gatewayCount = events.run().findNodes(Tier.GATEWAY).size();
     safety = new SafetyChecks(events.run());
     shedLatency = new ShedLatencyCheck(events, shedLatencyFromNanos);
@@ -65,7 +67,8 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   /** Analyses {@code file} as far as it is intact. */
   void readHistory(Path file) throws IOException {
     long scheduledCount =
-        new RiderHistoryReader(shardCount, cacheCount, gatewayCount, this).readFile(file);
+        new RiderHistoryReader(shardCount, cacheCount, bookingNodeCount, gatewayCount, this)
+            .readFile(file);
     long startedCount = generators.getFirstAttemptCount();
     long finishedCount = traffic.getRequests().requests().sumAll();
     if (startedCount != scheduledCount || finishedCount != scheduledCount) {

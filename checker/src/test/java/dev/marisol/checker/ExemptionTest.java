@@ -2,26 +2,37 @@ package dev.marisol.checker;
 
 import static dev.marisol.checker.history.Attempt.NO_SEAT;
 import static dev.marisol.checker.history.Nanos.MILLISECOND;
+import static dev.marisol.checker.history.Nanos.SECOND;
 import static dev.marisol.checker.result.Promise.SHED_LATENCY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.exemption.ShedExemptions;
+import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.samples.ClusterSamples;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The attempts of these tests pass gateway-0, cache-0 and store-0-0, which leads its shard. */
+/**
+ * The attempts of these tests pass gateway-0, booking-0, cache-0 and store-0-0, which leads its
+ * shard.
+ */
 class ExemptionTest extends RunTest {
   @ParameterizedTest
   @CsvSource({
@@ -76,9 +87,10 @@ class ExemptionTest extends RunTest {
     "DELAY, cache-0, 5000, 1, 499, TIMED_OUT, 1000, FAIL",
     "DELAY, cache-0, 5000, 1, 500, TIMED_OUT, 1000, PASS",
     "SLOWDOWN, store-0-0, 5000, 1.5, 0, SHED, 80, FAIL",
-    "SLOWDOWN, store-0-0, 5000, 5, 0, TIMED_OUT, 100, PASS",
+    "SLOWDOWN, store-0-0, 5000, 5, 0, TIMED_OUT, 100, FAIL",
     "SLOWDOWN, store-0-0, 5000, 5, 0, TIMED_OUT, 1000, FAIL",
-    "SLOWDOWN, store-0-0, 5000, 45, 0, TIMED_OUT, 1000, PASS",
+    "SLOWDOWN, store-0-0, 5000, 45, 0, SHED, 880, PASS",
+    "SLOWDOWN, store-0-0, 5000, 45, 0, SHED, 881, FAIL",
     "SLOWDOWN, store-0-0, 5000, 55, 0, TIMED_OUT, 1000, PASS",
     "SLOWDOWN, store-0-1 store-0-2, 5000, 55, 0, TIMED_OUT, 1000, FAIL",
     "SLOW_DISK, store-0-0, 5000, 1, 400, TIMED_OUT, 1000, PASS",
@@ -100,10 +112,16 @@ class ExemptionTest extends RunTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1000, TIMED_OUT, 14100, 1000, FAIL", "1000, TIMED_OUT, 14600, 1000, PASS",
-    "1000, TIMED_OUT, 16000, 1000, PASS", "1000, TIMED_OUT, 16001, 1000, FAIL",
-    "100, TIMED_OUT, 15900, 100, PASS", "30000, UNAVAILABLE, 12000, 3040, PASS",
-    "30000, SHED, 12000, 2990, FAIL", "30000, TIMED_OUT, 15000, 30000, FAIL"
+    "1000, TIMED_OUT, 14100, 1000, FAIL",
+    "1000, TIMED_OUT, 14600, 1000, PASS",
+    "1000, TIMED_OUT, 16000, 1000, PASS",
+    "1000, TIMED_OUT, 16001, 1000, FAIL",
+    "100, TIMED_OUT, 15900, 100, PASS",
+    "30000, UNAVAILABLE, 12000, 3040, FAIL",
+    "30000, UNAVAILABLE, 13999, 1040, FAIL",
+    "30000, UNAVAILABLE, 14000, 1040, PASS",
+    "30000, SHED, 12000, 2990, FAIL",
+    "30000, TIMED_OUT, 15000, 30000, FAIL"
   })
   void exemptsAttemptsFromThoseInFlightUntilDetection(
       long timeoutMillis,
@@ -117,14 +135,154 @@ class ExemptionTest extends RunTest {
     assertStatus(SHED_LATENCY, expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "KILL, 2",
+    "RESTART, 2",
+    "PAUSE, 2",
+    "PARTITION, 2",
+    "DELAY, 2",
+    "FLUSH, 0",
+    "SURGE, 0",
+    "SLOWDOWN, 0"
+  })
+  void exemptsOneSecondEitherSideOfFaultStart(FaultType type, long expectedExemptCount) {
+    run.riderTimeoutMillis = 3000;
+    addFault(type, "cache-0", null, 15_000, 5000, 1, type == FaultType.DELAY ? 3000 : 0);
+    for (long sendMillis : List.of(13_999L, 14_000L, 16_000L, 16_001L)) {
+      run.addFailedRead(sendMillis, 3000, Outcome.TIMED_OUT);
+    }
+    assertCounts(expectedExemptCount, 4 - expectedExemptCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, FAIL", "6, PASS"})
+  void multipliesOverlappingSlowdowns(double factor, PromiseStatus expected) {
+    addFault(FaultType.SLOWDOWN, "store-0-0", null, 12_000, 8000, 10, 0);
+    addFault(FaultType.SLOWDOWN, "store-0-0", null, 15_000, 5000, factor, 0);
+    run.addSale(12_000, 0);
+    run.addFailedRead(15_500, 1000, Outcome.TIMED_OUT);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 15200", "45, 15900", "55, 16000", "1000, 16000"})
+  void shortensDetectionOfSlowdownThatStaysWithinCallerTimeout(
+      double factor, long lastExemptMillis) {
+    addFault(FaultType.SLOWDOWN, "store-0-0", null, 15_000, 5000, factor, 0);
+    for (long sendMillis : List.of(15_100L, lastExemptMillis, lastExemptMillis + 1)) {
+      run.addFailedRead(sendMillis, 60, Outcome.SHED);
+    }
+    assertCounts(2, 1);
+  }
+
   @Test
-  void startsDetectionOfSlowdownWithFirstAttemptThatMeetsIt() {
+  void exemptsOlderSlowdownOnlyUntilFirstAttemptThatMetItEnds() {
     addFault(FaultType.SLOWDOWN, "store-0-0", null, 12_000, 8000, 1000, 0);
-    List.of(17_000L, 18_000L, 18_001L)
-        .forEach(time -> run.addFailedRead(time, 1000, Outcome.TIMED_OUT));
-    RunResult.Refusals refusals = run.checkRun().refusals();
-    assertThat(List.of(refusals.exemptLateFailures(), refusals.lateFailures()))
-        .containsExactly(2L, 1L);
+    for (long sendMillis : List.of(17_000L, 17_249L, 17_250L)) {
+      run.addFailedRead(sendMillis, 250, Outcome.UNAVAILABLE);
+    }
+    assertCounts(2, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PAUSE, booking-0, , 0, PASS",
+    "PAUSE, booking-1, , 0, FAIL",
+    "KILL, booking-1, , 0, FAIL",
+    "RESTART, booking-1, , 0, FAIL",
+    "PARTITION, booking-1, , 0, FAIL",
+    "PARTITION, store-0-0, booking-0, 0, PASS",
+    "PARTITION, store-0-0, booking-1, 0, FAIL",
+    "DELAY, booking-0, , 0, PASS",
+    "DELAY, booking-1, , 0, FAIL",
+    "DELAY, booking-1 cache-0, , 0, FAIL",
+    "PAUSE, booking-0, , -1, FAIL",
+    "PAUSE, booking-0 booking-1, , -1, PASS"
+  })
+  void exemptsOnlyKeysOfFaultedBookingNode(
+      FaultType type, String targets, String from, int homeBookingNode, PromiseStatus expected) {
+    run.homeBookingNode = homeBookingNode;
+    addFault(type, targets, from, 15_000, 5000, 1, 100);
+    run.addFailedRead(15_500, 450, Outcome.SHED);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 400, 500, 1000})
+  void exemptsNoTimeoutWhileAnotherBookingNodeIsUsable(long timeoutMillis) {
+    run.riderTimeoutMillis = timeoutMillis;
+    addFault(FaultType.PAUSE, "booking-0", null, 15_000, 5000, 1, 0);
+    run.addFailedRead(15_500, timeoutMillis, Outcome.TIMED_OUT);
+    assertCounts(0, 1);
+  }
+
+  @Test
+  void timesNoRefusalFromKillOfAnotherBookingNode() {
+    addFault(FaultType.KILL, "booking-1", null, 15_000, 0, 1, 0);
+    addFault(FaultType.DELAY, "cache-0", null, 15_000, 5000, 1, 1);
+    run.addFailedRead(14_100, 940, Outcome.SHED);
+    assertCounts(0, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL, PASS", "DELAY, FAIL"})
+  void exemptsFaultOfLastUsableBookingNode(FaultType homeFaultType, PromiseStatus expected) {
+    addFault(homeFaultType, "booking-0", null, 11_000, 9000, 1, 1);
+    addFault(FaultType.PAUSE, "booking-1", null, 15_000, 5000, 1, 0);
+    run.addFailedRead(15_500, 1000, Outcome.TIMED_OUT);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.4, FAIL", "0.6, PASS"})
+  void addsDelayOfAnotherBookingNodeOnlyIfHomeNodeIsBusy(
+      double utilization, PromiseStatus expected) {
+    addSamples("booking-0", time -> new long[] {0, (long) (utilization * time * MILLISECOND), 0});
+    addFault(FaultType.DELAY, "booking-1", null, 15_000, 5000, 1, 100);
+    run.addFailedRead(15_500, 200, Outcome.SHED);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @Test
+  void lateReportOfLeadershipDoesNotPostponeDetection() {
+    run.hasStoreSamples = false;
+    addSamples("store-0-0", time -> new long[] {0, 0, time < 17_000 ? 0 : 1});
+    addSamples("store-0-1", time -> new long[] {0, 0, time < 17_000 ? 1 : 0});
+    addFault(FaultType.SLOWDOWN, "store-0-0", null, 12_000, 8000, 1000, 0);
+    run.addSale(12_100, 0);
+    run.addFailedRead(18_000, 1000, Outcome.TIMED_OUT);
+    assertCounts(0, 1);
+  }
+
+  @RepeatedTest(40)
+  void noReportOfNodesExcusesMoreThanTheScheduleAlone(RepetitionInfo repetition) {
+    Random random = new Random(repetition.getCurrentRepetition());
+    run.metricNames = List.of("REQUESTS", "BUSY_NANOS", "STORE_LEADER");
+    RunDescription description = run.createDescription();
+    ClusterSamples samples = new ClusterSamples(description);
+    for (long time = 0; time < 10 * SECOND; time += 2 * SECOND) {
+      for (int node = 0; node < RunBuilder.NODES.size(); node++) {
+        long[] values = {random.nextInt(10), random.nextLong(4 * SECOND), random.nextInt(2)};
+        samples.addEvent(new Event.NodeSample(time, node, 0, values));
+      }
+    }
+    List<Fault> faults =
+        LongStream.range(0, 6).mapToObj(second -> drawFault(random, second * SECOND)).toList();
+    ShedExemptions reported = new ShedExemptions(description, faults, samples);
+    ShedExemptions scheduled =
+        new ShedExemptions(description, faults, new ClusterSamples(description));
+
+    for (long end = SECOND; end < 10 * SECOND; end += 20 * MILLISECOND) {
+      long send = end - random.nextLong(SECOND);
+      Attempt attempt =
+          new Attempt(
+              0, 0, true, send, send, end, 0, 0, 0, 0, random.nextInt(-1, 2), 0, Outcome.SHED);
+      reported.observeAttempt(attempt, false);
+      scheduled.observeAttempt(attempt, false);
+      assertThat(reported.judgeFailure(attempt, false, true))
+          .isGreaterThanOrEqualTo(scheduled.judgeFailure(attempt, false, true));
+    }
   }
 
   @ParameterizedTest
@@ -201,11 +359,7 @@ class ExemptionTest extends RunTest {
   void addsDelayOfBookingNodeToNoMoreRefusalsThanItHadRequests(
       long requestCount, long expectedLateCount) {
     run.metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER", "REQUESTS");
-    for (long time = 0; time < RunBuilder.END_MILLIS; time += 100) {
-      long[] values = {0, 0, 0, time < 18_000 ? 0 : requestCount};
-      run.events.add(
-          new Event.NodeSample(time * MILLISECOND, findNodes("booking-0").get(0), 0, values));
-    }
+    addSamples("booking-0", time -> new long[] {0, 0, 0, time < 18_000 ? 0 : requestCount});
     addFault(FaultType.DELAY, "booking-0", null, 15_000, 5000, 1, 100);
     List.of(18_000L, 18_100L, 18_200L).forEach(time -> run.addFailedRead(time, 200, Outcome.SHED));
 
@@ -220,7 +374,7 @@ class ExemptionTest extends RunTest {
     "DELAY, cache-0, 5000, PASS",
     "PARTITION, gateway-0, 5000, PASS"
   })
-  void exemptsNothingForNodeThatIsKnownToBeAway(
+  void exemptsNothingForNodeThatIsKnownToBeUnreachable(
       FaultType earlierType, String target, long durationMillis, PromiseStatus expected) {
     addFault(earlierType, target, null, 12_000, durationMillis, 1, 0);
     addFault(FaultType.PAUSE, target, null, 15_000, 5000, 1, 0);
@@ -275,6 +429,35 @@ class ExemptionTest extends RunTest {
       }
     }
     assertStatus(SHED_LATENCY, PromiseStatus.FAIL);
+  }
+
+  private void assertCounts(long expectedExemptCount, long expectedLateCount) {
+    RunResult.Refusals refusals = run.checkRun().refusals();
+    assertThat(refusals.exemptLateFailures()).as("exempt").isEqualTo(expectedExemptCount);
+    assertThat(refusals.lateFailures()).as("late").isEqualTo(expectedLateCount);
+  }
+
+  private void addSamples(String node, LongFunction<long[]> valuesAtMillis) {
+    for (long time = 0; time < RunBuilder.END_MILLIS; time += 100) {
+      run.addEvent(
+          new Event.NodeSample(
+              time * MILLISECOND, findNodes(node).get(0), 0, valuesAtMillis.apply(time)));
+    }
+  }
+
+  private static Fault drawFault(Random random, long startNanos) {
+    List<FaultType> types =
+        List.of(FaultType.PAUSE, FaultType.DELAY, FaultType.SLOWDOWN, FaultType.SLOW_DISK);
+    return new Fault(
+        types.get(random.nextInt(types.size())),
+        "x",
+        List.of(random.nextInt(RunBuilder.NODES.size())),
+        List.of(),
+        startNanos,
+        startNanos + random.nextLong(10 * SECOND),
+        random.nextDouble(1, 200),
+        random.nextLong(300 * MILLISECOND),
+        false);
   }
 
   private void addFault(

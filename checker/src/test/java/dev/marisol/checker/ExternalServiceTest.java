@@ -95,7 +95,8 @@ class ExternalServiceTest {
                 0,
                 0,
                 0,
-                Attempt.UNKNOWN_CACHE,
+                Attempt.UNKNOWN_NODE,
+                Attempt.UNKNOWN_NODE,
                 0,
                 outage.contains(time) ? Outcome.TIMED_OUT : answer);
         if (critical) {

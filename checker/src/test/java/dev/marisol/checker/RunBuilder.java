@@ -65,6 +65,8 @@ final class RunBuilder {
   long recoveryWindowMillis = 10_000;
   boolean cooperativeRiders = true;
   double gatewayCapacity = 0;
+  int homeBookingNode = 0;
+  boolean hasStoreSamples = true;
   int hostCount = 1;
   int generatorCount = 1;
   int faultCount = 0;
@@ -163,6 +165,7 @@ final class RunBuilder {
                           0,
                           Math.min(train, 1),
                           0,
+                          homeBookingNode,
                           gateway,
                           outcome))));
       return this;
@@ -281,7 +284,9 @@ final class RunBuilder {
   void writeEventLog() throws IOException {
     try (EventLogWriter log = new EventLogWriter(directory, 0, createDescription())) {
       events.forEach(log::writeEvent);
-      writeStoreSamples(log);
+      if (hasStoreSamples) {
+        writeStoreSamples(log);
+      }
       log.writeEvent(new Event.RunEnded(END_MILLIS * MILLISECOND));
     }
   }

@@ -75,7 +75,8 @@ class StalenessTest extends RunTest {
   @Test
   void failsWhenFinalReadShowsSeatThatNobodyBooked() {
     long time = 41 * SECOND;
-    Attempt read = new Attempt(-1, 0, true, time, time, time, 0, 0, 0, 0, 0, Outcome.AVAILABILITY);
+    Attempt read =
+        new Attempt(-1, 0, true, time, time, time, 0, 0, 0, 0, 0, 0, Outcome.AVAILABILITY);
     run.addWrite(writer -> writer.writeFinalRead(read, 0, new byte[] {0b100}));
     RunResult result = assertViolation(STALENESS, "showed seat 2 as sold, which nobody had booked");
     assertThat(result.loss().requestCount()).isEqualTo(8000);

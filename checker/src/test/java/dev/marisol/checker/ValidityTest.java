@@ -193,7 +193,7 @@ class ValidityTest extends RunTest {
     try (RiderHistoryWriter history = new RiderHistoryWriter(directory, 1)) {
       for (long time = 30 * SECOND; time < 40 * SECOND; time += SECOND) {
         history.writeFailedRead(
-            new Attempt(-time, 0, true, time, time, time, 0, 0, 0, 0, 0, Outcome.SHED));
+            new Attempt(-time, 0, true, time, time, time, 0, 0, 0, 0, 0, 0, Outcome.SHED));
       }
       history.writeEnd(10);
     }
@@ -217,7 +217,7 @@ class ValidityTest extends RunTest {
       log.writeEvent(new Event.FaultEnded(19 * SECOND, 0));
       log.writeEvent(new Event.RunEnded(40 * SECOND));
       history.writeRead(
-          new Attempt(-1, 0, true, 0, 0, 1, trainOfSecondHost, 0, 0, 0, 0, Outcome.AVAILABILITY),
+          new Attempt(-1, 0, true, 0, 0, 1, trainOfSecondHost, 0, 0, 0, 0, 0, Outcome.AVAILABILITY),
           0,
           new byte[1]);
       history.writeEnd(1);

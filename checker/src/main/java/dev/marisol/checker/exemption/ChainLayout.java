@@ -8,7 +8,6 @@ import dev.marisol.checker.samples.ClusterSamples;
 import dev.marisol.checker.samples.SampledMetric;
 import dev.marisol.checker.samples.Series;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** Finds the nodes that an attempt can have passed. Immutable. */
@@ -26,9 +25,13 @@ final class ChainLayout {
     return samples.getNodes(Tier.GATEWAY).get(attempt.gateway());
   }
 
-  /** Returns every booking node, since riders do not see which one served them. */
   List<Integer> getBookingNodes() {
     return samples.getNodes(Tier.BOOKING);
+  }
+
+  /** Returns one for each booking node, and one for a user's service, which has none. */
+  int countPaths() {
+    return Math.max(1, getBookingNodes().size());
   }
 
   /**
@@ -39,16 +42,14 @@ final class ChainLayout {
       return List.of();
     }
     List<Integer> nodes = samples.getNodes(Tier.CACHE);
-    return attempt.cache() == Attempt.UNKNOWN_CACHE ? nodes : List.of(nodes.get(attempt.cache()));
+    return attempt.cache() == Attempt.UNKNOWN_NODE ? nodes : List.of(nodes.get(attempt.cache()));
   }
 
   /**
-   * Returns the requests that {@code nodes} got in {@code interval}, or infinity without samples.
+   * Returns the requests that {@code node} got in {@code interval}, or infinity without samples.
    */
-  double countRequests(BitSet nodes, Interval interval) {
-    return nodes.stream()
-        .mapToDouble(node -> measureIncrease(node, SampledMetric.REQUESTS, interval))
-        .sum();
+  double countRequests(int node, Interval interval) {
+    return measureIncrease(node, SampledMetric.REQUESTS, interval);
   }
 
   /** Returns whether one of {@code nodes} may have been busy for half of {@code interval}. */

@@ -4,10 +4,12 @@ import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.events.RunDescription.TierSettings;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
-import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Optional;
 
 /** How much time one fault can add to an attempt on its path, and until when it is undetectable. */
 final class FaultEffect {
@@ -19,6 +21,9 @@ final class FaultEffect {
 
   /** The leader and a follower may each wait for the sync in progress, and then for their own. */
   private static final int SYNCS_PER_BOOKING = 4;
+
+  /** The service times that a slowdown multiplies even if no earlier answer took that long. */
+  private static final int MIN_SERVICE_TIMES = 2;
 
   /** The service times that a request can spend at a node without a queue. */
   private static final int IDLE_SERVICE_TIMES = 10;
@@ -39,29 +44,47 @@ final class FaultEffect {
   private final long serviceNanos;
   private final ChainLayout layout;
 
-  /** The refusals, sent after detection, that were prompt only if they passed this delay. */
-  private long delayedRefusalCount;
+  /** The time that the chain has to react once the fault can be observed. */
+  private final long reactionNanos;
 
-  /** When the fault could first be observed. */
-  private long observedNanos;
+  /** By booking node, the refusals after detection that were prompt only through this delay. */
+  private final long[] delayedRefusalCounts;
+
+  /** When the chain had to have detected the fault. */
+  private long detectionNanos;
 
   /**
    * Creates the effect of {@code fault}.
    *
-   * @param priorLatencyNanos how long an answer could take just before the fault
+   * @param priorLatencyNanos the slowest answer just before the fault
+   * @param priorFactor the product of the slowdowns already in effect at the fault's targets
    */
-  FaultEffect(Fault fault, RunDescription run, ChainLayout layout, long priorLatencyNanos) {
+  FaultEffect(
+      Fault fault,
+      RunDescription run,
+      ChainLayout layout,
+      long priorLatencyNanos,
+      double priorFactor) {
     this.fault = fault;
-    this.priorLatencyNanos = priorLatencyNanos;
     this.layout = layout;
-    serviceNanos = findServiceNanos(fault, run);
     scope = new FaultScope(fault, layout);
     timeoutNanos = run.riderTimeoutNanos();
-    endNanos = findEndNanos(fault, run);
-    observedNanos = needsTrafficToObserve(fault, run) ? NOT_OBSERVED : fault.startNanos();
+    Optional<TierSettings> tier = findSlowestTier(fault, run);
+    serviceNanos =
+        (long)
+            Math.min(
+                (double) timeoutNanos,
+                priorFactor * tier.map(TierSettings::serviceTimeNanos).orElse(0L));
+    this.priorLatencyNanos = Math.max(priorLatencyNanos, MIN_SERVICE_TIMES * serviceNanos);
+    delayedRefusalCounts = new long[layout.countPaths()];
+    endNanos = findEndNanos();
+    reactionNanos =
+        findReactionNanos(tier.map(TierSettings::callerTimeoutNanos).orElse(timeoutNanos));
+    detectionNanos =
+        needsTrafficToObserve(fault, run) ? NOT_OBSERVED : fault.startNanos() + reactionNanos;
   }
 
-  /** Returns whether a fault of {@code type} holds up attempts other than by adding load. */
+  /** Returns whether a fault of {@code type} delays attempts other than by adding load. */
   static boolean addsLatency(FaultType type) {
     return switch (type) {
       case KILL, RESTART, PAUSE, PARTITION, DELAY, SLOWDOWN, SLOW_DISK, COMMAND -> true;
@@ -77,7 +100,19 @@ final class FaultEffect {
             && run.findNodes(RunDescription.Tier.GATEWAY).containsAll(fault.nodes()));
   }
 
-  private static long findEndNanos(Fault fault, RunDescription run) {
+  private long findReactionNanos(long callerTimeoutNanos) {
+    if (fault.type() == FaultType.SLOWDOWN) {
+      // Each slowed query is a measurement, so a mild slowdown is measured sooner than a severe
+      // one.
+      return (long)
+          (DETECTION_NANOS * Math.min(1, fault.factor() * serviceNanos / callerTimeoutNanos));
+    }
+    // A slow disk is measured only when one sync completes or times out.
+    return DETECTION_NANOS
+        + (fault.type() == FaultType.SLOW_DISK ? Math.min(fault.latencyNanos(), timeoutNanos) : 0);
+  }
+
+  private long findEndNanos() {
     long repairNanos =
         REPAIR_FACTOR
             * Math.min(fault.endNanos() - fault.startNanos(), DETECTION_NANOS / REPAIR_FACTOR);
@@ -91,21 +126,16 @@ final class FaultEffect {
       case SLOWDOWN ->
           fault.endNanos()
               + repairNanos
-              + (long)
-                  Math.min(
-                      (double) run.riderTimeoutNanos(),
-                      fault.factor() * findServiceNanos(fault, run));
+              + (long) Math.min((double) timeoutNanos, fault.factor() * serviceNanos);
       case FLUSH, SURGE, RELEASE, ERROR -> fault.endNanos();
     };
   }
 
-  /** Returns the longest mean service time of the fault's targets. */
-  private static long findServiceNanos(Fault fault, RunDescription run) {
+  /** Returns the tier with the longest service time among those of the fault's targets. */
+  private static Optional<TierSettings> findSlowestTier(Fault fault, RunDescription run) {
     return run.tiers().stream()
         .filter(tier -> !Collections.disjoint(run.findNodes(tier.tier()), fault.nodes()))
-        .mapToLong(RunDescription.TierSettings::serviceTimeNanos)
-        .max()
-        .orElse(0);
+        .max(Comparator.comparingLong(TierSettings::serviceTimeNanos));
   }
 
   /** Returns whether no attempt that ends at {@code timeNanos} or later can overlap the effect. */
@@ -119,17 +149,22 @@ final class FaultEffect {
   }
 
   boolean isObserved() {
-    return observedNanos != NOT_OBSERVED;
+    return detectionNanos != NOT_OBSERVED;
   }
 
-  /** Starts the time for detection with {@code attempt}, which met the fault. */
+  /** Sets the time of detection from {@code attempt}, the first that met the fault. */
   void markObserved(Attempt attempt) {
-    observedNanos = Math.max(fault.startNanos(), attempt.sendNanos());
+    detectionNanos = attempt.sendNanos() + reactionNanos;
+    if (fault.type() == FaultType.SLOWDOWN) {
+      detectionNanos =
+          Math.max(
+              fault.startNanos() + reactionNanos, Math.min(detectionNanos, attempt.endNanos() - 1));
+    }
   }
 
   /** Returns the most time that the fault can have added through {@code messageCount} messages. */
   long getAddedNanos(Attempt attempt, int messageCount) {
-    long exposedNanos = Math.max(0, getOverlapNanos(attempt));
+    long exposedNanos = messageCount == 0 ? 0 : Math.max(0, getOverlapNanos(attempt));
     return switch (fault.type()) {
       case KILL, RESTART, PAUSE, PARTITION, COMMAND -> exposedNanos;
       case DELAY -> Math.min(exposedNanos, messageCount * fault.latencyNanos());
@@ -152,32 +187,31 @@ final class FaultEffect {
   }
 
   /**
-   * Returns whether {@code attempt} can have passed one of {@code bookingNodes}. After detection, a
-   * delay accounts for no more refusals than those nodes got requests.
+   * Returns whether {@code attempt} can have met this delay through the booking node at {@code
+   * bookingIndex}. After detection, it accounts for no more refusals than that node got requests.
    */
-  boolean mayHavePassed(BitSet bookingNodes, Attempt attempt) {
-    return isUndetected(attempt)
-        || delayedRefusalCount
+  boolean mayHavePassed(int bookingIndex, Attempt attempt) {
+    return !isDetected(attempt)
+        || delayedRefusalCounts[bookingIndex]
             < layout.countRequests(
-                bookingNodes,
-                new Interval(getDetectionNanos(), attempt.endNanos() + SAMPLE_LAG_NANOS));
+                layout.getBookingNodes().get(bookingIndex),
+                new Interval(detectionNanos, attempt.endNanos() + SAMPLE_LAG_NANOS));
   }
 
-  void countDelayedRefusal(Attempt attempt) {
-    if (!isUndetected(attempt)) {
-      delayedRefusalCount++;
+  void countDelayedRefusal(int bookingIndex, Attempt attempt) {
+    if (isDetected(attempt)) {
+      delayedRefusalCounts[bookingIndex]++;
     }
   }
 
-  /** Returns whether {@code attempt} was sent before the chain had to have detected the fault. */
-  boolean isUndetected(Attempt attempt) {
-    return attempt.sendNanos() <= getDetectionNanos();
+  /** Returns whether {@code attempt} was sent after the chain had to have detected the fault. */
+  boolean isDetected(Attempt attempt) {
+    return attempt.sendNanos() > detectionNanos;
   }
 
-  private long getDetectionNanos() {
-    // An added latency is measured only when one delayed operation completes or times out.
-    long measurementNanos = Math.min(fault.latencyNanos(), timeoutNanos);
-    return observedNanos + DETECTION_NANOS + measurementNanos;
+  /** Returns whether {@code attempt} was sent between 1 s before the fault and its detection. */
+  boolean isInExemptInterval(Attempt attempt) {
+    return attempt.sendNanos() >= fault.startNanos() - DETECTION_NANOS && !isDetected(attempt);
   }
 
   /** Returns whether a replica's return with a damaged disk can have forced an election. */

@@ -3,24 +3,13 @@ package dev.marisol.checker.exemption;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.history.Attempt;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** The nodes and links on which one fault acts. Immutable. */
 final class FaultScope {
-  /**
-   * How a fault lies on the path of one attempt.
-   *
-   * @param commonCount the affected messages that do not depend on the booking node
-   * @param bookingCount the affected messages to or from a booking node
-   * @param bookingNodes the booking nodes for which {@code bookingCount} applies
-   */
-  record Exposure(int commonCount, int bookingCount, BitSet bookingNodes) {
-    int countMessages() {
-      return commonCount + bookingCount;
-    }
-  }
-
   private final Fault fault;
   private final ChainLayout layout;
   private final BitSet targets = new BitSet();
@@ -43,25 +32,19 @@ final class FaultScope {
   }
 
   /**
-   * Follows an attempt from its gateway through a booking node to its cache node and its shard's
-   * leader, and on to the followers.
+   * Counts the affected messages on the path of an attempt: from its gateway through a booking node
+   * to its cache node and its shard's leader, and on to the followers.
    *
    * @param lacksQuorum whether all faults together leave a leader too few unimpaired followers
+   * @return the count for each booking node, by its index within the tier
    */
-  Exposure findExposure(Attempt attempt, boolean booking, IntPredicate lacksQuorum) {
-    BitSet bookingNodes = new BitSet();
-    if (fault.type() == FaultType.COMMAND) {
-      return new Exposure(1, 0, bookingNodes);
-    }
+  int[] countPathMessages(Attempt attempt, boolean booking, IntPredicate lacksQuorum) {
+    List<Integer> bookingNodes = layout.getBookingNodes();
     int gateway = layout.getGateway(attempt);
-    int cacheCount = 0;
-    for (int cache : layout.getCacheNodes(attempt, booking)) {
-      cacheCount = Math.max(cacheCount, countBookingMessages(cache, bookingNodes));
-    }
-    int queryCount = 0;
+    List<Integer> caches = layout.getCacheNodes(attempt, booking);
+    List<Integer> leaders = layout.findLeaders(attempt);
     int replicationCount = 0;
-    for (int leader : layout.findLeaders(attempt)) {
-      queryCount = Math.max(queryCount, countBookingMessages(leader, bookingNodes));
+    for (int leader : leaders) {
       for (int follower : layout.getReplicas(attempt)) {
         int count = countReplicationMessages(leader, follower);
         if (count > replicationCount && lacksQuorum.test(leader)) {
@@ -70,11 +53,18 @@ final class FaultScope {
       }
     }
     boolean affectsRider =
-        isTarget(gateway) && fault.type() != FaultType.PARTITION && fromNodes.isEmpty();
-    return new Exposure(
-        (affectsRider ? 1 : 0) + replicationCount,
-        countBookingMessages(gateway, bookingNodes) + cacheCount + queryCount,
-        bookingNodes);
+        fault.type() == FaultType.COMMAND
+            || (isTarget(gateway) && fault.type() != FaultType.PARTITION && fromNodes.isEmpty());
+    int[] counts = new int[layout.countPaths()];
+    Arrays.fill(counts, (affectsRider ? 1 : 0) + replicationCount);
+    for (int index = 0; index < bookingNodes.size(); index++) {
+      int node = bookingNodes.get(index);
+      counts[index] +=
+          countMessages(gateway, node)
+              + countMaxMessages(node, caches)
+              + countMaxMessages(node, leaders);
+    }
+    return counts;
   }
 
   private int countReplicationMessages(int leader, int follower) {
@@ -84,15 +74,10 @@ final class FaultScope {
         : countMessages(leader, follower);
   }
 
-  /** Counts for the worst booking node, and adds each affected one to {@code bookingNodes}. */
-  private int countBookingMessages(int node, BitSet bookingNodes) {
+  private int countMaxMessages(int caller, List<Integer> callees) {
     int maxCount = 0;
-    for (int bookingNode : layout.getBookingNodes()) {
-      int count = countMessages(bookingNode, node);
-      if (count > 0) {
-        bookingNodes.set(bookingNode);
-        maxCount = Math.max(maxCount, count);
-      }
+    for (int callee : callees) {
+      maxCount = Math.max(maxCount, countMessages(caller, callee));
     }
     return maxCount;
   }

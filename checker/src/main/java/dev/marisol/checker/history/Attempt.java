@@ -11,7 +11,9 @@ package dev.marisol.checker.history;
  * @param sendNanos when this attempt was sent
  * @param endNanos when its reply arrived, or it timed out or failed
  * @param shard the store shard that owns (train, day)
- * @param cache the index of the cache node that holds (train, day), or {@link #UNKNOWN_CACHE}
+ * @param cache the index of the cache node that holds (train, day), or {@link #UNKNOWN_NODE}
+ * @param homeBookingNode the index of the booking node to which gateways send (train, day) unless
+ *     it is busy or has failed, or {@link #UNKNOWN_NODE}
  * @param gateway the gateway's index within its tier: 2 for {@code gateway-2}
  */
 public record Attempt(
@@ -25,14 +27,15 @@ public record Attempt(
     int day,
     int shard,
     int cache,
+    int homeBookingNode,
     int gateway,
     Outcome outcome) {
 
   /** The value of a seat parameter when a request or a reply names no seat. */
   public static final int NO_SEAT = -1;
 
-  /** The cache node in a history of version 1, or of a service that is not the chain. */
-  public static final int UNKNOWN_CACHE = -1;
+  /** A node that an older history did not record, or that does not depend on the key. */
+  public static final int UNKNOWN_NODE = -1;
 
   /** Returns the time from sending this attempt to its end. */
   public long getRoundTripNanos() {

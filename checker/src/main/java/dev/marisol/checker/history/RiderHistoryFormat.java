@@ -16,7 +16,8 @@ import java.util.zip.CheckedInputStream;
  * block   = length:int32 crc32c:int32 record*     (no record spans two blocks)
  * record  = tag:byte fields                       (every field is a varint)
  * attempt = outcome and last flag, attemptIndex, requestId delta, end delta, end - send,
- *           send - arrival, train, day, shard, cache + 1 (from version 2), gateway
+ *           send - arrival, train, day, shard, cache + 1 (from version 2),
+ *           homeBookingNode + 1 (from version 3), gateway
  * read    = attempt [ageMillis, count, seats that differ from the key's previous bitmap]
  * booking = attempt rider, requestedSeat, bookedSeat
  * </pre>
@@ -30,7 +31,7 @@ public final class RiderHistoryFormat {
 
   static final int MAX_DAY_COUNT = 10_000;
   static final int MAGIC = 0x4D525248; // "MRRH"
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   static final int HEADER_BYTES = 8;
   static final int BLOCK_TARGET_BYTES = 1 << 16;
   static final int MAX_BLOCK_BYTES = BLOCK_TARGET_BYTES + 3 * MAX_SEAT_COUNT + 256;

@@ -13,6 +13,7 @@ public final class RiderHistoryReader {
 
   private final int shardCount;
   private final int cacheCount;
+  private final int bookingNodeCount;
   private final int gatewayCount;
   private final RiderHistoryVisitor visitor;
   private final IntArrayList changedSeats = new IntArrayList();
@@ -21,9 +22,14 @@ public final class RiderHistoryReader {
 
   /** Creates a reader for one file, which refuses indexes beyond the given counts. */
   public RiderHistoryReader(
-      int shardCount, int cacheCount, int gatewayCount, RiderHistoryVisitor visitor) {
+      int shardCount,
+      int cacheCount,
+      int bookingNodeCount,
+      int gatewayCount,
+      RiderHistoryVisitor visitor) {
     this.shardCount = shardCount;
     this.cacheCount = cacheCount;
+    this.bookingNodeCount = bookingNodeCount;
     this.gatewayCount = gatewayCount;
     this.visitor = visitor;
   }
@@ -91,11 +97,17 @@ public final class RiderHistoryReader {
         input.readIndex("train", Integer.MAX_VALUE),
         input.readIndex("day", RiderHistoryFormat.MAX_DAY_COUNT),
         input.readIndex("shard", shardCount),
-        input.getVersion() == 1
-            ? Attempt.UNKNOWN_CACHE
-            : input.readIndex("cache + 1", cacheCount + 1) - 1,
+        readOptionalNode(input, "cache + 1", cacheCount, 2),
+        readOptionalNode(input, "homeBookingNode + 1", bookingNodeCount, 3),
         input.readIndex("gateway", gatewayCount),
         OUTCOMES[outcomeAndLast >> 1]);
+  }
+
+  private static int readOptionalNode(BlockInput input, String name, int nodeCount, int minVersion)
+      throws HistoryFormatException {
+    return input.getVersion() < minVersion
+        ? Attempt.UNKNOWN_NODE
+        : input.readIndex(name, nodeCount + 1) - 1;
   }
 
   private IntArrayList readChangedSeats(BlockInput input) throws HistoryFormatException {

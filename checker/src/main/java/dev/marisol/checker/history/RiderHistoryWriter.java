@@ -148,6 +148,7 @@ public final class RiderHistoryWriter implements Closeable {
     output.writeUnsigned(attempt.day());
     output.writeUnsigned(attempt.shard());
     output.writeUnsigned(attempt.cache() + 1L);
+    output.writeUnsigned(attempt.homeBookingNode() + 1L);
     output.writeUnsigned(attempt.gateway());
     previousRequestId = attempt.requestId();
     previousEndNanos = attempt.endNanos();

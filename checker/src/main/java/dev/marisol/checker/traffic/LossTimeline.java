@@ -29,7 +29,7 @@ public final class LossTimeline {
     failures.increment(timeNanos);
     getCounter(RunDescription.Tier.GATEWAY, first.gateway()).increment(timeNanos);
     getCounter(RunDescription.Tier.STORE, first.shard()).increment(timeNanos);
-    if (!booking && first.cache() != Attempt.UNKNOWN_CACHE) {
+    if (!booking && first.cache() != Attempt.UNKNOWN_NODE) {
       getCounter(RunDescription.Tier.CACHE, first.cache()).increment(timeNanos);
     }
   }

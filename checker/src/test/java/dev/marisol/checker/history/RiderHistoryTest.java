@@ -29,7 +29,8 @@ class RiderHistoryTest {
     try {
       List<List<Object>> expected = writeRandomRecords(directory, new Random(seed));
       RecordCollector collector = new RecordCollector();
-      assertThat(new RiderHistoryReader(5, 3, 4, collector).readFile(file)).isEqualTo(RECORD_COUNT);
+      assertThat(new RiderHistoryReader(5, 3, 7, 4, collector).readFile(file))
+          .isEqualTo(RECORD_COUNT);
       assertThat(collector.records).isEqualTo(expected);
       assertThat(Files.size(file)).isGreaterThan(2L * RiderHistoryFormat.BLOCK_TARGET_BYTES);
     } finally {
@@ -41,8 +42,8 @@ class RiderHistoryTest {
   @Test
   void refusesAttemptThatEndsBeforeThePreviousOne(@TempDir Path directory) throws IOException {
     try (RiderHistoryWriter writer = new RiderHistoryWriter(directory, 0)) {
-      writer.writeFailedRead(new Attempt(0, 0, true, 0, 0, 9, 0, 0, 0, 0, 0, Outcome.SHED));
-      Attempt earlier = new Attempt(1, 0, true, 0, 0, 8, 0, 0, 0, 0, 0, Outcome.SHED);
+      writer.writeFailedRead(new Attempt(0, 0, true, 0, 0, 9, 0, 0, 0, 0, 0, 0, Outcome.SHED));
+      Attempt earlier = new Attempt(1, 0, true, 0, 0, 8, 0, 0, 0, 0, 0, 0, Outcome.SHED);
       assertThatIllegalArgumentException()
           .isThrownBy(() -> writer.writeFailedRead(earlier))
           .withMessageContaining("endNanos >= 9");
@@ -94,6 +95,7 @@ class RiderHistoryTest {
         random.nextInt(3),
         random.nextInt(5),
         random.nextInt(-1, 3),
+        random.nextInt(-1, 7),
         random.nextInt(4),
         OUTCOMES.get(random.nextInt(OUTCOMES.size())));
   }

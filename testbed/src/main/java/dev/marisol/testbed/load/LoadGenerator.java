@@ -7,6 +7,7 @@ import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
@@ -66,6 +67,7 @@ public final class LoadGenerator {
             clients,
             scenario,
             policy,
+            new CacheLayout(scenario.toChainSettings(controls)).hasKeyAffinity(),
             partition,
             new GatewayRouter(clients, policy.failover(), loop),
             RiderRetries.create(policy, loop, random));

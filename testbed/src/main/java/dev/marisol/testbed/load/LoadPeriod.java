@@ -19,6 +19,7 @@ final class LoadPeriod {
       List<Caller> gateways,
       Scenario scenario,
       RiderPolicy policy,
+      boolean hasKeyAffinity,
       KeyPartition partition,
       GatewayRouter router,
       RiderRetries retries) {}

@@ -145,6 +145,7 @@ final class ReadBackPhase {
               scenario.inventory().getDay(key),
               Placement.getShard(key, scenario.topology()),
               Placement.getCacheNode(key, scenario.topology()),
+              Attempt.UNKNOWN_NODE,
               gateway,
               outcome);
       history.writeFinalRead(

@@ -32,6 +32,7 @@ final class RiderClient {
   private final ReplyClassifier classifier;
   private final AttemptRecorder recorder;
   private final long originNanos;
+  private final boolean hasKeyAffinity;
   private boolean resending = true;
   private int openRequestCount;
   private int deferredRequestCount;
@@ -46,6 +47,7 @@ final class RiderClient {
     retries = context.retries();
     scenario = context.scenario();
     policy = context.policy();
+    hasKeyAffinity = scenario.service() == null && context.hasKeyAffinity();
     this.recorder = recorder;
     this.originNanos = originNanos;
     classifier = ReplyClassifier.fromScenario(scenario);
@@ -247,7 +249,10 @@ final class RiderClient {
                 Placement.getShard(arrival.key(), scenario.topology()),
                 scenario.service() == null
                     ? Placement.getCacheNode(arrival.key(), scenario.topology())
-                    : Attempt.UNKNOWN_CACHE,
+                    : Attempt.UNKNOWN_NODE,
+                hasKeyAffinity
+                    ? Placement.getBookingNode(arrival.key(), scenario.topology())
+                    : Attempt.UNKNOWN_NODE,
                 gateway,
                 outcome);
         recorder.recordAttempt(arrival, ended, reply);

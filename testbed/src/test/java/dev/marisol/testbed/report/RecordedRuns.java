@@ -123,7 +123,8 @@ final class RecordedRuns {
         train,
         0,
         0,
-        Attempt.UNKNOWN_CACHE,
+        Attempt.UNKNOWN_NODE,
+        Attempt.UNKNOWN_NODE,
         0,
         outcome);
   }

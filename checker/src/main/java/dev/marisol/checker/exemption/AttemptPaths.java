@@ -1,0 +1,170 @@
+package dev.marisol.checker.exemption;
+
+import static dev.marisol.checker.exemption.ExemptionRule.BOUND_NANOS;
+
+import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.history.Nanos;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The faults on the paths that one failed attempt can have taken. There is one path through each
+ * booking node, and its index is that node's index within the tier.
+ */
+final class AttemptPaths {
+  /** The most that faults can add on one path while a gateway has another path without them. */
+  private static final long MAX_REROUTE_NANOS = 250 * Nanos.MILLISECOND;
+
+  /**
+   * Faults must explain half of a duration, so a quarter of the timeout never explains a timeout.
+   */
+  private static final int REROUTES_PER_TIMEOUT = 4;
+
+  /**
+   * A fault on at least one path.
+   *
+   * @param messageCounts the affected messages on each path
+   * @param minAddedNanos the time that it can have added on the least affected path
+   */
+  private record PathFault(
+      FaultEffect effect, IntList messageCounts, long minAddedNanos, boolean undetectable) {
+    boolean isOnPath(int path) {
+      return messageCounts.getInt(path) > 0;
+    }
+  }
+
+  private final Attempt attempt;
+  private final boolean refused;
+  private final ChainLayout layout;
+  private final long timeoutNanos;
+  private final int homePath;
+  private final List<PathFault> faults = new ArrayList<>();
+
+  AttemptPaths(Attempt attempt, boolean refused, ChainLayout layout, long timeoutNanos) {
+    this.attempt = attempt;
+    this.refused = refused;
+    this.layout = layout;
+    this.timeoutNanos = timeoutNanos;
+    homePath = attempt.homeBookingNode();
+  }
+
+  void addFault(FaultEffect effect, int[] messageCounts, boolean undetectable) {
+    long minAddedNanos =
+        effect.getAddedNanos(attempt, IntStream.of(messageCounts).min().orElseThrow());
+    faults.add(new PathFault(effect, IntList.of(messageCounts), minAddedNanos, undetectable));
+  }
+
+  /**
+   * Returns whether the refusal was prompt apart from injected delays. If that holds only on some
+   * paths, counts it against the requests of one.
+   */
+  boolean tryAttributeToDelays() {
+    List<PathFault> delays =
+        faults.stream().filter(fault -> fault.effect().fault.type() == FaultType.DELAY).toList();
+    if (delays.isEmpty()) {
+      return false;
+    }
+    long excessNanos = attempt.getRoundTripNanos() - BOUND_NANOS;
+    if (delays.stream().mapToLong(PathFault::minAddedNanos).sum() >= excessNanos) {
+      return true;
+    }
+    for (int offset = 0; offset < layout.countPaths(); offset++) {
+      int path = (Math.max(0, homePath) + offset) % layout.countPaths();
+      List<PathFault> passed =
+          delays.stream()
+              .filter(delay -> delay.isOnPath(path) && delay.effect().mayHavePassed(path, attempt))
+              .toList();
+      if (sumAddedNanos(passed, path, MAX_REROUTE_NANOS) >= excessNanos && mayHaveTaken(path)) {
+        passed.forEach(delay -> delay.effect().countDelayedRefusal(path, attempt));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A gateway leaves a key's home node only if that has a queue, or a fault to avoid. */
+  private boolean mayHaveTaken(int path) {
+    return homePath == Attempt.UNKNOWN_NODE
+        || path == homePath
+        || faults.stream()
+            .anyMatch(
+                fault -> getAddedNanos(fault, homePath) - getAddedNanos(fault, path) > BOUND_NANOS)
+        || layout.mayHaveQueue(
+            List.of(layout.getBookingNodes().get(homePath)),
+            new Interval(attempt.sendNanos(), attempt.endNanos()));
+  }
+
+  /**
+   * Returns whether undetectable faults explain the failure on the home path, or on any path if
+   * faults, detected or not, explain it on all of them.
+   *
+   * @param electionNanos time that an election can have added on every path
+   */
+  boolean isExempt(long electionNanos) {
+    List<PathFault> undetectable = faults.stream().filter(PathFault::undetectable).toList();
+    if (homePath != Attempt.UNKNOWN_NODE
+        && explainsFailure(undetectable, homePath, electionNanos)) {
+      return true;
+    }
+    return (!undetectable.isEmpty() || electionNanos > 0)
+        && streamPaths().allMatch(path -> explainsFailure(faults, path, electionNanos))
+        && streamPaths().anyMatch(path -> explainsFailure(undetectable, path, electionNanos));
+  }
+
+  /**
+   * The faults must account for half of the duration, or for all of a refusal's beyond the bound.
+   */
+  private boolean explainsFailure(List<PathFault> selected, int path, long electionNanos) {
+    long rerouteNanos = Math.min(MAX_REROUTE_NANOS, timeoutNanos / REROUTES_PER_TIMEOUT);
+    long addedNanos = sumAddedNanos(selected, path, rerouteNanos) + electionNanos;
+    long durationNanos = attempt.endNanos() - (refused ? findDueNanos(path) : attempt.sendNanos());
+    return addedNanos > 0
+        && durationNanos - addedNanos <= Math.max(refused ? BOUND_NANOS : 0, addedNanos);
+  }
+
+  /** Returns when a refusal became due: at the send, or when a fault destroyed admitted work. */
+  private long findDueNanos(int path) {
+    long dueNanos = attempt.sendNanos();
+    for (PathFault fault : faults) {
+      if (fault.isOnPath(path) && fault.effect().destroysWork(BOUND_NANOS)) {
+        dueNanos = Math.max(dueNanos, fault.effect().fault.startNanos());
+      }
+    }
+    return dueNanos;
+  }
+
+  /**
+   * Sums the time that faults can have added, of which at most {@code rerouteNanos} is avoidable.
+   */
+  private long sumAddedNanos(List<PathFault> selected, int path, long rerouteNanos) {
+    long unavoidableNanos = 0;
+    long totalNanos = 0;
+    for (PathFault fault : selected) {
+      long addedNanos = getAddedNanos(fault, path);
+      totalNanos += addedNanos;
+      boolean unavoidable = addedNanos == fault.minAddedNanos() || impairsEveryPath(addedNanos);
+      unavoidableNanos += unavoidable ? addedNanos : fault.minAddedNanos();
+    }
+    return Math.min(totalNanos, unavoidableNanos + rerouteNanos);
+  }
+
+  /** Returns whether every path has a fault that adds half of {@code addedNanos} or more. */
+  private boolean impairsEveryPath(long addedNanos) {
+    return streamPaths()
+        .allMatch(
+            path ->
+                faults.stream().anyMatch(fault -> 2 * getAddedNanos(fault, path) >= addedNanos));
+  }
+
+  private long getAddedNanos(PathFault fault, int path) {
+    return fault.effect().getAddedNanos(attempt, fault.messageCounts().getInt(path));
+  }
+
+  private IntStream streamPaths() {
+    return IntStream.range(0, layout.countPaths());
+  }
+}

@@ -1,0 +1,200 @@
+package dev.marisol.checker.exemption;
+
+import dev.marisol.checker.events.Fault;
+import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.exemption.ShedExemptions.Timeliness;
+import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.history.Outcome;
+import dev.marisol.checker.samples.ClusterSamples;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The rule of docs/promises.md for one set of node samples. A fault counts only if it lay on the
+ * attempt's path and could not yet have been detected, and those that count must be large enough to
+ * explain the attempt's duration. Takes the attempts of one history, in order.
+ */
+final class ExemptionRule {
+  /** The longest time that a refusal may take. */
+  static final long BOUND_NANOS = 50 * Nanos.MILLISECOND;
+
+  private final RunDescription run;
+  private final ChainLayout layout;
+  private final List<Integer> gateways;
+  private final Deque<Fault> futureFaults = new ArrayDeque<>();
+  private final List<FaultEffect> effects = new ArrayList<>();
+  private final RecentMaximum answerNanos = new RecentMaximum();
+
+  ExemptionRule(RunDescription run, List<Fault> faults, ClusterSamples samples) {
+    this.run = run;
+    layout = new ChainLayout(samples);
+    gateways = samples.getNodes(RunDescription.Tier.GATEWAY);
+    faults.stream()
+        .filter(fault -> FaultEffect.addsLatency(fault.type()))
+        .forEach(futureFaults::add);
+  }
+
+  void observeAttempt(Attempt attempt, boolean booking) {
+    while (!futureFaults.isEmpty() && futureFaults.getFirst().startNanos() < attempt.endNanos()) {
+      Fault fault = futureFaults.removeFirst();
+      effects.add(
+          new FaultEffect(fault, run, layout, answerNanos.getMaximum(), findPriorFactor(fault)));
+    }
+    if (attempt.outcome().isAnswer()) {
+      answerNanos.addValue(attempt.endNanos(), attempt.getRoundTripNanos());
+    }
+    for (int index = effects.size() - 1; index >= 0; index--) {
+      FaultEffect effect = effects.get(index);
+      if (effect.isOver(attempt.endNanos())) {
+        effects.remove(index);
+      } else if (!effect.isObserved() && revealsFault(attempt, booking, effect)) {
+        effect.markObserved(attempt);
+      }
+    }
+  }
+
+  private double findPriorFactor(Fault fault) {
+    return effects.stream()
+        .map(effect -> effect.fault)
+        .filter(
+            earlier ->
+                earlier.type() == FaultType.SLOWDOWN
+                    && earlier.endNanos() > fault.startNanos()
+                    && earlier.nodes().containsAll(fault.nodes()))
+        .mapToDouble(Fault::factor)
+        .reduce(1, (product, factor) -> product * factor);
+  }
+
+  /** A prompt read may have been answered by any cache before the fault's target. */
+  private boolean revealsFault(Attempt attempt, boolean booking, FaultEffect effect) {
+    if (attempt.sendNanos() < effect.fault.startNanos()) {
+      return false;
+    }
+    return effect.scope.isTarget(layout.getGateway(attempt))
+        || ((attempt.outcome() == Outcome.BOOKED || attempt.getRoundTripNanos() > BOUND_NANOS)
+            && isOnAnyPath(countPathMessages(effect, attempt, booking)));
+  }
+
+  Timeliness judgeFailure(Attempt attempt, boolean booking, boolean refused) {
+    if (refused && attempt.getRoundTripNanos() <= BOUND_NANOS) {
+      return Timeliness.PROMPT;
+    }
+    if (effects.isEmpty()) {
+      return Timeliness.LATE;
+    }
+    AttemptPaths paths = new AttemptPaths(attempt, refused, layout, run.riderTimeoutNanos());
+    for (FaultEffect effect : effects) {
+      if (effect.getOverlapNanos(attempt) > 0) {
+        int[] messageCounts = countPathMessages(effect, attempt, booking);
+        if (isOnAnyPath(messageCounts)) {
+          paths.addFault(effect, messageCounts, isUndetectable(effect, attempt));
+        }
+      }
+    }
+    if (refused && paths.tryAttributeToDelays()) {
+      return Timeliness.PROMPT;
+    }
+    return paths.isExempt(sumRejoinNanos(attempt)) ? Timeliness.EXEMPT : Timeliness.LATE;
+  }
+
+  private int[] countPathMessages(FaultEffect effect, Attempt attempt, boolean booking) {
+    return effect.scope.countPathMessages(
+        attempt, booking, leader -> lacksQuorum(leader, attempt, effect.getAddedNanos(attempt, 1)));
+  }
+
+  private static boolean isOnAnyPath(int[] messageCounts) {
+    return Arrays.stream(messageCounts).anyMatch(count -> count > 0);
+  }
+
+  /** Returns whether every quorum has a fault that adds half of {@code addedNanos} or more. */
+  private boolean lacksQuorum(int leader, Attempt attempt, long addedNanos) {
+    List<Integer> replicas = layout.getReplicas(attempt);
+    long impairedCount =
+        replicas.stream()
+            .filter(
+                replica ->
+                    hasEffect(
+                        attempt,
+                        effect ->
+                            effect.scope.impairsReplication(leader, replica)
+                                && 2 * effect.getAddedNanos(attempt, 1) >= addedNanos))
+            .count();
+    return impairedCount > replicas.size() / 2;
+  }
+
+  private boolean hasEffect(Attempt attempt, Predicate<FaultEffect> condition) {
+    return effects.stream()
+        .anyMatch(effect -> effect.getOverlapNanos(attempt) > 0 && condition.test(effect));
+  }
+
+  /** A silenced gateway can refuse nothing, so only a rider with a choice can react to it. */
+  private boolean isUndetectable(FaultEffect effect, Attempt attempt) {
+    if (effect.isInExemptInterval(attempt) && !isMasked(effect.fault, attempt)) {
+      return true;
+    }
+    return silencesGateway(effect, layout.getGateway(attempt), attempt)
+        && (!run.cooperativeRiders()
+            || gateways.stream()
+                .allMatch(
+                    gateway ->
+                        hasEffect(attempt, other -> silencesGateway(other, gateway, attempt))));
+  }
+
+  /**
+   * Returns whether detected faults made every target of {@code fault} unreachable during the
+   * attempt.
+   */
+  private boolean isMasked(Fault fault, Attempt attempt) {
+    return !fault.nodes().isEmpty()
+        && fault.nodes().stream()
+            .allMatch(
+                node ->
+                    hasEffect(
+                        attempt,
+                        earlier ->
+                            earlier.isDetected(attempt)
+                                && earlier.fault.overlaps(attempt.endNanos(), attempt.endNanos())
+                                && removesNode(earlier.fault, node)));
+  }
+
+  /** Riders still reach a gateway that is cut off from the other nodes. */
+  private boolean removesNode(Fault fault, int node) {
+    return fault.type() == FaultType.PARTITION
+        ? fault.nodes().equals(List.of(node))
+            && fault.fromNodes().isEmpty()
+            && !gateways.contains(node)
+        : fault.type().stopsProcess() && fault.nodes().contains(node);
+  }
+
+  /**
+   * Returns whether {@code effect} stops {@code gateway}, or delays its replies past the timeout.
+   */
+  private boolean silencesGateway(FaultEffect effect, int gateway, Attempt attempt) {
+    Fault fault = effect.fault;
+    boolean delaysPastTimeout =
+        fault.type() == FaultType.DELAY
+            && fault.fromNodes().isEmpty()
+            && fault.latencyNanos()
+                >= Math.max(run.riderTimeoutNanos() - BOUND_NANOS, run.riderTimeoutNanos() / 2);
+    return (fault.type().stopsProcess() || delaysPastTimeout)
+        && effect.scope.isTarget(gateway)
+        && fault.overlaps(attempt.sendNanos(), attempt.sendNanos());
+  }
+
+  private long sumRejoinNanos(Attempt attempt) {
+    long sumNanos = 0;
+    for (FaultEffect effect : effects) {
+      if (effect.isRejoining(attempt)
+          && layout.getReplicas(attempt).stream().anyMatch(effect.scope::isTarget)) {
+        sumNanos += Math.max(0, effect.getRejoinNanos(attempt));
+      }
+    }
+    return sumNanos;
+  }
+}
