@@ -25,6 +25,10 @@ The default map must take under 120 s on 32 cores, about 3,800 core-seconds. A c
 2. Eight seconds of zero goodput do not prove a collapse at a low load, because the queues hold up to 30 s of old
    work. The rule now also needs the fully amplified demand to exceed the store's capacity, and waits out the queue
    timeouts unless it does so 20 times over.
+3. Five healthy seconds do not prove a recovery if the load has risen. A cache that is flushed at 400 requests/s refills,
+   and collapses one TTL later at 4,000, when those entries expire together. The rule called that stable. It now waits
+   out a TTL, but only where the load rises: at a constant load the second wave of misses is no denser than the first,
+   and waiting would double every stable run of the default map.
 
 Twenty complete runs with controls off (`cache-restart`, `store-slowdown` and `surge`, loads from 90 to 30,000
 requests/s) were compared with the rule. It stopped 19, and the checker put each in the same region. Only 4 of these

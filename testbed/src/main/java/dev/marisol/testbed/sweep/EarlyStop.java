@@ -2,6 +2,7 @@ package dev.marisol.testbed.sweep;
 
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
+import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
@@ -19,7 +20,7 @@ final class EarlyStop implements ProgressListener {
   static final double HEALTHY_GOODPUT = 0.99;
 
   private static final int PRE_TRIGGER_SECONDS = 10;
-  private static final int RECOVERED_SECONDS = 5;
+  private static final int MIN_RECOVERED_SECONDS = 5;
   private static final int COLLAPSED_SECONDS = 8;
   private static final double COLLAPSED_GOODPUT = 0.5;
 
@@ -34,16 +35,37 @@ final class EarlyStop implements ProgressListener {
   /** The time after which neither a fault nor the rate profile changes anything. */
   private final Duration lastChange;
 
+  private final int recoveredSeconds;
+
   private final List<RunProgress> beforeTrigger = new ArrayList<>();
   private final List<RunProgress> afterLastChange = new ArrayList<>();
   private @Nullable Region region;
 
   EarlyStop(Scenario scenario) {
     this.scenario = scenario;
+    recoveredSeconds = MIN_RECOVERED_SECONDS + (int) getExpiryWait(scenario).toSeconds();
     List<RateProfile.Point> points = scenario.workload().rateProfile().points();
     Duration profileEnd = points.get(points.size() - 1).at();
     lastChange =
         profileEnd.compareTo(scenario.getTriggerEnd()) > 0 ? profileEnd : scenario.getTriggerEnd();
+  }
+
+  /**
+   * Entries that were filled together expire together. If the load has risen since, that can
+   * collapse a chain which survived the fills.
+   */
+  private static Duration getExpiryWait(Scenario scenario) {
+    RateProfile profile = scenario.workload().rateProfile();
+    double finalRate = profile.getRate(Long.MAX_VALUE);
+    boolean loadRises =
+        profile.points().stream().anyMatch(point -> point.rate() < finalRate)
+            || scenario.faults().stream()
+                .anyMatch(fault -> fault instanceof Fault.LoadChange && fault.factor() < 1);
+    Duration lifetime = scenario.cache().getEntryLifetime();
+    return loadRises
+            && lifetime.compareTo(scenario.getMeasuredDuration(scenario.getTriggerEnd())) < 0
+        ? lifetime
+        : Duration.ZERO;
   }
 
   Optional<Region> findRegion() {
@@ -69,7 +91,7 @@ final class EarlyStop implements ProgressListener {
           progress.elapsed().compareTo(scenario.getTriggerEnd().plus(scenario.recoveryWindow()))
               <= 0;
       if (inRecoveryWindow
-          && holdsFor(RECOVERED_SECONDS, second -> second.goodput() >= HEALTHY_GOODPUT)) {
+          && holdsFor(recoveredSeconds, second -> second.goodput() >= HEALTHY_GOODPUT)) {
         region = Region.STABLE;
       } else if (holdsFor(COLLAPSED_SECONDS, this::isCollapsed) && !isImproving()) {
         region = Region.VULNERABLE;

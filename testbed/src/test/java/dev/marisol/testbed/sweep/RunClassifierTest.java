@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the early stop against the checker, on the example whose boundary is 150 requests/s. */
 class RunClassifierTest {
@@ -35,5 +36,28 @@ class RunClassifierTest {
           .isEqualTo(new PointClassifier.Classification(expected, stopsEarly, false));
     }
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsTheCollapseWhenRefilledEntriesExpireUnderAHigherLoad(
+      boolean stopsEarly, @TempDir Path directory) throws Exception {
+    String yaml =
+        """
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 3, days: 100}
+        workload: {train_skew: 0, day_skew: 0, rate_profile: [{at: 6s, rate: 400}, {at: 7s, rate: 4000}]}
+        cache: {ttl: 12s}
+        store: {capacity: 300}
+        duration: 1s
+        recovery_window: 12s
+        faults: [{at: 3s, type: flush, target: cache}]
+        """;
+    Scenario scenario = ScenarioDocument.parse(yaml, "test").resolve();
+    assertThat(
+            new RunClassifier(new SimulatedRunner(), directory, stopsEarly)
+                .classifyPoint(scenario, ControlSet.OFF)
+                .region())
+        .isEqualTo(Region.VULNERABLE);
   }
 }
