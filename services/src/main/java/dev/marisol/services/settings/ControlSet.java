@@ -68,6 +68,10 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
       return parseBase(name);
     }
     ControlSet base = parse(modifier.group(1));
+    if (base.equals(RESCUE)) {
+      throw new IllegalArgumentException(
+          "rescue takes no -with or -without, got '" + name + "'; use a set_controls action");
+    }
     boolean isAdded = modifier.group(2).equals("with");
     Set<Control> controls = EnumSet.noneOf(Control.class);
     controls.addAll(base.controls);

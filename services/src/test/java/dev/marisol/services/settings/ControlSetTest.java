@@ -40,7 +40,15 @@ class ControlSetTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"", "of", "on-with-", "off-with-priority+", "on-without-netflix", "off-with-../x"})
+      strings = {
+        "",
+        "of",
+        "on-with-",
+        "off-with-priority+",
+        "on-without-netflix",
+        "off-with-../x",
+        "rescue-without-failover"
+      })
   void rejectsUnknownEntry(String name) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ControlSet.parse(name))

@@ -104,6 +104,15 @@ public final class ScenarioShrinker {
     return setTtl(shrunk, highMillis);
   }
 
+  /**
+   * Returns whether {@code field} holds a node count, a per-node limit or the scale of a shrunk
+   * scenario.
+   */
+  static boolean isShrunkSize(Field field) {
+    return field.value().origin().equals(ORIGIN)
+        && field.path().matches("scale|topology\\..*|.*\\.max_(entries|concurrency)");
+  }
+
   private static int shrinkCount(int count, double factor, int minCount) {
     return (int) Math.max(Math.min(count, minCount), Math.round(count * factor));
   }

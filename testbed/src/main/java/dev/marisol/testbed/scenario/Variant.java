@@ -58,10 +58,15 @@ public record Variant(String name, @Nullable ControlSet controls, ScenarioDocume
       if (path.startsWith("variants")) {
         throw change.createError("must not be set by a variant");
       }
+      Field current = KeyPaths.findField(changed.getRootField(), path);
+      if (ScenarioShrinker.isShrunkSize(current)) {
+        throw change.createError(
+            "must not be set in a scenario that was reduced to fit this machine (give --simulate or --scale)");
+      }
       boolean merges =
           change.value() instanceof Value.Mapping mapping
               && !mapping.entries().isEmpty()
-              && KeyPaths.findField(changed.getRootField(), path).value() instanceof Value.Mapping;
+              && current.value() instanceof Value.Mapping;
       changed =
           merges
               ? applyChanges(changed, path + ".", change)

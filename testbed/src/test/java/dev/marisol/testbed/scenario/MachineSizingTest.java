@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MachineSizingTest {
   private static final long GIBIBYTE = 1L << 30;
@@ -99,5 +100,24 @@ class MachineSizingTest {
     assertThat(MachineSizing.describeShortage(scenario, new Machine(2, 24L << 30)).orElseThrow())
         .contains("the machine has 2 and 24.0 GiB");
     assertThat(MachineSizing.describeShortage(scenario, new Machine(32, 128L << 30))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "topology.store_shards: 6",
+        "topology: {cache_nodes: 8}",
+        "booking.max_concurrency: 256"
+      })
+  void refusesAVariantThatWouldUndoTheReduction(String change) {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            "variants: [{name: fix, set: {cache.ttl: 1h, " + change + "}}]", "test.yaml");
+    ScenarioDocument shrunk =
+        MachineSizing.shrinkToFit(document, new Machine(2, 24 * GIBIBYTE)).orElseThrow();
+    assertThat(Variant.readVariants(document)).hasSize(1);
+    assertThatThrownBy(() -> Variant.readVariants(shrunk))
+        .hasMessageContaining("give --simulate or --scale")
+        .hasMessageNotContaining("ttl");
   }
 }
