@@ -56,10 +56,15 @@ final class ProcFiles {
 
   /** Returns the times of the cores that this process may run on. */
   static CpuTimes readCpuTimes() throws IOException {
-    BitSet allowedCores = parseCoreList(readField("self/status", "Cpus_allowed_list:"));
+    return parseCpuTimes(
+        Files.readAllLines(ROOT.resolve("stat")),
+        parseCoreList(readField("self/status", "Cpus_allowed_list:")));
+  }
+
+  static CpuTimes parseCpuTimes(List<String> statLines, BitSet allowedCores) {
     long idleTicks = 0;
     long totalTicks = 0;
-    for (String line : Files.readAllLines(ROOT.resolve("stat"))) {
+    for (String line : statLines) {
       List<String> fields = List.of(line.split(" +", -1));
       String name = fields.get(0);
       if (name.matches("cpu[0-9]+") && allowedCores.get(Integer.parseInt(name.substring(3)))) {

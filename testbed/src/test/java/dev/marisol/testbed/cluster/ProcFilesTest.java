@@ -3,6 +3,7 @@ package dev.marisol.testbed.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -23,5 +24,17 @@ class ProcFilesTest {
     long afterNanos = self.info().totalCpuDuration().orElseThrow().toNanos();
 
     assertThat(cpuNanos).isPositive().isBetween(beforeNanos, afterNanos);
+  }
+
+  @Test
+  void sumsOnlyTheAllowedCoresAndCountsStolenTimeAsBusy() {
+    List<String> statLines =
+        List.of(
+            "cpu  901 2 3 40 50 6 7 8 1 0",
+            "cpu0 900 0 0 0 0 0 0 0 0 0",
+            "cpu1 1 2 3 40 50 6 7 8 1 0",
+            "ctxt 5");
+    assertThat(ProcFiles.parseCpuTimes(statLines, ProcFiles.parseCoreList("1")))
+        .isEqualTo(new ProcFiles.CpuTimes(270_000_000, 1_170_000_000));
   }
 }

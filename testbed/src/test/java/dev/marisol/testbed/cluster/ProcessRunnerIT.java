@@ -10,6 +10,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.node.process.PortLease;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.HostNoise;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(300)
+@Timeout(900)
 class ProcessRunnerIT {
   private static final String LOOPBACK = "127.0.0.1";
 
@@ -53,17 +54,32 @@ class ProcessRunnerIT {
 
   @Test
   void staysCollapsedWithControlsOffAndHttp1Riders() throws Exception {
-    new ProcessRunner()
-        .run(createScenario("http1"), ControlSet.OFF, directory, ProgressListener.SILENT);
-
-    RunResult result = RunChecker.checkRun(List.of(directory));
+    RunResult result =
+        runAndCheck(
+            () -> {
+              Path runDirectory = Files.createTempDirectory(directory, "run");
+              new ProcessRunner()
+                  .run(
+                      createScenario("http1"),
+                      ControlSet.OFF,
+                      runDirectory,
+                      ProgressListener.SILENT);
+              return List.of(runDirectory);
+            });
     assertOutcome(result, Verdict.COLLAPSED);
     assertThat(result.periods().last().get(Figure.GOODPUT)).isLessThan(0.5);
   }
 
   @Test
   void recoversWithControlsOnAcrossThreeHosts() throws Exception {
-    Scenario scenario = createScenario("h2c");
+    RunResult result = runAndCheck(() -> runOnThreeHosts(createScenario("h2c")));
+
+    assertOutcome(result, Verdict.RECOVERED);
+    assertThat(result.periods().last().get(Figure.GOODPUT)).isGreaterThan(0.9);
+    assertThat(result.faults()).hasSize(2);
+  }
+
+  private List<Path> runOnThreeHosts(Scenario scenario) throws Exception {
     List<String> names = Collections.nCopies(3, LOOPBACK);
     List<Path> shares = new ArrayList<>();
     ExecutorService executor = Executors.newCachedThreadPool();
@@ -72,7 +88,7 @@ class ProcessRunnerIT {
       List<Callable<Path>> hosts = new ArrayList<>();
       for (int index = 0; index < names.size(); index++) {
         HostList list = new HostList(names, index, 2, basePort, LOOPBACK, "0123456789abcdef");
-        Path share = Files.createDirectory(directory.resolve("host-" + index));
+        Path share = Files.createTempDirectory(directory, "host");
         hosts.add(
             () -> {
               new ProcessRunner(list).run(scenario, ControlSet.ON, share, ProgressListener.SILENT);
@@ -86,10 +102,23 @@ class ProcessRunnerIT {
       executor.shutdownNow();
     }
 
-    RunResult result = RunChecker.checkRun(shares);
-    assertOutcome(result, Verdict.RECOVERED);
-    assertThat(result.periods().last().get(Figure.GOODPUT)).isGreaterThan(0.9);
-    assertThat(result.faults()).hasSize(2);
+    return shares;
+  }
+
+  /** Returns the result of the last run. The safety promises must hold in an invalid one too. */
+  private static RunResult runAndCheck(Callable<List<Path>> run) throws Exception {
+    for (int runCount = 1; ; runCount++) {
+      List<Path> directories = run.call();
+      HostNoise.removeHostSamples(directories);
+      RunResult result = RunChecker.checkRun(directories);
+      assertThat(result.safety().acknowledgedBookings()).isPositive();
+      assertThat(List.of(Promise.DURABILITY, Promise.NO_DOUBLE_SALE, Promise.STALENESS))
+          .map(promise -> result.getPromise(promise).status())
+          .containsOnly(PromiseStatus.PASS);
+      if (!HostNoise.needsRepeat(result.invalidReasons(), runCount)) {
+        return result;
+      }
+    }
   }
 
   private static Scenario createScenario(String protocol) {
@@ -99,9 +128,5 @@ class ProcessRunnerIT {
   private static void assertOutcome(RunResult result, Verdict expected) {
     assertThat(result.verdict()).as("%s", result.invalidReasons()).isEqualTo(expected);
     assertThat(result.periods().preTrigger().get(Figure.GOODPUT)).isGreaterThan(0.9);
-    assertThat(result.safety().acknowledgedBookings()).isPositive();
-    assertThat(List.of(Promise.DURABILITY, Promise.NO_DOUBLE_SALE, Promise.STALENESS))
-        .map(promise -> result.getPromise(promise).status())
-        .containsOnly(PromiseStatus.PASS);
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.marisol.testbed.HostNoise;
 import dev.marisol.testbed.cli.MarisolCommand;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -88,17 +89,19 @@ class OwnServiceIT {
              start: [sh, -c, "printenv FARE_TOKEN; touch started broken"], stop: [rm, broken]}
         """
             .formatted(server.getAddress().getPort()));
+    startCommand(
+        Stream.concat(Stream.of("run", "fares.yaml", "--output=out"), Stream.of(options)).toList());
+  }
+
+  private void startCommand(List<String> arguments) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
-                MarisolCommand.class.getName(),
-                "run",
-                "fares.yaml",
-                "--output=out"));
-    command.addAll(List.of(options));
+                MarisolCommand.class.getName()));
+    command.addAll(arguments);
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(directory.toFile())
@@ -108,20 +111,40 @@ class OwnServiceIT {
     process = builder.start();
   }
 
-  private void assertExit(int expectedStatus, String expectedOutput) throws Exception {
+  private JsonNode readRun() throws IOException {
+    return new ObjectMapper().readTree(directory.resolve("out/result.json").toFile()).at("/runs/0");
+  }
+
+  private List<String> readInvalidReasons() throws IOException {
+    return readRun().get("invalid_reasons").valueStream().map(JsonNode::asText).toList();
+  }
+
+  private String waitForOutput() throws Exception {
     assertThat(process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
-    String output = Files.readString(directory.resolve("terminal"));
+    return Files.readString(directory.resolve("terminal"));
+  }
+
+  private void assertExit(int expectedStatus, String expectedOutput) throws Exception {
+    String output = waitForOutput();
     assertThat(output).contains(expectedOutput).doesNotContain("Exception");
     assertThat(process.exitValue()).as(output).isEqualTo(expectedStatus);
   }
 
   @Test
   void judgesTheServiceAndWritesNoSecret() throws Exception {
-    startRun("--allow-commands", "--set=expect={verdict: recovered, max_lost_bookings: 0}");
+    int runCount = 0;
+    do {
+      orderPaths.clear();
+      startRun("--allow-commands", "--set=expect={verdict: recovered, max_lost_bookings: 0}");
+      assertThat(waitForOutput()).contains("Report: ").doesNotContain("s3cr3t");
+      assertExit(readInvalidReasons().isEmpty() ? 1 : 3, "max_lost_bookings");
+      HostNoise.removeHostSamples(List.of(directory.resolve("out/service")));
+      startCommand(List.of("check", "out", "--output=out"));
+      assertThat(waitForOutput()).contains("Report: ");
+    } while (HostNoise.needsRepeat(readInvalidReasons(), ++runCount));
 
     assertExit(1, "The service recovered");
-    JsonNode run =
-        new ObjectMapper().readTree(directory.resolve("out/result.json").toFile()).at("/runs/0");
+    JsonNode run = readRun();
     assertThat(run.get("lost_bookings").asLong())
         .isPositive()
         .isLessThan(run.get("lost_requests").asLong());

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.testbed.cli.MarisolCommand;
 import dev.marisol.testbed.cluster.ClusterFile;
-import dev.marisol.testbed.cluster.JsonFiles;
+import dev.marisol.testbed.run.JsonFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
