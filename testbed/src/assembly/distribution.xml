@@ -22,6 +22,7 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>examples/k6/**</include>
+        <include>journal/**</include>
         <include>scenarios/**</include>
       </includes>
       <fileMode>0644</fileMode>

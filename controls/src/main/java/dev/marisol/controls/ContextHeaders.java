@@ -100,11 +100,17 @@ public record ContextHeaders(Duration maxTimeout, boolean trustsPriority) {
         parseNumber(RETRY_HEADER, retryValue, 0) > 0);
   }
 
-  /** Parses ASCII digits with no sign, saturating at {@link Long#MAX_VALUE}. */
   private static long parseNumber(String name, @Nullable CharSequence text, long defaultValue) {
-    if (text == null) {
-      return defaultValue;
-    }
+    return text == null ? defaultValue : parseNumber(name, text);
+  }
+
+  /**
+   * Parses a numeric header value: ASCII digits with no sign, saturating at {@link Long#MAX_VALUE}.
+   *
+   * @throws IllegalArgumentException for any other text. The message has {@code name}, but not
+   *     {@code text}
+   */
+  public static long parseNumber(String name, CharSequence text) {
     long value = 0;
     boolean isValid = !text.isEmpty();
     for (int index = 0; isValid && index < text.length(); index++) {

@@ -4,7 +4,7 @@
  * <p>A blocking service starts with {@link dev.marisol.controls.admission.WorkerGate}, and one that
  * has its own queue with {@link dev.marisol.controls.admission.AdmissionController}. Callers add
  * {@link dev.marisol.controls.retry.RetryBudget}, and caches {@link
- * dev.marisol.controls.cache.RequestCoalescer} and {@link
- * dev.marisol.controls.cache.RefillLimiter}. No class here starts a thread.
+ * dev.marisol.controls.cache.LookAsideCache}. The only thread that the library starts is that of
+ * {@link dev.marisol.controls.Scheduler#SYSTEM}.
  */
 package dev.marisol.controls;

@@ -45,6 +45,12 @@ public record RunResult(
     return Objects.requireNonNull(promises.get(promise));
   }
 
+  public boolean violatesSafety() {
+    return promises.entrySet().stream()
+        .anyMatch(
+            entry -> entry.getKey().isSafety() && entry.getValue().status() == PromiseStatus.FAIL);
+  }
+
   /** The figures of the 10 s before the trigger, of the trigger, and of the last 10 s. */
   public record Periods(Figures preTrigger, Figures duringTrigger, Figures last) {}
 

@@ -173,16 +173,10 @@ final class RequestCodec {
 
   /** Parses ASCII digits with no sign, saturating at {@link Long#MAX_VALUE}. */
   static long parseNumber(String name, CharSequence text) throws ProblemException {
-    long value = 0;
-    boolean valid = !text.isEmpty();
-    for (int index = 0; valid && index < text.length(); index++) {
-      int digit = text.charAt(index) - '0';
-      valid = digit >= 0 && digit <= 9;
-      value = value > (Long.MAX_VALUE - digit) / 10 ? Long.MAX_VALUE : 10 * value + digit;
+    try {
+      return ContextHeaders.parseNumber(name, text);
+    } catch (IllegalArgumentException exception) {
+      throw createMalformed(exception.getMessage() + ", got " + text);
     }
-    if (!valid) {
-      throw createMalformed(name + " must be a non-negative integer, got " + text);
-    }
-    return value;
   }
 }

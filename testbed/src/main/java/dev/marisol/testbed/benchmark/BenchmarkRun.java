@@ -3,6 +3,7 @@ package dev.marisol.testbed.benchmark;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.OutputDirectory;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
@@ -37,7 +38,7 @@ public record BenchmarkRun(Scenario scenario, ControlSet controls) {
         new PrintWriter(directory.resolve("summary.txt").toFile(), StandardCharsets.UTF_8)) {
       exitStatus = ResultCommands.publishRuns(List.of(runDirectory), directory, summary);
     }
-    if (exitStatus == 0 && !keepsHistory) {
+    if (exitStatus == ExitStatus.EXPECTED && !keepsHistory) {
       PathUtils.deleteDirectory(runDirectory);
     }
     return new Finished(directory, exitStatus);

@@ -7,6 +7,7 @@ import dev.marisol.testbed.benchmark.ResultReader;
 import dev.marisol.testbed.benchmark.RunRecord;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.run.ChainRunner;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;

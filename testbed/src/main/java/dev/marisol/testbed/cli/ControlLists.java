@@ -36,14 +36,12 @@ final class ControlLists {
       throw new ParameterException(
           command, "--controls must list one or more distinct entries, got " + sets);
     }
+    if (!simulated) {
+      return;
+    }
     try {
-      for (ControlSet set :
-          Stream.concat(sets.stream(), scenario.streamSwitchedControls()).toList()) {
-
-        if (simulated) {
-          PeerPresets.validateSimulation(set, scenario.controlParameters());
-        }
-      }
+      Stream.concat(sets.stream(), scenario.streamSwitchedControls())
+          .forEach(set -> PeerPresets.validateSimulation(set, scenario.controlParameters()));
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command, "--controls: " + e.getMessage(), e);
     }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.up.ControlClient;
 import java.io.IOException;
 import java.nio.file.Path;

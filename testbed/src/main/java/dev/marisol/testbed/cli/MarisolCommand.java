@@ -2,6 +2,7 @@ package dev.marisol.testbed.cli;
 
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.OutputDirectoryException;
 import dev.marisol.testbed.scenario.ScenarioException;
 import dev.marisol.testbed.up.BadRequestException;

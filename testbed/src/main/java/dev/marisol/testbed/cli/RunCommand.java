@@ -4,6 +4,7 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.OutputDirectory;

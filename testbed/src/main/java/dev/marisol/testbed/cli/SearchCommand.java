@@ -2,6 +2,7 @@ package dev.marisol.testbed.cli;
 
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.search.IncidentGenerator;

@@ -2,6 +2,7 @@ package dev.marisol.testbed.cli;
 
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.cli;
 
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.up.InteractiveCluster;

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Durations;
 import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.ResourceEstimate;

@@ -88,7 +88,7 @@ final class ChildProcess {
             group.getWorkers());
   }
 
-  /** Takes note that the child has carried out its oldest unconfirmed line. */
+  /** Records that the child has carried out its oldest unconfirmed line. */
   void confirmLine() {
     confirmations.remove().run();
   }

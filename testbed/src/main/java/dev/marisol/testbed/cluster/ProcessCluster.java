@@ -15,6 +15,7 @@ import dev.marisol.testbed.fault.DiskImage;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.LatestSamples;
 import dev.marisol.testbed.load.CachePreload;
+import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;

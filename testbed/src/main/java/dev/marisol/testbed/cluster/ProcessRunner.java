@@ -15,6 +15,7 @@ import dev.marisol.testbed.phase.RunSequence;
 import dev.marisol.testbed.phase.SystemUnderTest;
 import dev.marisol.testbed.phase.WarmUpStep;
 import dev.marisol.testbed.run.ChainRunner;
+import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.service.ServiceUnderTest;

@@ -8,6 +8,6 @@ public sealed interface GeneratorEvent {
   /** The oldest unconfirmed {@link GeneratorCommand} is complete. */
   record Confirmed() implements GeneratorEvent {}
 
-  /** The generator's totals, sent every 100 ms. */
+  /** The generator's totals, sent at a fixed interval. */
   record Progress(LoadCounts counts) implements GeneratorEvent {}
 }

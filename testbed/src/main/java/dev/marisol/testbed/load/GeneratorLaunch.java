@@ -8,7 +8,6 @@ import java.util.List;
  * The first line on a generator's standard input. {@link GeneratorCommand} lines follow it.
  *
  * @param scenarioYaml the text of the effective scenario
- * @param controls the name of the run's control set
  * @param gateways in tier order
  * @param runDirectory receives the history file
  */

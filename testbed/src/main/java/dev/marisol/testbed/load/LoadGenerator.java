@@ -44,7 +44,6 @@ public final class LoadGenerator {
    * Creates a generator.
    *
    * @param gateways a client of each gateway, in tier order
-   * @param controls the name of the run's control set
    * @param history receives the measured period; {@link #readBack} closes it
    */
   public LoadGenerator(

@@ -15,10 +15,10 @@ import java.util.List;
 /**
  * Repeats each of one shard's reads until its result is definite. A window of open reads grows with
  * each result and halves with each failure, so that the reads cannot overload the chain. After
- * {@link #GIVE_UP_NANOS} without any result, the remaining reads are dropped.
+ * {@link #RESULT_TIMEOUT_NANOS} without any result, the remaining reads are dropped.
  */
 final class PacedReader {
-  private static final long GIVE_UP_NANOS = SECONDS.toNanos(15);
+  private static final long RESULT_TIMEOUT_NANOS = SECONDS.toNanos(15);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(20);
 
@@ -62,7 +62,7 @@ final class PacedReader {
 
   private void fillWindow() {
     long nowNanos = loop.nanoTime();
-    if (nowNanos - lastResultNanos > GIVE_UP_NANOS) {
+    if (nowNanos - lastResultNanos > RESULT_TIMEOUT_NANOS) {
       unsentReads.clear();
     }
     while (openCount < window && !unsentReads.isEmpty()) {

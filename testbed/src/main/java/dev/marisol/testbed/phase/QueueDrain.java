@@ -8,7 +8,10 @@ import java.util.function.IntPredicate;
 
 /** Waits until no node of any host holds or receives rider work. */
 final class QueueDrain {
-  /** Longer than any node's sample interval, so that each poll sees a new sample from each. */
+  /**
+   * Longer than the sample interval of gateways, booking nodes and replicas, so that each poll sees
+   * a new sample from each.
+   */
   private static final long POLL_INTERVAL_NANOS = 600_000_000L;
 
   private final RunContext context;

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 /**
  * One period of traffic on the shadow trains.
  *
- * @param rateFactor multiplies the scenario's initial rate
+ * @param rateFactor multiplies the highest rate of the scenario's profile
  * @param slowdownFactor multiplies every node's service time; below 1, a cold cache is affordable
  * @param needsRepeat asked after each pass; the step runs again if any host says so
  */

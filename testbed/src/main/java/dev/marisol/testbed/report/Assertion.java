@@ -5,6 +5,7 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.run.ExitStatus;
 import java.text.NumberFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,11 +22,11 @@ record Assertion(String name, Status status, String message, List<String> exampl
 
   /** The effect of an assertion on the exit status. */
   enum Status {
-    PASSED(0),
+    PASSED(ExitStatus.EXPECTED),
     /** Not applicable, or not required of this run. */
-    SKIPPED(0),
-    FAILED(1),
-    INCONCLUSIVE(3);
+    SKIPPED(ExitStatus.EXPECTED),
+    FAILED(ExitStatus.VIOLATED),
+    INCONCLUSIVE(ExitStatus.INVALID);
 
     final int exitStatus;
 
@@ -45,14 +46,12 @@ record Assertion(String name, Status status, String message, List<String> exampl
             .allMatch(action -> action.controls() == null || action.controls().equals("off"));
   }
 
-  /** Returns the exit status of a set of runs. A failure outranks an inconclusive run. */
+  /** Returns the exit status of a set of runs. */
   static int getExitStatus(List<LabelledRun> runs) {
     return runs.stream()
         .flatMap(run -> assessRun(run.result()).stream())
         .mapToInt(assertion -> assertion.status().exitStatus)
-        .filter(exitStatus -> exitStatus != 0)
-        .min()
-        .orElse(0);
+        .reduce(ExitStatus.EXPECTED, ExitStatus::combine);
   }
 
   static List<Assertion> assessRun(RunResult result) {

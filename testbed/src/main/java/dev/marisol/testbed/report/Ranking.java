@@ -1,11 +1,8 @@
 package dev.marisol.testbed.report;
 
 import dev.marisol.checker.result.Figure;
-import dev.marisol.checker.result.Promise;
-import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -35,7 +32,7 @@ final class Ranking {
           .thenComparingDouble(RunResult::recoverySeconds);
 
   private static final Comparator<RunResult> ORDER =
-      Comparator.comparing(Ranking::violatesSafety)
+      Comparator.comparing(RunResult::violatesSafety)
           .thenComparingInt(result -> VERDICT_ORDER.indexOf(result.verdict()))
           .thenComparing(Ranking::compareWithinVerdict);
 
@@ -96,12 +93,5 @@ final class Ranking {
 
   private static double getFinalGoodput(RunResult result) {
     return result.periods().last().get(Figure.GOODPUT);
-  }
-
-  private static boolean violatesSafety(RunResult result) {
-    return Arrays.stream(Promise.values())
-        .anyMatch(
-            promise ->
-                promise.isSafety() && result.getPromise(promise).status() == PromiseStatus.FAIL);
   }
 }

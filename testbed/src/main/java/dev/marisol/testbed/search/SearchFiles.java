@@ -1,6 +1,6 @@
 package dev.marisol.testbed.search;
 
-import dev.marisol.testbed.cluster.JsonFiles;
+import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.MinimalYaml;
 import dev.marisol.testbed.scenario.Scenario;

@@ -2,7 +2,6 @@ package dev.marisol.testbed.sweep;
 
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.result.Figure;
-import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ChainRunner;
@@ -61,11 +60,7 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
                   ? Region.OVERLOADED
                   : Region.INVALID;
         };
-    boolean violatedSafety =
-        result.promises().entrySet().stream()
-            .anyMatch(
-                entry ->
-                    entry.getKey().isSafety() && entry.getValue().status() == PromiseStatus.FAIL);
-    return new Classification(region, false, violatedSafety);
+
+    return new Classification(region, false, result.violatesSafety());
   }
 }

@@ -1,7 +1,7 @@
 package dev.marisol.testbed.up;
 
 import dev.marisol.testbed.cluster.ClusterFile;
-import dev.marisol.testbed.cluster.JsonFiles;
+import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.Closeable;

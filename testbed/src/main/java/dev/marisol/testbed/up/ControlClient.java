@@ -1,7 +1,7 @@
 package dev.marisol.testbed.up;
 
 import dev.marisol.testbed.cluster.ClusterFile;
-import dev.marisol.testbed.cluster.JsonFiles;
+import dev.marisol.testbed.run.JsonFiles;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;

@@ -12,7 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 
 /** Simulates the whole chain and passes its recorded files to the checker. */
 final class CheckedSimulation {
@@ -27,12 +27,7 @@ final class CheckedSimulation {
     new SimulatedRunner(hooks)
         .run(scenario, ControlSet.parse(controls), runDirectory, ProgressListener.SILENT);
     RunResult result = RunChecker.checkRun(List.of(runDirectory));
-    try (Stream<Path> files = Files.list(runDirectory)) {
-      for (Path file : files.toList()) {
-        Files.delete(file);
-      }
-    }
-    Files.delete(runDirectory);
+    PathUtils.deleteDirectory(runDirectory);
     return result;
   }
 }

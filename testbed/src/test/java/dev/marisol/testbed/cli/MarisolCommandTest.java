@@ -2,6 +2,7 @@ package dev.marisol.testbed.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.marisol.testbed.cli;
+package dev.marisol.testbed.run;
 
 /** The exit statuses of the command line. */
 public final class ExitStatus {

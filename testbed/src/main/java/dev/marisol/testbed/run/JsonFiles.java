@@ -1,4 +1,4 @@
-package dev.marisol.testbed.cluster;
+package dev.marisol.testbed.run;
 
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
