@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.cache.CacheLoader;
 import dev.marisol.controls.cache.CacheStore;
@@ -37,7 +38,9 @@ class CacheSnippetsTest {
               new CaffeineCacheStore<String, BigDecimal>(10),
               CacheLoader.blocking(databaseThreads, this::queryFare))
           .ttl(Duration.ofMinutes(1))
-          .maxStaleness(Duration.ofMinutes(5));
+          .maxStaleness(Duration.ofMinutes(5))
+          // A load older than promptShedTime is not paced, and these tests use the real clock.
+          .queueDelayLimit(new QueueDelayLimit(Duration.ofSeconds(1), 7, Duration.ofHours(1)));
   private int queryCount;
 
   @Test
