@@ -12,6 +12,7 @@ import dev.marisol.services.tier.Service;
 final class ReplaceableService implements RequestHandler {
   private final Service service;
   private final ScopedEnvironment scope;
+  private final Runnable closeTask;
   private int openRequestCount;
   private boolean retired;
 
@@ -19,6 +20,7 @@ final class ReplaceableService implements RequestHandler {
   ReplaceableService(Service service, ScopedEnvironment scope) {
     this.service = service;
     this.scope = scope;
+    closeTask = scope::close;
   }
 
   @Override
@@ -46,7 +48,7 @@ final class ReplaceableService implements RequestHandler {
 
   private void closeIfDrained() {
     if (retired && openRequestCount == 0) {
-      scope.getEnvironment().loop().execute(scope::close);
+      scope.getEnvironment().loop().execute(closeTask);
     }
   }
 }

@@ -70,9 +70,11 @@ final class NodeProcess implements NodeCommand.Handler {
 
   /** Starts a node, and returns once it listens. {@code events} is called on one thread. */
   static NodeProcess start(NodeLaunch launch, Consumer<NodeEvent> events) throws IOException {
+    Tier tier = launch.settings().topology().getTier(launch.nodeIndex());
     if (launch.selfWarmUp()) {
-      Tier tier = launch.settings().topology().getTier(launch.nodeIndex());
       SelfWarmUp.run(launch.settings(), tier, MAX_WARM_UP_NANOS);
+    } else if (tier == Tier.GATEWAY || tier == Tier.BOOKING) {
+      SelfWarmUp.runOverload(launch.settings(), tier, MAX_WARM_UP_NANOS);
     }
     NodeProcess process = new NodeProcess(launch, events);
     launch.initialCommands().forEach(command -> command.applyTo(process));

@@ -18,6 +18,7 @@ import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.services.protocol.ProtocolCodec;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.net.InetAddress;
@@ -53,14 +54,30 @@ final class SelfWarmUp {
       return 0;
     }
     try (NettyEventLoop loop = NettyEventLoop.start("warm-up", PollSchedule.IMMEDIATE)) {
-      return new SelfWarmUp(loop, replaceTopology(settings)).runTraffic(tier, maxTrafficNanos);
+      return new SelfWarmUp(loop, replaceTopology(settings, settings.controls()))
+          .runTraffic(tier, maxTrafficNanos, /* hasBacklog= */ false);
     }
   }
 
-  private int runTraffic(Tier tier, long maxTrafficNanos) {
+  /**
+   * Runs the code that the chain's warm-up traffic does not reach: every control, and the backlog
+   * after a stall. Its first use in an overload would discard the compiled request path, and slow
+   * the node for a second; see journal/rescue.md.
+   *
+   * @return the number of synthetic requests that got a result
+   */
+  static int runOverload(ChainSettings settings, Tier tier, long maxTrafficNanos) {
+    try (NettyEventLoop loop = NettyEventLoop.start("warm-up", PollSchedule.IMMEDIATE)) {
+      return new SelfWarmUp(loop, replaceTopology(settings, ControlSet.ON))
+          .runTraffic(tier, maxTrafficNanos, /* hasBacklog= */ true);
+    }
+  }
+
+  private int runTraffic(Tier tier, long maxTrafficNanos, boolean hasBacklog) {
     SyntheticRemote remote = new SyntheticRemote(loop, settings.inventory());
     NettyTransport remoteTransport = createTransport(ANY_PORT);
-    loop.runAndWait(() -> new RpcServer(loop, remote, () -> 0).listen(remoteTransport));
+    loop.runAndWait(
+        () -> new RpcServer(loop, remote, remote::getBacklogNanos).listen(remoteTransport));
     NettyTransport transport = createTransport(remoteTransport.waitUntilListening());
     Environment environment = createEnvironment(transport);
     RunningNode node =
@@ -70,7 +87,11 @@ final class SelfWarmUp {
         tier == Tier.GATEWAY
             ? createRiderClient(node)
             : new RpcClient(createEnvironment(createTransport(transport.waitUntilListening())), 0);
-    return loop.callAndWait(() -> remote.sendRequests(caller, tier, maxTrafficNanos)).join();
+    int resultCount =
+        loop.callAndWait(() -> remote.sendRequests(caller, tier, maxTrafficNanos)).join();
+    return hasBacklog
+        ? loop.callAndWait(() -> remote.sendBacklog(caller, tier)).join()
+        : resultCount;
   }
 
   private Caller createRiderClient(RunningNode node) {
@@ -105,7 +126,7 @@ final class SelfWarmUp {
     return new Environment(loop, singleRemote, new SplittableRandom(), null);
   }
 
-  private static ChainSettings replaceTopology(ChainSettings settings) {
+  private static ChainSettings replaceTopology(ChainSettings settings, ControlSet controls) {
     return new ChainSettings(
         settings.seed(),
         TOPOLOGY,
@@ -118,7 +139,7 @@ final class SelfWarmUp {
         settings.cacheStage(),
         settings.storeStage(),
         settings.cache(),
-        settings.controls(),
+        controls,
         settings.controlParameters());
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.node.process;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
@@ -28,10 +29,13 @@ import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Tier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 
 /** The callers and callees of the temporary node of {@link SelfWarmUp}. */
 final class SyntheticRemote implements RequestHandler {
   private static final int REQUEST_COUNT = 4000;
+  private static final int BACKLOG_REQUEST_COUNT = 3000;
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(60);
   private static final int CONCURRENCY = 16;
   private static final int KEY_COUNT = 256;
   private static final int RARE_CASE_PERIOD = 7;
@@ -42,6 +46,7 @@ final class SyntheticRemote implements RequestHandler {
   private final SeatMap sold;
   private final CompletableFuture<Integer> completion = new CompletableFuture<>();
   private int receivedCount;
+  private int overloadStartCount = Integer.MAX_VALUE;
   private int sentCount;
   private int resultCount;
 
@@ -82,8 +87,39 @@ final class SyntheticRemote implements RequestHandler {
     return completion;
   }
 
+  /**
+   * Sends more requests than one read takes, and stalls the loop before they are read.
+   *
+   * @return the number of replies so far that were not refusals, once all of these have ended
+   */
+  CompletableFuture<Integer> sendBacklog(Caller caller, Tier tier) {
+    overloadStartCount = receivedCount + CONCURRENCY;
+    CompletableFuture<?>[] calls = new CompletableFuture<?>[BACKLOG_REQUEST_COUNT];
+    for (int index = 0; index < calls.length; index++) {
+      CompletableFuture<Object> call = new CompletableFuture<>();
+      calls[index] = call;
+      caller.call(
+          createRequest(tier, ++sentCount % keyCount),
+          RequestContext.DEFAULT,
+          sentCount % RARE_CASE_PERIOD == 1 ? STALL_NANOS / 2 : TIMEOUT_NANOS,
+          ReplyHandler.of(
+              reply -> {
+                resultCount += reply instanceof Refusal ? 0 : 1;
+                call.complete(reply);
+              },
+              call::complete));
+    }
+    LockSupport.parkNanos(STALL_NANOS);
+    return CompletableFuture.allOf(calls).thenApply(ended -> resultCount);
+  }
+
+  /** Returns the backlog to report, so that the node refuses some requests of the backlog. */
+  long getBacklogNanos() {
+    return receivedCount >= overloadStartCount ? TIMEOUT_NANOS : 0;
+  }
+
   private void sendRequest(Caller caller, Tier tier) {
-    if (++sentCount > REQUEST_COUNT) {
+    if (++sentCount > REQUEST_COUNT || completion.isDone()) {
       completion.complete(resultCount);
       return;
     }

@@ -15,4 +15,11 @@ class SelfWarmUpTest {
     assertThat(SelfWarmUp.run(SmallChain.createSettings(ControlSet.OFF), tier, MINUTES.toNanos(1)))
         .isGreaterThan(1000);
   }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GATEWAY", "BOOKING"})
+  void endsEveryRequestOfTheBacklog(Tier tier) {
+    var settings = SmallChain.createSettings(ControlSet.OFF);
+    assertThat(SelfWarmUp.runOverload(settings, tier, MINUTES.toNanos(1))).isGreaterThan(1000);
+  }
 }

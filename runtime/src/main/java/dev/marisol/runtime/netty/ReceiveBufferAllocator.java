@@ -37,8 +37,8 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
   public Handle newHandle() {
     return new MaxMessageHandle() {
       @Override
-      public ByteBuf allocate(ByteBufAllocator pool) {
-        return acquireSharedBuffer(pool);
+      public ByteBuf allocate(ByteBufAllocator allocator) {
+        return acquireSharedBuffer(allocator);
       }
 
       @Override
@@ -65,11 +65,11 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
     buffer.release();
   }
 
-  private ByteBuf acquireSharedBuffer(ByteBufAllocator pool) {
+  private ByteBuf acquireSharedBuffer(ByteBufAllocator allocator) {
     // A decoder that has read part of a message keeps the buffer.
     if (buffer.refCnt() > 1) {
       buffer.release();
-      buffer = pool.directBuffer(CAPACITY);
+      buffer = allocator.directBuffer(CAPACITY);
     }
     int start = readByteCount < bytesPerPoll ? 0 : buffer.capacity() - MIN_READ_BYTES;
     return buffer.setIndex(start, start).retain();

@@ -2,6 +2,8 @@ package dev.marisol.runtime.netty;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
@@ -47,6 +49,13 @@ public final class Sockets {
     NO_LOCAL_SOCKET
   }
 
+  /**
+   * Only a backlog allocates, since each loop reuses its buffers. The first use of Netty's pool
+   * would then load a buffer class, which discards the compiled request path; see
+   * journal/rescue.md.
+   */
+  private static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
+
   private Sockets() {}
 
   /**
@@ -70,6 +79,8 @@ public final class Sockets {
                 new ServerChannelRecvByteBufAllocator()
                     .respectMaybeMoreData(false)
                     .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
+            .option(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .childOption(ChannelOption.ALLOCATOR, ALLOCATOR)
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, loop.getRequestBuffers())
             .childHandler(
                 new Initializer(
@@ -112,6 +123,7 @@ public final class Sockets {
             .group(loop.getIoLoop())
             .channelFactory(factory)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+            .option(ChannelOption.ALLOCATOR, ALLOCATOR)
             .option(ChannelOption.RECVBUF_ALLOCATOR, loop.getReplyBuffers())
             .handler(new Initializer(initializer))
             .connect(address);

@@ -1,5 +1,7 @@
 package dev.marisol.services.tier;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.protocol.Refusal;
@@ -8,6 +10,11 @@ import java.util.ArrayDeque;
 
 /** The fixed pool and FIFO queue of a tier without admission control. */
 public final class StaticPool implements ConcurrencyPool {
+  /** Refusing a million waiters at once would stall the loop; see journal/rescue.md. */
+  private static final int REFUSALS_PER_BATCH = 32;
+
+  private static final long REFUSAL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
   private abstract static class Waiter {
     final long arrivalNanos;
 
@@ -24,6 +31,9 @@ public final class StaticPool implements ConcurrencyPool {
   private final EventLoop loop;
   private final Metrics metrics;
   private final ArrayDeque<Waiter> queue = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> refusedWaiters = new ArrayDeque<>();
+  private final Runnable refusalTask = this::refuseBatch;
+  private boolean isRefusalScheduled;
   private int activeCount;
   private boolean isDraining;
   private boolean isEnabled = true;
@@ -37,7 +47,13 @@ public final class StaticPool implements ConcurrencyPool {
   /** A pool that admission control has replaced refuses its queue and every later retry. */
   public void setEnabled(boolean enabled) {
     isEnabled = enabled;
-    drainQueue();
+    if (!enabled) {
+      metrics.add(Metric.QUEUE_LENGTH, -queue.size());
+      metrics.add(Metric.EXPIRED, queue.size());
+      refusedWaiters.addAll(queue);
+      queue.clear();
+      scheduleRefusals();
+    }
   }
 
   @Override
@@ -82,7 +98,29 @@ public final class StaticPool implements ConcurrencyPool {
         });
   }
 
+  private void scheduleRefusals() {
+    if (!isRefusalScheduled && !refusedWaiters.isEmpty()) {
+      isRefusalScheduled = true;
+      loop.schedule(REFUSAL_INTERVAL_NANOS, refusalTask);
+    }
+  }
+
+  /** Starts with the newest waiters, whose callers are the last to time out. */
+  private void refuseBatch() {
+    for (int count = Math.min(REFUSALS_PER_BATCH, refusedWaiters.size()); count > 0; count--) {
+      refusedWaiters.removeLast().expire();
+    }
+    isRefusalScheduled = false;
+    scheduleRefusals();
+  }
+
   private void enqueueWaiter(Waiter waiter) {
+    if (!isEnabled) {
+      metrics.increment(Metric.EXPIRED);
+      refusedWaiters.add(waiter);
+      scheduleRefusals();
+      return;
+    }
     queue.add(waiter);
     metrics.increment(Metric.QUEUE_LENGTH);
     drainQueue(waiter.arrivalNanos);
@@ -102,8 +140,7 @@ public final class StaticPool implements ConcurrencyPool {
     isDraining = true;
     while (!queue.isEmpty()) {
       boolean isExpired =
-          !isEnabled
-              || nowNanos - queue.element().arrivalNanos > settings.queueTimeoutNanos()
+          nowNanos - queue.element().arrivalNanos > settings.queueTimeoutNanos()
               || queue.size() > WorkerStage.MAX_QUEUE_LENGTH;
       if (!isExpired && activeCount >= settings.maxConcurrency()) {
         break;

@@ -24,6 +24,9 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   /** Each HTTP/1.1 attempt has its own system calls, and during a fault its own connection. */
   private static final double HTTP1_RATE_PER_GENERATOR = 5000;
 
+  /** After a switch, a second's worth of open attempts is refused, resent and answered at once. */
+  private static final double RESCUE_RATE_PER_GENERATOR = RATE_PER_GENERATOR / 2;
+
   private static final int MIN_DENSE_GENERATOR_COUNT = 4;
 
   public KeyPartition {
@@ -40,6 +43,10 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
       return Math.max(1, (int) Math.ceil(peakRate / HTTP1_RATE_PER_GENERATOR));
     }
     int count = Math.max(1, (int) Math.ceil(peakRate / RATE_PER_GENERATOR));
+    if (scenario.switchesControls(controls)) {
+      double nominalRate = scenario.workload().rateProfile().getMaxRate();
+      return Math.max(count, (int) Math.ceil(nominalRate / RESCUE_RATE_PER_GENERATOR));
+    }
     if (!controls.equals(ControlSet.ON) || !scenario.rider().cooperative()) {
       return count;
     }
