@@ -130,6 +130,14 @@ public final class RetryBudget {
         : sumCredit(LIFETIME_BUCKET_COUNT);
   }
 
+  /**
+   * Returns the credit that the requests of the last lifetime earned, whether or not it is spent.
+   */
+  public synchronized double getEarnedCredit() {
+    expireCredit();
+    return retryRatio * sumCounts(requestCounts, LIFETIME_BUCKET_COUNT);
+  }
+
   /** Returns the number of retries paid for so far. */
   public synchronized long getGrantedCount() {
     return grantedCount;
@@ -151,7 +159,7 @@ public final class RetryBudget {
   }
 
   private boolean isSparse() {
-    return retryRatio * sumCounts(requestCounts, LIFETIME_BUCKET_COUNT) < RETRY_COST;
+    return getEarnedCredit() < RETRY_COST;
   }
 
   private double sumCredit(int bucketCount) {

@@ -131,7 +131,7 @@ public final class EndpointSelector {
     route.isAnswered = true;
     outliers.recordSuccess(index);
     for (int attemptIndex = 0;
-        attemptIndex < route.size() && route.get(attemptIndex) != index;
+        !route.wasShed && attemptIndex < route.size() && route.get(attemptIndex) != index;
         attemptIndex++) {
       recordFailure(route.get(attemptIndex));
     }

@@ -15,8 +15,8 @@ import java.util.Arrays;
  *   <li>Failures: an endpoint is ejected once its failure rate, over about 32 calls, exceeds twice
  *       the group's median plus 0.2 for 50 ms. From 500 ms on it gets a trial call every 100 ms,
  *       and three successes in a row restore it.
- *   <li>Latency: an endpoint is ejected while its latency exceeds both {@code minOutlierLatency}
- *       and twice the group's median.
+ *   <li>Latency: an endpoint is ejected while its latency has exceeded twice the group's median
+ *       plus {@code minOutlierLatency} for 50 ms.
  * </ul>
  */
 public final class OutlierDetector {
@@ -34,6 +34,8 @@ public final class OutlierDetector {
     volatile boolean isFailing;
     volatile boolean isSlow;
     long latencyNanos = UNMEASURED;
+    boolean exceedsLatencyLimit;
+    long slowSinceNanos;
     volatile long nextTrialNanos;
     long lastOrdinaryNanos;
     int trialCount;
@@ -109,6 +111,7 @@ public final class OutlierDetector {
     endpoints[index].latencyNanos = latencyNanos;
     if (latencyNanos <= minOutlierLatencyNanos) {
       endpoints[index].isSlow = false;
+      endpoints[index].exceedsLatencyLimit = false;
       return;
     }
     long[] latencies =
@@ -117,12 +120,18 @@ public final class OutlierDetector {
             .filter(latency -> latency != UNMEASURED)
             .sorted()
             .toArray();
-    long limitNanos = Math.max(minOutlierLatencyNanos, 2 * latencies[(latencies.length - 1) / 2]);
+    long limitNanos = minOutlierLatencyNanos + 2 * latencies[(latencies.length - 1) / 2];
+    long nowNanos = clock.nanoTime();
     for (EndpointState endpoint : endpoints) {
-      boolean wasSlow = endpoint.isSlow;
+      if (!endpoint.exceedsLatencyLimit) {
+        endpoint.slowSinceNanos = nowNanos;
+      }
+      endpoint.exceedsLatencyLimit = endpoint.latencyNanos > limitNanos;
+      // When all become slow, the first to be measured exceed the limit until the others are.
       endpoint.isSlow =
-          endpoint.latencyNanos > limitNanos
-              && (wasSlow || endpoint.isFailing || tryCountEjection());
+          endpoint.exceedsLatencyLimit
+              && nowNanos - endpoint.slowSinceNanos >= CONFIRMATION_NANOS
+              && (endpoint.isSlow || endpoint.isFailing || tryCountEjection());
     }
   }
 

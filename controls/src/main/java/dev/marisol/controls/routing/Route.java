@@ -9,9 +9,18 @@ public final class Route {
   private int firstIndex = EndpointSelector.NO_ENDPOINT;
   private int[] laterIndexes = NO_INDEXES;
   boolean isAnswered;
+  boolean wasShed;
 
   /** Creates the route of a call that has made no attempt. */
   public Route() {}
+
+  /**
+   * Notes that an attempt was shed. The call then counts against no endpoint, since ejecting an
+   * overloaded one removes capacity.
+   */
+  public void recordShed() {
+    wasShed = true;
+  }
 
   int size() {
     return firstIndex == EndpointSelector.NO_ENDPOINT ? 0 : 1 + laterIndexes.length;

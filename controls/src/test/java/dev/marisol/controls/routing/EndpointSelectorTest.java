@@ -79,6 +79,19 @@ class EndpointSelectorTest {
     assertThat(selectForEachHash()).containsExactly(3);
   }
 
+  @Test
+  void keepsEndpointWhoseShedsOthersAnswer() {
+    for (int hash = 0; hash < 20; hash++) {
+      clock.advance(Duration.ofMillis(10));
+      Route route = new Route();
+      selectEndpoint(hash, route);
+      route.recordShed();
+      selector.recordAnswer(selectEndpoint(hash, route), route);
+    }
+
+    assertThat(selectForEachHash()).containsExactly(3);
+  }
+
   private int selectEndpoint(int hash, Route route) {
     return selector.selectEndpoint(3, hash, RequestContext.DEFAULT, route);
   }

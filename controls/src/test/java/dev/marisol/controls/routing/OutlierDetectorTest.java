@@ -74,6 +74,15 @@ class OutlierDetectorTest {
     assertThat(listEjected()).isEmpty();
   }
 
+  @Test
+  void ejectsNoneWhenAllBecomeSlowAtOnce() {
+    recordLatencies(1, 1, 1, 1);
+    recordLatencies(260, 260, 260, 260);
+    recordLatencies(260, 260, 260, 600);
+
+    assertThat(detector.getEjectionCount()).isZero();
+  }
+
   private void recordFailures(int index) {
     for (int count = 0; count < 10; count++) {
       IntStream.range(0, 4).filter(other -> other != index).forEach(detector::recordSuccess);
@@ -83,6 +92,12 @@ class OutlierDetectorTest {
   }
 
   private void recordLatencies(int... millis) {
+    recordLatenciesOnce(millis);
+    clock.advance(Duration.ofMillis(50));
+    recordLatenciesOnce(millis);
+  }
+
+  private void recordLatenciesOnce(int... millis) {
     for (int index = 0; index < millis.length; index++) {
       detector.recordLatency(index, MILLISECONDS.toNanos(millis[index]));
     }

@@ -1,5 +1,6 @@
 package dev.marisol.runtime.rpc;
 
+import dev.marisol.controls.Timer;
 import org.jspecify.annotations.Nullable;
 
 /** A call that awaits its reply, with its links in {@link PendingCalls} and {@link CallTable}. */
@@ -11,9 +12,18 @@ final class PendingCall {
   @Nullable PendingCall next;
   @Nullable PendingCall nextInBucket;
 
+  /** Set if the call expires before {@code expiryNanos}, which then only orders the list. */
+  @Nullable Timer ownTimer;
+
   PendingCall(long callId, long expiryNanos, ReplyHandler handler) {
     this.callId = callId;
     this.expiryNanos = expiryNanos;
     this.handler = handler;
+  }
+
+  void cancelOwnTimer() {
+    if (ownTimer != null) {
+      ownTimer.cancel();
+    }
   }
 }

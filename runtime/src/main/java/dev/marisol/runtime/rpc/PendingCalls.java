@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that await a reply on one connection, and their timeouts. They are linked in expiry
- * order, which is nearly send order, so one timer serves all of them.
+ * order, which is nearly send order, so one timer serves all of them. A call that is far out of
+ * order gets its own timer, since a search for its position would cost most when the process has
+ * least CPU to spare.
  */
 public final class PendingCalls {
+  private static final int MAX_SEARCH_STEPS = 8;
+
   private final EventLoop loop;
   private final CallTable callsById = new CallTable();
   private @Nullable PendingCall head;
@@ -33,12 +37,22 @@ public final class PendingCalls {
 
   /** Adds a call that fails with {@link CallFailure#TIMEOUT} at {@code expiryNanos}. */
   public void add(long callId, long expiryNanos, ReplyHandler handler) {
-    PendingCall call = new PendingCall(callId, expiryNanos, handler);
-    callsById.add(call);
     PendingCall previous = tail;
-    while (previous != null && previous.expiryNanos > expiryNanos) {
+    for (int step = 0;
+        step < MAX_SEARCH_STEPS && previous != null && previous.expiryNanos > expiryNanos;
+        step++) {
       previous = previous.previous;
     }
+    PendingCall call =
+        new PendingCall(
+            callId,
+            previous == null ? expiryNanos : Math.max(expiryNanos, previous.expiryNanos),
+            handler);
+    if (call.expiryNanos != expiryNanos) {
+      call.ownTimer =
+          loop.schedule(Math.max(0, expiryNanos - loop.nanoTime()), () -> expireCall(call));
+    }
+    callsById.add(call);
     linkCalls(call, previous == null ? head : previous.next);
     linkCalls(previous, call);
     armTimer();
@@ -50,6 +64,7 @@ public final class PendingCalls {
     if (call == null) {
       return null;
     }
+    call.cancelOwnTimer();
     linkCalls(call.previous, call.next);
     // A dead call in the old generation would keep every later call alive through these links.
     call.previous = null;
@@ -58,19 +73,21 @@ public final class PendingCalls {
     return call.handler;
   }
 
-  /** Fails every call that is pending now, in expiry order. */
+  /** Fails every call that is pending now, in about expiry order. */
   public void failAll(CallFailure failure) {
     PendingCall call = head;
     head = null;
     tail = null;
     callsById.clear();
     for (; call != null; call = call.next) {
+      call.cancelOwnTimer();
       call.handler.onFailure(failure);
     }
   }
 
   /**
-   * Fails the calls that are pending now and whose handler matches {@code filter}, in expiry order.
+   * Fails the calls that are pending now and whose handler matches {@code filter}, in about expiry
+   * order.
    */
   public void failMatching(Predicate<ReplyHandler> filter, CallFailure failure) {
     List<PendingCall> matches = new ArrayList<>();
@@ -83,7 +100,7 @@ public final class PendingCalls {
     matches.forEach(call -> call.handler.onFailure(failure));
   }
 
-  /** Returns the handlers of the pending calls, in expiry order. */
+  /** Returns the handlers of the pending calls, in about expiry order. */
   public List<ReplyHandler> listHandlers() {
     List<ReplyHandler> handlers = new ArrayList<>(size());
     for (PendingCall call = head; call != null; call = call.next) {
@@ -119,11 +136,14 @@ public final class PendingCalls {
   private void expireCalls() {
     long nowNanos = loop.nanoTime();
     while (head != null && head.expiryNanos <= nowNanos) {
-      PendingCall expired = head;
-      remove(expired.callId);
-      expired.handler.onFailure(CallFailure.TIMEOUT);
+      expireCall(head);
     }
     timer = null;
     armTimer();
+  }
+
+  private void expireCall(PendingCall call) {
+    remove(call.callId);
+    call.handler.onFailure(CallFailure.TIMEOUT);
   }
 }

@@ -54,6 +54,24 @@ class RpcClientTest {
   }
 
   @Test
+  void timesOutCallsThatAreFarOutOfOrderOnceAndOnTime() {
+    startServer();
+    client.connectIfIdle();
+    world.runFor(SECOND);
+    world.getNode(1).pause();
+    for (int seconds = 100; seconds > 0; seconds--) {
+      sendCall(seconds, seconds * SECOND);
+    }
+    world.runFor(30 * SECOND + SECOND / 2);
+    assertThat(outcomes).hasSize(30).containsOnly(CallFailure.TIMEOUT);
+
+    world.getNode(1).resume();
+    world.runFor(100 * SECOND);
+
+    assertThat(outcomes.subList(30, outcomes.size())).hasSize(70).hasOnlyElementsOfType(Echo.class);
+  }
+
+  @Test
   void distinguishesLostConnectionFromUnsentCallAndReconnects() {
     startServer();
     sendCall(1, SECOND);

@@ -63,7 +63,7 @@ final class Downstream {
               calls
                   .getEndpoints()
                   .createTierEndpoint(
-                      topology.getFirstIndex(Tier.CACHE) + index, index, cacheOutliers),
+                      topology.getFirstIndex(Tier.CACHE) + index, index, cacheOutliers, () -> {}),
               () -> cacheOutliers != null && cacheOutliers.isEjected(index),
               calls);
       caches[index] = cache;

@@ -19,14 +19,15 @@ import dev.marisol.services.tier.DeadlinePolicy;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The controls on every call of one gateway or booking node, in the order in which a call passes
  * them.
  *
- * <p>The bound on store attempts is kept in one place: a booking node pays for every query that
- * repeats work, whichever layer repeated it. The layers above it only bound their futile attempts.
+ * <p>The bound on store attempts is kept in one place: the {@link AmplificationFilter} of each
+ * booking node. The budgets keep futile attempts far below that bound.
  */
 public final class CallStacks {
   /** The futile retries and hedges that a layer above the store's callers may make per request. */
@@ -40,8 +41,11 @@ public final class CallStacks {
 
   public static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
 
-  /** Credit that is 2 s old lifts this to 9.6% of a 10 s window. */
-  private static final double STORE_RETRY_RATIO = 0.08;
+  /**
+   * A booking node's own retries and hedges per request. A store with more spare capacity than this
+   * drains its queue even if every query times out.
+   */
+  private static final double STORE_RETRY_RATIO = 0.05;
 
   private final EventLoop loop;
   private final ControlSet controls;
@@ -53,6 +57,7 @@ public final class CallStacks {
   private final RetryFilter retries;
   private final TimeoutFilter timeout;
   private final @Nullable CallFilter retryCharge;
+  private final @Nullable CallFilter amplification;
   private final @Nullable CallFilter cacheHedges;
 
   public CallStacks(
@@ -81,27 +86,35 @@ public final class CallStacks {
     if (failover != null) {
       executor.hedgeAfter(failover.getMinHedgeDelay(isGateway ? Tier.BOOKING : Tier.STORE));
     }
+    boolean hasBudget = controls.has(Control.RETRY_BUDGET);
     if (isGateway) {
       executor.refundOnSuccess();
+      this.retryCharge = null;
+      this.amplification = null;
       this.account = new RetryAccount.Gateway(callBudget, createBudget(FUTILE_RETRY_RATIO));
       this.cacheHedges = null;
     } else {
       RetryBudget cacheBudget = createBudget(FUTILE_RETRY_RATIO);
-      this.account = new RetryAccount.BookingNode(callBudget, cacheBudget);
+      RetryBudget upstreamBudget = createBudget(STORE_RETRY_RATIO);
+      AmplificationFilter bound = new AmplificationFilter(loop, metrics);
+      this.account =
+          new RetryAccount.BookingNode(List.of(callBudget, cacheBudget, upstreamBudget), bound);
+      this.retryCharge = hasBudget ? new RetryChargeFilter(upstreamBudget, loop) : null;
+      this.amplification = hasBudget ? bound : null;
       this.cacheHedges = failover == null ? null : createCacheHedges(cacheBudget, failover);
     }
     // A shared lookup must not wait for a slot, since the reads that wait for it hold the slots.
     ConcurrencyPool retryPool = controls.has(Control.COALESCING) ? ConcurrencyPool.UNBOUNDED : pool;
-    boolean hasBudget = controls.has(Control.RETRY_BUDGET);
     this.retries =
         new RetryFilter(
             executor.build(),
             hasBudget ? RetryFilter.Scope.FAILURES : RetryFilter.Scope.FAILURES_AND_SHEDS,
             deadlines,
             retryPool,
+            callBudget,
             loop,
             metrics);
-    this.retryCharge = hasBudget ? new RetryChargeFilter(callBudget, loop) : null;
+
     this.hasRetries = calls.retries() > 0;
     this.timeout = new TimeoutFilter(deadlines, calls.timeoutNanos(), loop);
   }
@@ -127,12 +140,19 @@ public final class CallStacks {
             : new HedgeSuppressionFilter(
                 shard, failover.getMinHedgeDelay(Tier.BOOKING).toNanos(), loop);
     return wrapDestination(
-        shard, hedgeSuppression, retryCharge, retries, timeout, new LimiterFilter(limiter, loop));
+        shard,
+        hedgeSuppression,
+        retryCharge,
+        retries,
+        timeout,
+        new LimiterFilter(limiter, loop),
+        amplification);
   }
 
   /** Returns a shard for work that is not worth a second attempt. */
   public Destination wrapShardOnce(ShardClient shard, AdmissionPolicy limiter) {
-    return wrapDestination(shard, retryCharge, timeout, new LimiterFilter(limiter, loop));
+    return wrapDestination(
+        shard, retryCharge, timeout, new LimiterFilter(limiter, loop), amplification);
   }
 
   public boolean hasRetries() {
@@ -154,6 +174,7 @@ public final class CallStacks {
         RetryFilter.Scope.HEDGES_ONLY,
         deadlines,
         ConcurrencyPool.UNBOUNDED,
+        budget,
         loop,
         metrics);
   }

@@ -10,6 +10,7 @@ import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
@@ -65,6 +66,11 @@ public class Endpoint implements Caller, RpcClient.Listener {
   /** Tells the pending calls that they may never be answered. */
   final void warnPendingCalls() {
     client.getPendingCalls().listHandlers().forEach(ReplyHandler::onEndpointSilent);
+  }
+
+  /** Fails the pending calls with a timeout. */
+  public void abandonPendingCalls() {
+    client.getPendingCalls().failAll(CallFailure.TIMEOUT);
   }
 
   /** Connects now, and keeps {@link #getHealth} current while there are no calls. */

@@ -43,10 +43,15 @@ public record EndpointFactory(
    * there.
    */
   public Endpoint createTierEndpoint(
-      int nodeIndex, int tierIndex, @Nullable OutlierDetector outliers) {
+      int nodeIndex, int tierIndex, @Nullable OutlierDetector outliers, Runnable onUnhealthy) {
     return createEndpoint(
         nodeIndex,
         new Endpoint.Observer() {
+          @Override
+          public void onUnhealthy() {
+            onUnhealthy.run();
+          }
+
           @Override
           public void onRoundTripMeasured(long roundTripNanos) {
             if (outliers != null) {

@@ -114,10 +114,15 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
     if (current == Health.SUSPECT) {
       warnPendingCalls();
     } else if (current == Health.DOWN && !client.isDown()) {
-      client
-          .getPendingCalls()
-          .failMatching(handler -> !(handler instanceof Probe), CallFailure.TIMEOUT);
+      abandonPendingCalls();
     }
+  }
+
+  @Override
+  public void abandonPendingCalls() {
+    client
+        .getPendingCalls()
+        .failMatching(handler -> !(handler instanceof Probe), CallFailure.TIMEOUT);
   }
 
   @Override

@@ -1,8 +1,11 @@
 package dev.marisol.services.call;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.retry.AttemptStatus;
 import dev.marisol.controls.retry.CallAttempt;
+import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.retry.RetryExecutor;
 import dev.marisol.controls.retry.RetryableCall;
 import dev.marisol.controls.routing.Health;
@@ -25,17 +28,21 @@ import org.jspecify.annotations.Nullable;
  * refusal that is true of all of them.
  *
  * @param pool bounds attempts, so a retry waits for a slot like a new request
+ * @param budget the one that {@code executor} spends
  */
 record RetryFilter(
     RetryExecutor executor,
     Scope scope,
     DeadlinePolicy deadlines,
     ConcurrencyPool pool,
+    RetryBudget budget,
     EventLoop loop,
     Metrics metrics)
     implements CallFilter {
   private static final long MAX_PROMPT_LAG_NANOS =
       QueueDelayLimit.DEFAULT.promptShedTime().toNanos();
+  private static final long MAX_REFUSAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long SLOW_ATTEMPT_NANOS = MILLISECONDS.toNanos(5);
 
   /** What is repeated, besides an attempt that may be lost. */
   enum Scope {
@@ -110,7 +117,15 @@ record RetryFilter(
     public boolean canRetry(long backoffNanos) {
       return scope != Scope.HEDGES_ONLY
           && !deadlines.isExpired(call.context(), loop.nanoTime() + backoffNanos)
-          && next.getHealth() != Health.DOWN;
+          && next.getHealth() != Health.DOWN
+          && !isCreditReserved();
+    }
+
+    /** Keeps half of the credit for the calls that can no longer be refused promptly. */
+    private boolean isCreditReserved() {
+      return scope == Scope.FAILURES
+          && call.context().deadline().getElapsedNanos() < MAX_PROMPT_LAG_NANOS
+          && budget.getCredit() < budget.getEarnedCredit() / 2;
     }
 
     @Override
@@ -132,6 +147,7 @@ record RetryFilter(
 
     private final class AttemptHandler implements ReplyHandler {
       private final CallAttempt<Message> attempt;
+      private final long sentNanos = loop.nanoTime();
       private boolean hasFailed;
 
       AttemptHandler(CallAttempt<Message> attempt) {
@@ -178,12 +194,24 @@ record RetryFilter(
         }
       }
 
-      /** After two refusals a third is likely, and it would no longer be prompt. */
+      /**
+       * Returns whether a further refusal is likely, and would be late behind the same queue or
+       * slow link.
+       */
       private boolean isTooLateForRetry(Refusal refusal) {
-        return scope == Scope.FAILURES
-            && refusal != Refusal.OUTCOME_UNKNOWN
-            && ++refusalCount > 1
-            && call.context().deadline().getElapsedNanos() > MAX_PROMPT_LAG_NANOS;
+        if (scope != Scope.FAILURES || refusal == Refusal.OUTCOME_UNKNOWN) {
+          return false;
+        }
+        long elapsedNanos = call.context().deadline().getElapsedNanos();
+        boolean isLikelyToRecur =
+            ++refusalCount > 1
+                || refusal == Refusal.STALE
+                || (refusal == Refusal.NOT_FORWARDED
+                    && call.request() instanceof ReadAvailability
+                    && elapsedNanos < MAX_REFUSAL_NANOS);
+        return isLikelyToRecur
+            && elapsedNanos > MAX_PROMPT_LAG_NANOS
+            && loop.nanoTime() - sentNanos > SLOW_ATTEMPT_NANOS;
       }
 
       private void failAttempt(Refusal refusal, AttemptStatus status) {
@@ -191,6 +219,7 @@ record RetryFilter(
           return;
         }
         hasFailed = true;
+
         mayHaveExecuted |= refusal == Refusal.OUTCOME_UNKNOWN;
         mayHaveReachedStore |= refusal != Refusal.NOT_FORWARDED;
         attempt.complete(refusal, status);

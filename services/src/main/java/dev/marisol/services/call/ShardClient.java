@@ -135,7 +135,9 @@ public final class ShardClient extends HoldingDestination {
   @Override
   public boolean isSlow() {
     Endpoint leader = findLeader();
-    return isDelayed() || (leader != null && leader.hasBacklog());
+    return isDelayed()
+        || (leader != null
+            && (leader.hasBacklog() || leader.getBacklogNanos() > SLOW_LEADER_MARGIN_NANOS));
   }
 
   /** Returns whether calls wait for a leader, or on a slow link to it. */

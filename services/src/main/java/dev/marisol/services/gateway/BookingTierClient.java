@@ -73,9 +73,13 @@ final class BookingTierClient implements Destination {
     this.nodes = new BookingNode[topology.bookingNodes()];
     OutlierDetector outliers = endpoints.createOutlierDetector(nodes.length, MESSAGE_COUNT);
     for (int index = 0; index < nodes.length; index++) {
+      int tierIndex = index;
       Endpoint endpoint =
           endpoints.createTierEndpoint(
-              topology.getFirstIndex(Tier.BOOKING) + index, index, outliers);
+              topology.getFirstIndex(Tier.BOOKING) + index,
+              index,
+              outliers,
+              () -> limitSilence(tierIndex, endpoints.failover()));
       nodes[index] =
           new BookingNode(
               endpoint,
@@ -134,6 +138,25 @@ final class BookingTierClient implements Destination {
     }
   }
 
+  /**
+   * Ends the calls to a node that stays silent for a hedge delay while its siblings answer. Those
+   * whose hedge was refused would otherwise wait out the hold time.
+   */
+  private void limitSilence(int index, @Nullable FailoverTimes failover) {
+    if (failover == null || !hasRetries || getHealth() != Health.HEALTHY) {
+      return;
+    }
+    Endpoint endpoint = nodes[index].endpoint();
+    long delayNanos = failover.getMinHedgeDelay(Tier.BOOKING).toNanos();
+    loop.schedule(
+        delayNanos,
+        () -> {
+          if (endpoint.getSilenceNanos() >= delayNanos && getHealth() == Health.HEALTHY) {
+            endpoint.abandonPendingCalls();
+          }
+        });
+  }
+
   private void sendToNode(int index, Call call, ReplyHandler handler) {
     SendWindow window = nodes[index].window();
     long callNumber = window == null ? 0 : window.recordCall();
@@ -159,6 +182,9 @@ final class BookingTierClient implements Destination {
                     reply == Refusal.SHED
                         && nodes[index].endpoint().getBacklogNanos() > 0
                         && shedRates.recordFailure(index);
+                if (reply == Refusal.SHED) {
+                  call.route().recordShed();
+                }
                 super.onReply(isOverloadedAlone ? Refusal.UNAVAILABLE : reply);
               }
             });

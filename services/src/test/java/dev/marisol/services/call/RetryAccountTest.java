@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.retry.RetryBudget;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.tier.Metrics;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,11 +30,35 @@ class RetryAccountTest {
 
   @ParameterizedTest
   @CsvSource({"false, UNAVAILABLE, 1", "true, UNAVAILABLE, 0", "false, NOT_FORWARDED, 0"})
-  void bookingNodeEarnsCreditOnlyFromOriginalsThatItForwards(
-      boolean isRetry, Refusal reply, double expectedCredit) {
-    sendRequest(new RetryAccount.BookingNode(budget, otherBudget), isRetry, reply);
+  void bookingNodeEarnsStoreAttemptsOnlyFromOriginalsThatItForwards(
+      boolean isRetry, Refusal reply, int expectedQueryCount) {
+    AmplificationFilter amplification =
+        new AmplificationFilter(new SimulatedWorld(1, 1).getNode(0).start().loop(), new Metrics());
+    sendRequest(new RetryAccount.BookingNode(List.of(budget), amplification), isRetry, reply);
+    RecordingDestination shard = new RecordingDestination();
+    for (int count = 0; count < 2; count++) {
+      new FilteredDestination(amplification, shard)
+          .call(new ReadAvailability(0), RequestContext.DEFAULT.asRetry(), received -> {});
+    }
 
-    assertThat(budget.getCredit()).isEqualTo(expectedCredit);
+    assertThat(shard.attempts).hasSize(expectedQueryCount);
+    assertThat(budget.getCredit()).isEqualTo(isRetry ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SHED, SHED", "UNAVAILABLE, NOT_FORWARDED"})
+  void gatewayWithoutCreditShedsResendsOnlyDuringOverload(
+      Refusal latestReply, Refusal expectedReply) {
+    RetryAccount account = new RetryAccount.Gateway(budget, otherBudget);
+    sendRequest(account, false, latestReply);
+    sendRequest(account, true, latestReply);
+    List<Message> replies = new ArrayList<>();
+
+    account
+        .wrapHandler((request, context, responder) -> {})
+        .handle(new ReadAvailability(0), RequestContext.DEFAULT.asRetry(), replies::add);
+
+    assertThat(replies).containsExactly(expectedReply);
   }
 
   private static void sendRequest(RetryAccount account, boolean isRetry, Refusal reply) {

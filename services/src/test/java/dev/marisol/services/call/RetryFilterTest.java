@@ -8,7 +8,6 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.retry.Backoff;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.retry.RetryExecutor;
-import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -32,8 +31,9 @@ class RetryFilterTest {
   private static final Message CREATED = new BookingResult(BookingResult.Status.CREATED, 2, 1);
 
   private final ManualLoop loop = new ManualLoop();
-  private final ArrayDeque<ReplyHandler> attempts = new ArrayDeque<>();
-  private final List<RequestContext> contexts = new ArrayList<>();
+  private final RecordingDestination destination = new RecordingDestination();
+  private final ArrayDeque<ReplyHandler> attempts = destination.attempts;
+  private final List<RequestContext> contexts = destination.contexts;
   private final List<Message> replies = new ArrayList<>();
   private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), loop);
 
@@ -126,19 +126,7 @@ class RetryFilterTest {
 
   private void startCall(Message request, Mode budgetMode) {
     budget.setMode(budgetMode);
-    Destination destination =
-        new Destination() {
-          @Override
-          public Health getHealth() {
-            return Health.HEALTHY;
-          }
 
-          @Override
-          public void sendCall(Call call, ReplyHandler handler) {
-            contexts.add(call.context());
-            attempts.add(handler);
-          }
-        };
     RetryExecutor executor =
         RetryExecutor.builder(budget, loop).maxRetries(1).backoff(Backoff.NONE).build();
     new FilteredDestination(
@@ -149,6 +137,7 @@ class RetryFilterTest {
                     : RetryFilter.Scope.FAILURES,
                 DeadlinePolicy.PER_ATTEMPT,
                 ConcurrencyPool.UNBOUNDED,
+                budget,
                 loop,
                 new Metrics()),
             destination)

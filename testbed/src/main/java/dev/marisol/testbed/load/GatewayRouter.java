@@ -92,7 +92,8 @@ final class GatewayRouter {
    * Notes a shed, and returns whether its gateway is an outlier. All gateways get the same mix of
    * keys, so overload further down makes none.
    */
-  boolean recordShed(int index) {
+  boolean recordShed(int index, Route route) {
+    route.recordShed();
     return selector != null && shedRates.recordFailure(index);
   }
 

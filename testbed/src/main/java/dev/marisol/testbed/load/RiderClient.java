@@ -138,27 +138,29 @@ final class RiderClient {
     }
 
     private void deferResend(int resendCount, long minDelayNanos) {
-      long delayNanos =
-          Math.max(
-              minDelayNanos
-                  + retries.drawDeferralNanos(getRemainingNanos() - minDelayNanos, resendCount),
-              policy.backoff().drawDelayNanos(attemptCount - 1, retries.random()));
       deferredRequestCount++;
-      loop.schedule(
-          delayNanos,
-          () -> {
-            if (!resending) {
-              return;
-            }
-            deferredRequestCount--;
+      retries
+          .resends()
+          .scheduleResend(
+              getRemainingNanos(),
+              Math.max(
+                  minDelayNanos,
+                  policy.backoff().drawDelayNanos(attemptCount - 1, retries.random())),
+              resendCount,
+              () -> {
+                if (!resending) {
+                  return;
+                }
+                deferredRequestCount--;
 
-            // The history already says that another attempt follows, so the last needs no credit.
-            if (resendCount == 1 || retries.budget().getCredit() >= 1) {
-              retries.executor().execute(RequestContext.DEFAULT.asRetry(), this);
-            } else {
-              deferResend(resendCount - 1, 0);
-            }
-          });
+                // The history already says that another attempt follows, so the last needs no
+                // credit.
+                if (resendCount == 1 || retries.budget().getCredit() >= 1) {
+                  retries.executor().execute(RequestContext.DEFAULT.asRetry(), this);
+                } else {
+                  deferResend(resendCount - 1, 0);
+                }
+              });
     }
 
     private boolean hasResendLeft() {
@@ -230,7 +232,9 @@ final class RiderClient {
           router.recordAnswer(gateway, route);
           attempt.complete(outcome, AttemptStatus.SUCCEEDED);
         } else if (policy.isRetryable(outcome, getRemainingNanos() > 0)
-            || (outcome == Outcome.SHED && attemptIndex == 0 && router.recordShed(gateway))) {
+            || (outcome == Outcome.SHED
+                && attemptIndex == 0
+                && router.recordShed(gateway, route))) {
           attempt.complete(outcome, forwarded ? AttemptStatus.FAILED : AttemptStatus.NOT_FORWARDED);
         } else {
           attempt.complete(outcome, AttemptStatus.REJECTED);

@@ -10,7 +10,8 @@ import dev.marisol.services.settings.Tier;
 import java.util.random.RandomGenerator;
 
 /** The retry state that one generator's riders share. Only riders with failover have a budget. */
-record RiderRetries(RetryExecutor executor, RetryBudget budget, RandomGenerator random) {
+record RiderRetries(
+    RetryExecutor executor, RetryBudget budget, RandomGenerator random, ResendScheduler resends) {
   static RiderRetries create(RiderPolicy policy, Scheduler scheduler, RandomGenerator random) {
     RetryBudget budget =
         new RetryBudget(CallStacks.FUTILE_RETRY_RATIO, CallStacks.CREDIT_LIFETIME, scheduler);
@@ -25,14 +26,10 @@ record RiderRetries(RetryExecutor executor, RetryBudget budget, RandomGenerator 
     } else {
       executor.hedgeAfter(failover.getMinHedgeDelay(Tier.GATEWAY)).refundOnSuccess();
     }
-    return new RiderRetries(executor.build(), budget, random);
-  }
-
-  /**
-   * Returns the wait before the next of {@code resendCount} resends that are spread over {@code
-   * remainingNanos}. The last comes late, to outlast the outage.
-   */
-  long drawDeferralNanos(long remainingNanos, int resendCount) {
-    return (long) (remainingNanos * random.nextDouble(0.5, 0.9) / (resendCount * resendCount));
+    return new RiderRetries(
+        executor.build(),
+        budget,
+        random,
+        new ResendScheduler(policy.timeoutNanos(), scheduler, random));
   }
 }

@@ -18,9 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 class RandomIncidentsTest {
   private static final int INCIDENT_COUNT = 30;
 
-  /** The controls still refuse late in some overlapping faults, so this bounds how often. */
-  private static final int MAX_LATE_INCIDENT_COUNT = 1;
-
   @Test
   void controlsKeepTheirPromisesAndDoNoWorseThanNone(@TempDir Path directory) throws Exception {
     IncidentGenerator generator =
@@ -43,12 +40,9 @@ class RandomIncidentsTest {
         .hasSize(INCIDENT_COUNT)
         .allSatisfy(
             result -> {
-              assertThat(result.problems()).allMatch(problem -> problem.startsWith("shed_latency"));
+              assertThat(result.problems()).isEmpty();
               assertThat((double) result.counts().lostRequests())
                   .isLessThanOrEqualTo(1.1 * result.minBaselineLostRequests() + 50);
             });
-    assertThat(results)
-        .filteredOn(result -> !result.problems().isEmpty())
-        .hasSizeLessThanOrEqualTo(MAX_LATE_INCIDENT_COUNT);
   }
 }

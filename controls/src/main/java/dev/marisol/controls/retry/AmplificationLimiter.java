@@ -1,0 +1,139 @@
+package dev.marisol.controls.retry;
+
+import dev.marisol.controls.NanoClock;
+import java.time.Duration;
+import java.util.Arrays;
+
+/**
+ * Keeps the attempts on a service within {@code 1 + retryRatio} times the requests, in every window
+ * of a given length. A request that needed no attempt, such as a cache hit, leaves room for a whole
+ * retry. Not thread-safe.
+ *
+ * <p>A retry lies in all windows that began less than one length ago, and must fit each. The part
+ * of a window that is still to come is taken to earn 3% of the recent rate of credit, so failover
+ * can borrow a burst, which later requests repay before the next retry. No window exceeds the bound
+ * unless credit falls below that share for the rest of it, or it earns fewer than two retries.
+ * First attempts are never refused. See journal/amplification-bound.md.
+ */
+public final class AmplificationLimiter {
+  private static final int BUCKET_COUNT = 100;
+  private static final int BORROWED_BUCKET_COUNT = 3;
+
+  /** Lets a process with a few requests per second retry at all. */
+  private static final double MIN_BORROWED_CREDIT = 2;
+
+  /** The windows that began in one hundredth of their length. */
+  private static final class Bucket {
+    /** The highest balance at the start of any of them. */
+    double maxBalance;
+
+    /** The mean credit that they got from requests which began before them. */
+    double delayedCredit;
+
+    double earnedCredit;
+  }
+
+  private final double retryRatio;
+  private final long bucketNanos;
+  private final NanoClock clock;
+  private final Bucket[] buckets = new Bucket[BUCKET_COUNT + 1];
+  private int newestIndex;
+  private long newestStartNanos;
+
+  /** All credit that was earned, less all retries. */
+  private double balance;
+
+  /**
+   * Creates a limiter without credit.
+   *
+   * @param retryRatio the attempts allowed per request beyond the first, in [0, 1]
+   * @param window at least 1 ms
+   */
+  public AmplificationLimiter(double retryRatio, Duration window, NanoClock clock) {
+    if (!(retryRatio >= 0 && retryRatio <= 1)) {
+      throw new IllegalArgumentException("retryRatio must be in [0, 1], got " + retryRatio);
+    }
+    if (window.toMillis() < 1) {
+      throw new IllegalArgumentException("window must be at least 1 ms, got " + window);
+    }
+    this.retryRatio = retryRatio;
+    this.bucketNanos = window.toNanos() / BUCKET_COUNT;
+    this.clock = clock;
+    this.newestStartNanos = clock.nanoTime();
+    Arrays.setAll(buckets, index -> new Bucket());
+  }
+
+  /**
+   * Counts a finished request that was not marked as a retry.
+   *
+   * @param wasAttempted whether it caused a first attempt
+   * @param ageNanos the time since its first sender began it. Later windows may hold its attempt,
+   *     and not the request
+   */
+  public void recordRequest(boolean wasAttempted, long ageNanos) {
+    long newestElapsedNanos = rotateBuckets();
+    double credit = wasAttempted ? retryRatio : 1 + retryRatio;
+    addCredit(credit);
+    // The backlog of a pause says nothing about the rate of requests to come.
+    long borrowedNanos = BORROWED_BUCKET_COUNT * bucketNanos;
+    getBucket(0).earnedCredit +=
+        credit * (double) borrowedNanos / (double) Math.max(borrowedNanos, ageNanos);
+    long remainingNanos = ageNanos;
+    for (int age = 0; age <= BUCKET_COUNT && remainingNanos > 0; age++) {
+      long overlapNanos = Math.min(remainingNanos, age == 0 ? newestElapsedNanos : bucketNanos);
+      getBucket(age).delayedCredit +=
+          (1 + retryRatio) * (double) overlapNanos / (double) bucketNanos;
+      remainingNanos -= overlapNanos;
+    }
+  }
+
+  /** Counts a retry and returns true, unless a window could then exceed the bound. */
+  public boolean tryAcquireRetry() {
+    rotateBuckets();
+    double recentCredit =
+        Math.max(getBucket(0).earnedCredit, getBucket(BORROWED_BUCKET_COUNT).earnedCredit);
+    for (int age = 1; age < BORROWED_BUCKET_COUNT; age++) {
+      recentCredit += getBucket(age).earnedCredit;
+    }
+    double borrowedCredit = Math.max(MIN_BORROWED_CREDIT, recentCredit);
+    for (int age = 0; age <= BUCKET_COUNT; age++) {
+      Bucket bucket = getBucket(age);
+      double elapsedShare = (double) age / BUCKET_COUNT;
+      double windowCredit = balance - bucket.maxBalance - elapsedShare * bucket.delayedCredit;
+      if (windowCredit + (1 - elapsedShare) * borrowedCredit < 1) {
+        return false;
+      }
+    }
+    balance--;
+    return true;
+  }
+
+  /** Takes back a retry that was granted and not sent. */
+  public void refundRetry() {
+    rotateBuckets();
+    addCredit(1);
+  }
+
+  private void addCredit(double credit) {
+    balance += credit;
+    Bucket newest = getBucket(0);
+    newest.maxBalance = Math.max(newest.maxBalance, balance);
+  }
+
+  private Bucket getBucket(int age) {
+    return buckets[age <= newestIndex ? newestIndex - age : newestIndex - age + buckets.length];
+  }
+
+  /** Returns the age of the newest bucket. */
+  private long rotateBuckets() {
+    long nowNanos = clock.nanoTime();
+    long elapsedBuckets = (nowNanos - newestStartNanos) / bucketNanos;
+    newestStartNanos += elapsedBuckets * bucketNanos;
+    for (long step = Math.min(elapsedBuckets, buckets.length); step > 0; step--) {
+      newestIndex = (newestIndex + 1) % buckets.length;
+      buckets[newestIndex] = new Bucket();
+      buckets[newestIndex].maxBalance = balance;
+    }
+    return nowNanos - newestStartNanos;
+  }
+}

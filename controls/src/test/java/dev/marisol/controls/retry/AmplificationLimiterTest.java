@@ -1,0 +1,118 @@
+package dev.marisol.controls.retry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.marisol.controls.ManualClock;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class AmplificationLimiterTest {
+  private static final double RETRY_RATIO = 0.08;
+  private static final Duration STEP = Duration.ofMillis(10);
+  private static final int WINDOW_STEP_COUNT = 1000;
+
+  private final ManualClock clock = new ManualClock();
+
+  /** The request rate and the hit ratio jump at random, and every retry that is granted is sent. */
+  @Property(tries = 100, seed = "1")
+  void noWindowExceedsTheBoundWhileCreditVariesTwentyfold(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    AmplificationLimiter limiter = createLimiter();
+    int stepCount = 4 * WINDOW_STEP_COUNT;
+    long[] requestTotals = new long[stepCount];
+    long[] attemptTotals = new long[stepCount];
+    int requestCount = 1;
+    boolean isHit = false;
+    boolean isFailing = false;
+    for (int step = 1; step < stepCount; step++) {
+      if (random.nextInt(400) == 0) {
+        isHit = random.nextInt(4) == 0;
+        requestCount = isHit || random.nextBoolean() ? 1 : random.nextInt(2, 21);
+        isFailing = random.nextBoolean();
+      }
+      clock.advance(STEP);
+      recordRequests(limiter, requestCount, !isHit, Duration.ZERO);
+      requestTotals[step] = requestTotals[step - 1] + requestCount;
+      attemptTotals[step] =
+          attemptTotals[step - 1]
+              + (isHit ? 0 : requestCount)
+              + (isFailing ? acquireAllRetries(limiter) : 0);
+    }
+
+    for (int end = WINDOW_STEP_COUNT; end < stepCount; end++) {
+      int start = end - WINDOW_STEP_COUNT;
+      assertThat((double) (attemptTotals[end] - attemptTotals[start]))
+          .isLessThanOrEqualTo(
+              (1 + RETRY_RATIO) * (double) (requestTotals[end] - requestTotals[start]));
+    }
+  }
+
+  @Test
+  void grantsNearlyTheWholeRatioAtSteadyRate() {
+    assertThat(countSteadyRetries(createLimiter(), 1)).isBetween(790, 800);
+  }
+
+  @Test
+  void requestWithoutAttemptPaysForOneRetry() {
+    AmplificationLimiter limiter = createLimiter();
+    assertThat(limiter.tryAcquireRetry()).isFalse();
+    recordRequests(limiter, 10, false, Duration.ZERO);
+    assertThat(acquireAllRetries(limiter)).isEqualTo(10);
+
+    limiter.refundRetry();
+
+    assertThat(acquireAllRetries(limiter)).isEqualTo(1);
+  }
+
+  @Test
+  void attemptsThatPauseMovedIntoWindowReplaceItsRetries() {
+    AmplificationLimiter limiter = createLimiter();
+    clock.advance(Duration.ofMillis(500));
+    recordRequests(limiter, 500, true, Duration.ofMillis(500));
+
+    assertThat(500 + countSteadyRetries(limiter, 0.95)).isLessThanOrEqualTo(800);
+  }
+
+  @Test
+  void refusesInvalidArgumentsByName() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new AmplificationLimiter(Double.NaN, STEP, clock))
+        .withMessageContaining("retryRatio");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new AmplificationLimiter(0, Duration.ZERO, clock))
+        .withMessageContaining("window");
+  }
+
+  private AmplificationLimiter createLimiter() {
+    return new AmplificationLimiter(RETRY_RATIO, STEP.multipliedBy(WINDOW_STEP_COUNT), clock);
+  }
+
+  private int countSteadyRetries(AmplificationLimiter limiter, double windowShare) {
+    int retryCount = 0;
+    for (int step = 0; step < windowShare * WINDOW_STEP_COUNT; step++) {
+      recordRequests(limiter, 10, true, Duration.ZERO);
+      retryCount += acquireAllRetries(limiter);
+      clock.advance(STEP);
+    }
+    return retryCount;
+  }
+
+  private static void recordRequests(
+      AmplificationLimiter limiter, int requestCount, boolean wasAttempted, Duration age) {
+    for (int count = 0; count < requestCount; count++) {
+      limiter.recordRequest(wasAttempted, age.toNanos());
+    }
+  }
+
+  private static int acquireAllRetries(AmplificationLimiter limiter) {
+    int retryCount = 0;
+    while (limiter.tryAcquireRetry()) {
+      retryCount++;
+    }
+    return retryCount;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.marisol.testbed.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.PromiseStatus;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.testbed.simulation.SimulationHooks;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Incidents that use up the retry budgets. */
+class RetryIncidentsTest {
+  @TempDir Path outputDirectory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{at: 3s, type: surge, factor: 12, duration: 2s}",
+        "{at: 6s, type: pause, target: gateway, duration: 620ms}",
+        "{at: 6s, type: pause, target: store, duration: 620ms}",
+        "{at: 7s, type: partition, target: booking-1, from: gateway, duration: 3s}"
+      })
+  void keepsEveryPromiseWhileHalfOfAllBookingsFail(String secondFault) throws Exception {
+    runAndAssertPromises(
+        """
+        workload: {rate: 400, booking_share: 1, train_skew: 0, day_skew: 0}
+        faults: [{at: 5s, type: error, target: store, share: 0.5, duration: 12s}, %s]
+        """
+            .formatted(secondFault));
+  }
+
+  @Test
+  void losesNothingInOutageThatIsShorterThanTheTimeout() throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            """
+        scale: 0.04
+        rider: {timeout: 3s}
+        faults: [{at: 5s, type: pause, target: booking, duration: 2s}]
+        """);
+
+    assertThat(result.loss().lostRequests()).isZero();
+  }
+
+  @Test
+  void ridersStopWaitingForGatewaysThatHaveBeenSilentForOneTimeout() throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            """
+        scale: 0.02
+        rider: {timeout: 300ms}
+        faults: [{at: 5s, type: pause, target: gateway, duration: 5s}]
+        """);
+
+    assertThat(result.refusals().exemptLateFailures()).isLessThan(result.loss().lostRequests() / 8);
+  }
+
+  @Test
+  void retryBudgetAloneEndsTheCollapseOfStoreWithSevenPercentSpareCapacity() throws Exception {
+    RunResult result =
+        CheckedSimulation.runAndCheck(
+            Files.readString(Path.of("../scenarios/bronson-retries.yaml")),
+            "off-with-retry-budget",
+            SimulationHooks.NONE,
+            outputDirectory);
+
+    assertThat(result.getPromise(Promise.RECOVERY).status()).isEqualTo(PromiseStatus.PASS);
+  }
+
+  private RunResult runAndAssertPromises(String scenarioYaml) throws Exception {
+    RunResult result =
+        CheckedSimulation.runAndCheck(
+            scenarioYaml + "duration: 1s\nrecovery_window: 3s",
+            "on",
+            SimulationHooks.NONE,
+            outputDirectory);
+    for (Promise promise : Promise.values()) {
+      assertThat(result.getPromise(promise).status())
+          .as("%s", result.getPromise(promise))
+          .isEqualTo(PromiseStatus.PASS);
+    }
+    return result;
+  }
+}
