@@ -38,6 +38,9 @@ final class ServerQueueMonitor {
       burstStartNanos = nowNanos;
     }
     long statedNanos = request.context().deadline().getTimeoutNanos();
+    if (statedNanos == 0) {
+      return true; // It expired before it was queued, and the gate refuses it for that reason.
+    }
     long timeoutNanos =
         statedNanos == Deadline.NEVER ? limit.defaultTimeout().toNanos() : statedNanos;
     if (nowNanos - burstStartNanos < MAX_BURST_NANOS) {

@@ -234,6 +234,17 @@ class WorkerGateTest {
   }
 
   @Test
+  void zeroTimeoutIsExpiredWhateverTheServerQueueDelay() throws Exception {
+    AdmissionRequest expired =
+        new AdmissionRequest(
+            DEFAULT.withDeadline(Deadline.of(clock, clock.nanoTime(), 0)),
+            "",
+            Duration.ofMillis(6).toNanos());
+
+    assertThat(gate.acquire(expired).getShedReason()).isEqualTo(ShedReason.DEADLINE_EXPIRED);
+  }
+
+  @Test
   void separateBurstsAreNotAStandingServerQueue() throws Exception {
     AdmissionRequest delayed = new AdmissionRequest(DEFAULT, "", Duration.ofMillis(300).toNanos());
     gate.acquire(delayed).close();
