@@ -55,7 +55,7 @@ fault on one booking node. Under the first version 21 of them failed.
 | Option | Failed | Finding |
 |---|---|---|
 | One booking node excuses nothing | 30 | Seven are wrong: an overloaded tier uses its delayed node for all keys, and those refusals must travel |
-| Only the key's home node is on the path, without a cap | not comparable | The same seven, and it newly excused reads held for most of the timeout at a node cut off from the store |
+| Only the key's home node is on the path, without a cap | not comparable | The same seven, and it newly excused failures of over 500 ms at a node cut off from the store |
 | The home node, capped; another node's delay only if the home node is busy or faulted | 22 | Chosen |
 | The gateway names the node in its refusal | not built | It adds trust in a node, and a timeout has no reply |
 

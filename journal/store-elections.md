@@ -98,3 +98,25 @@ median / maximum:
 
 The tick was not shortened for the default timeout. A paused leader already loses no request there, and a shorter
 timeout would turn a 100 ms stall into an election.
+
+## An entry between the pre-vote and the vote
+
+A seed pinned the case in which the standbys hold the longest logs when a leader can no longer receive. The rewrite above
+changed every trace, so the seed went on passing and tested nothing. Its replacement starts the partition at each
+millisecond of the heartbeat interval, with a booking every 5 ms. It fails before b408c07, passes at that commit, and
+failed again on the rewrite. A leader without a quorum keeps appending, and an entry that arrived while the candidate
+synced its term made the voters refuse it.
+
+A replica that has just granted a pre-vote now ignores such a leader's entries for up to two ticks. It still responds, so
+a leader on slow links regains its quorum. Simulated, five replicas, 100 partitions:
+
+| | wasted terms | slowest successor |
+|---|---|---|
+| before | 21 | 401 ms |
+| after | 0 | 330 ms |
+
+Ignoring them for as long as a replica has no leader was not built: it would cost slow links a round trip. With 150 to
+400 ms on every store link, at scale 0.1, seven of eight runs lose the same as before, and one loses 13 bookings, not 12.
+
+The two seeds for a complete log in an earlier term also passed with their fix removed. An explicit schedule, which does not,
+replaces them.

@@ -69,16 +69,29 @@ class StoreElectionTest {
         });
   }
 
-  /** With seed 69, the last heartbeat before the suspension goes only to the standbys. */
+  /**
+   * The partition begins at every millisecond of the heartbeat interval while the log grows, so in
+   * some runs the standbys get the last regular heartbeat, and have the longest logs.
+   */
   @Test
   void firstFollowerSucceedsLeaderThatCannotReceive() {
-    runOnLoadedShard(
-        69,
-        (shard, leader) -> {
-          LeaderLoss.INBOUND_PARTITION.fault.accept(shard, leader);
-          int firstFollower = (leader + 1) % shard.replicaCount;
-          shard.waitUntil("a successor", 360, () -> shard.findLeader() == firstFollower);
-        });
+    for (int phaseMillis = 0; phaseMillis < 50; phaseMillis++) {
+      SimulatedShard shard = new SimulatedShard(1, 5);
+      assertThat(shard.waitForLeader()).isZero();
+      shard.runForMillis(phaseMillis);
+      LeaderLoss.INBOUND_PARTITION.fault.accept(shard, 0);
+
+      for (int rider = 0; rider < 72; rider++) {
+        shard.send(
+            0,
+            SimulatedShard.createRequest(rider),
+            SimulatedShard.CALL_TIMEOUT_NANOS,
+            outcome -> {});
+        shard.runForMillis(5);
+      }
+
+      assertThat(shard.findLeader()).as("leader after 360 ms, phase %d ms", phaseMillis).isOne();
+    }
   }
 
   @Test
@@ -199,17 +212,13 @@ class StoreElectionTest {
 
   private static void forEachLoadedShard(BiConsumer<SimulatedShard, Integer> test) {
     for (long seed = 0; seed < Long.getLong("marisol.seedCount", SEED_COUNT); seed++) {
-      runOnLoadedShard(seed, test);
+      SimulatedShard shard = new SimulatedShard(seed, seed % 3 == 0 ? 5 : 3);
+      SplittableRandom random = new SplittableRandom(seed);
+      new CheckedWorkload(shard, random.split());
+      int leader = shard.waitForLeader();
+      shard.runForNanos(random.nextLong(MILLISECONDS.toNanos(100)));
+      test.accept(shard, leader);
     }
-  }
-
-  private static void runOnLoadedShard(long seed, BiConsumer<SimulatedShard, Integer> test) {
-    SimulatedShard shard = new SimulatedShard(seed, seed % 3 == 0 ? 5 : 3);
-    SplittableRandom random = new SplittableRandom(seed);
-    new CheckedWorkload(shard, random.split());
-    int leader = shard.waitForLeader();
-    shard.runForNanos(random.nextLong(MILLISECONDS.toNanos(100)));
-    test.accept(shard, leader);
   }
 
   private static void pauseReplicas(SimulatedShard shard, long millis, IntPredicate selection) {

@@ -6,7 +6,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Set {@code marisol.firstSeed} and {@code marisol.seedCount} to replay a seed or to run more. */
 class StoreRandomFaultsTest {
@@ -25,13 +24,6 @@ class StoreRandomFaultsTest {
     LongStream.range(firstSeed, firstSeed + Long.getLong("marisol.seedCount", 25))
         .parallel()
         .forEach(seed -> schedule.runSeed(seed, replicaCount));
-  }
-
-  /** In these seeds the only complete log was on a replica two terms behind the others. */
-  @ParameterizedTest
-  @ValueSource(longs = {2452, 3844})
-  void electsCompleteReplicaFromEarlierTerm(long seed) {
-    FaultSchedule.MIXED.runSeed(seed, 5);
   }
 
   @Test

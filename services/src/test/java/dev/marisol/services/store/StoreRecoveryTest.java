@@ -11,7 +11,10 @@ import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
+import dev.marisol.services.store.disk.DataDirectory;
+import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.tier.Metric;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -205,6 +208,36 @@ class StoreRecoveryTest {
     assertThat(shard.findLeader()).isEqualTo(-1);
 
     shard.restart(0, files -> Map.of());
+    assertAllBookingsExist(shard);
+  }
+
+  /**
+   * The other replicas have not recovered, so they send no request that would reveal their term.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void electsCompleteReplicaFromEarlierTerm(int laterTerm) throws IOException {
+    SimulatedShard shard = new SimulatedShard(1, 5);
+    assertThat(shard.waitForLeader()).isZero();
+    IntStream.of(3, 4).forEach(replica -> shard.getNode(replica).kill());
+    shard.bookSeats(0, 0, BOOKING_COUNT);
+    IntStream.of(0, 1).forEach(replica -> shard.restart(replica, files -> Map.of()));
+    for (int replica : List.of(3, 4)) {
+      // The state that failed candidacies leave: a later term, and no entry of it.
+      DataDirectory directory =
+          DataDirectory.load(
+              shard.getDisk(replica),
+              new ReplicaIdentity(0, replica, 1, 5, SimulatedShard.INVENTORY));
+      directory.rewriteFiles(laterTerm, directory.getLog().getLastPosition());
+      shard.start(replica);
+    }
+
+    shard.waitUntil(
+        "an open gate",
+        1000,
+        () -> IntStream.of(0, 1, 3, 4).anyMatch(replica -> shard.getTerm(replica) == laterTerm));
+    assertThat(shard.getTerm(2)).isOne();
+    assertThat(shard.waitForLeader()).isEqualTo(2);
     assertAllBookingsExist(shard);
   }
 

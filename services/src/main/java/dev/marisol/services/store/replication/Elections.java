@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * longer.
  */
 final class Elections {
+  /** Leaves at least one whole tick for the vote request that follows a pre-vote. */
+  private static final int PRE_VOTE_HOLD_TICKS = 2;
+
   private final RaftNodeImpl node;
   private final RaftState state;
   private final RaftLogFile log;
@@ -35,6 +38,8 @@ final class Elections {
 
   /** Counts the leader's requests and this replica's votes. Either cancels earlier pre-votes. */
   private long progressCount;
+
+  private int remainingHoldTicks;
 
   /** Answers a request that arrived since the last message of the leader, which may be lost. */
   private @Nullable Runnable deferredPreVote;
@@ -70,6 +75,7 @@ final class Elections {
   /** {@code extraTicks} lengthens the leader timeout. */
   void onTick(int extraTicks) {
     timer.onTick();
+    remainingHoldTicks = Math.max(0, remainingHoldTicks - 1);
     if (state.leader() instanceof Member leader) {
       if (timer.isLeaderOverdue(extraTicks)) {
         suspectLeader(leader);
@@ -93,6 +99,14 @@ final class Elections {
     if (timer.isDue()) {
       requestPreVotes();
     }
+  }
+
+  /**
+   * Returns whether the log must not grow by {@code request}. Just after a pre-vote, an entry from
+   * a leader without a quorum would make this replica refuse the vote, and waste a term.
+   */
+  boolean shouldIgnoreEntries(RaftMessage request, boolean hasQuorum) {
+    return !hasQuorum && remainingHoldTicks > 0 && request.getTerm() == state.term();
   }
 
   /** Handles an append or snapshot request. One without a quorum counts as silence. */
@@ -190,6 +204,7 @@ final class Elections {
         || request.sender() < context.identity().replica()) {
       timer.yieldTurn();
     }
+    remainingHoldTicks = PRE_VOTE_HOLD_TICKS;
     return Vote.GRANTED;
   }
 

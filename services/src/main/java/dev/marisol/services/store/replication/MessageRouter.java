@@ -107,6 +107,10 @@ final class MessageRouter {
   }
 
   private void handleLeaderRequest(RaftMessage request, boolean hasQuorum, Responder responder) {
+    if (elections.shouldIgnoreEntries(request, hasQuorum)) {
+      calls.sendResponse(responder, Vote.NONE);
+      return;
+    }
     leaderResponder = responder;
     if (elections.isRecovered()) {
       store.runWithoutFlush(() -> elections.handleLeaderRequest(request, hasQuorum));

@@ -69,7 +69,9 @@ sealed interface ReplicationMessage extends Message {
   /** The part of a {@link Response} that depends on the request. */
   sealed interface Result {}
 
-  /** The result of a {@link RequestVote}, or {@code NONE} for a {@link ReadTerm}. */
+  /**
+   * The result of a {@link RequestVote}, or {@code NONE} for a {@link ReadTerm} or ignored entries.
+   */
   enum Vote implements Result {
     GRANTED,
     NONE
