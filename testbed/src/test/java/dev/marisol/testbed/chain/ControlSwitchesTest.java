@@ -8,7 +8,9 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,28 +25,39 @@ class ControlSwitchesTest {
       faults:
         - {at: 2s, type: slowdown, target: store, factor: 10, duration: 2s}
         - {at: 3s, type: pause, target: [cache-0, booking-0, store-0-leader], duration: 1s}
-        - {at: 6s, type: restart, target: cache-1, duration: 1s}
       """;
 
   @TempDir Path outputDirectory;
 
   @Test
-  void switchingAnyControlChangesTheLoadOnTheStore() throws Exception {
-    List<Double> ratesWithAllControls = measureStoreAttemptRates("on");
-    assertThat(measureStoreAttemptRates("on")).isEqualTo(ratesWithAllControls);
+  void switchingAnyControlButNearCacheChangesTheLoadOnTheStore() throws Exception {
+    assertSwitchesChangeLoad(SCENARIO, EnumSet.complementOf(EnumSet.of(Control.NEAR_CACHE)));
+  }
 
-    for (Control control : Control.values()) {
-      assertThat(
-              measureStoreAttemptRates(
-                  (ControlSet.ON.has(control) ? "on-without-" : "on-with-") + control.getName()))
-          .as(control.getName())
+  /** A near cache saves queries only once the cache tier has lost entries. */
+  @Test
+  void switchingNearCacheChangesTheLoadOnTheStoreAfterCacheRestart() throws Exception {
+    assertSwitchesChangeLoad(
+        SCENARIO + "  - {at: 6s, type: restart, target: cache-1, duration: 1s}",
+        EnumSet.of(Control.NEAR_CACHE));
+  }
+
+  private void assertSwitchesChangeLoad(String scenario, Set<Control> controls) throws Exception {
+    List<Double> ratesWithAllControls = measureStoreAttemptRates(scenario, "on");
+    assertThat(measureStoreAttemptRates(scenario, "on")).isEqualTo(ratesWithAllControls);
+
+    for (Control control : controls) {
+      String switched =
+          (ControlSet.ON.has(control) ? "on-without-" : "on-with-") + control.getName();
+      assertThat(measureStoreAttemptRates(scenario, switched))
+          .as(switched)
           .isNotEqualTo(ratesWithAllControls);
     }
   }
 
-  private List<Double> measureStoreAttemptRates(String controls)
+  private List<Double> measureStoreAttemptRates(String scenario, String controls)
       throws IOException, InterruptedException {
-    return CheckedSimulation.runAndCheck(SCENARIO, controls, SimulationHooks.NONE, outputDirectory)
+    return CheckedSimulation.runAndCheck(scenario, controls, SimulationHooks.NONE, outputDirectory)
         .timeline()
         .stream()
         .map(second -> second.get(Figure.STORE_ATTEMPT_RATE))

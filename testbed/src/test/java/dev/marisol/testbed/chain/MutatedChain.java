@@ -37,21 +37,25 @@ final class MutatedChain extends ClassLoader {
     return this;
   }
 
-  /** Simulates the scenario with controls off, and returns the checker's status of a promise. */
-  PromiseStatus checkPromise(Promise promise, String scenarioYaml, Path parentDirectory)
+  /** Simulates the scenario, and returns the checker's status of a promise. */
+  PromiseStatus checkPromise(
+      Promise promise, String scenarioYaml, String controls, Path parentDirectory)
       throws ReflectiveOperationException {
     Method entryPoint =
         loadClass(MutatedChain.class.getName())
-            .getDeclaredMethod("simulateScenario", String.class, String.class, Path.class);
+            .getDeclaredMethod(
+                "simulateScenario", String.class, String.class, String.class, Path.class);
     entryPoint.setAccessible(true);
     return PromiseStatus.valueOf(
-        (String) entryPoint.invoke(null, promise.name(), scenarioYaml, parentDirectory));
+        (String) entryPoint.invoke(null, promise.name(), scenarioYaml, controls, parentDirectory));
   }
 
   /** Runs in the copy, with which only the JDK's types are shared. */
-  static String simulateScenario(String promiseName, String scenarioYaml, Path parentDirectory)
+  static String simulateScenario(
+      String promiseName, String scenarioYaml, String controls, Path parentDirectory)
       throws IOException, InterruptedException {
-    return CheckedSimulation.runAndCheck(scenarioYaml, "off", SimulationHooks.NONE, parentDirectory)
+    return CheckedSimulation.runAndCheck(
+            scenarioYaml, controls, SimulationHooks.NONE, parentDirectory)
         .getPromise(Promise.valueOf(promiseName))
         .status()
         .name();

@@ -13,7 +13,6 @@ import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.Refusal;
-import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
@@ -90,17 +89,6 @@ final class PlantedBugs {
                         fill.key(), fill.token(), fill.sold(), Integer.MAX_VALUE, fill.ttlNanos())
                     : request,
                 caller));
-  }
-
-  /** Not a bug: with a partition from the store, it cuts a cache's feed and leaves its lookups. */
-  static Environment dropRelayPolls(Environment node) {
-    CallInterceptor drop =
-        (request, caller, server) -> {
-          if (!(request instanceof PollRelay)) {
-            server.call(request, caller);
-          }
-        };
-    return replaceTransport(node, InterceptingTransport.interceptOutbound(node.transport(), drop));
   }
 
   static Environment serveEntriesWithoutFeed(Environment node) {

@@ -8,9 +8,9 @@ import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.runtime.Environment;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import net.bytebuddy.implementation.FixedValue;
 import net.bytebuddy.implementation.StubMethod;
@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Each bug must fail a promise that the same scenario and seed pass without it. */
 class PlantedBugsTest {
-  private static final Topology TOPOLOGY = new Topology(1, 1, 2, 1, 3);
   private static final String CHAIN =
       """
       duration: 15s
@@ -101,15 +100,21 @@ class PlantedBugsTest {
         Promise.STALENESS, "off", MIXED + faults, Tier.CACHE, PlantedBugs::ignoreFillVersion);
   }
 
+  /** Only booking-2, which is neither a relay nor the cache's spare, still reaches the cache. */
   @Test
   void entryServedAfterFeedWasCut() throws Exception {
-    String faults = "faults: [{at: 3s, type: partition, target: cache, from: store, duration: 6s}]";
-    assertCaught(
+    String faults =
+        """
+        faults:
+          - {at: 3s, type: partition, target: cache, from: [store, booking-0, booking-1, booking-3], duration: 6s}
+        """;
+    assertCaughtInScenario(
         Promise.STALENESS,
         "on",
-        MIXED + faults,
+        CHAIN.replace("booking_nodes: 1, cache_nodes: 2", "booking_nodes: 4, cache_nodes: 1")
+            + MIXED
+            + faults,
         Tier.CACHE,
-        PlantedBugs::dropRelayPolls,
         PlantedBugs::serveEntriesWithoutFeed);
   }
 
@@ -120,10 +125,11 @@ class PlantedBugsTest {
         faults:
           - {at: 2s, type: partition, target: store-0-2, duration: 3s}
           - {at: 4s, type: restart, target: store-0-1, disk: empty, duration: 100ms}
-          - {at: 4s, type: delay, target: store-0-0, latency: 1h, duration: 4s}
+          - {at: 4s, type: partition, target: store-0-0, duration: 4s}
           - {at: 7s, type: restart, target: store-0-0, duration: 2s}
         """;
     assertLosesBooking(
+        "on",
         CHAIN + MIXED + faults,
         new MutatedChain()
             .replaceMethod(
@@ -143,6 +149,7 @@ class PlantedBugsTest {
           - {at: 7s, type: restart, target: store-0-0, duration: 2s}
         """;
     assertLosesBooking(
+        "off",
         CHAIN + "workload: {rate: 200, booking_share: 0}\n" + faults,
         new MutatedChain()
             .replaceMethod(REPLICATION + "Elections", "mayCampaign", FixedValue.value(true)));
@@ -168,6 +175,7 @@ class PlantedBugsTest {
           - {at: 7s, type: restart, target: store-0-2, duration: 2s}
         """;
     assertLosesBooking(
+        "off",
         CHAIN
                 .replace("replicas: 3", "replicas: 5")
                 .replace("{retries: 0}", "{retries: 0, timeout: 3s}")
@@ -191,12 +199,13 @@ class PlantedBugsTest {
         Promise.SHED_LATENCY, "on", BOOKINGS_ONLY + faults, Tier.GATEWAY, PlantedBugs::delaySheds);
   }
 
-  private void assertLosesBooking(String scenarioYaml, MutatedChain bug) throws Exception {
+  private void assertLosesBooking(String controls, String scenarioYaml, MutatedChain bug)
+      throws Exception {
     PromiseResult withoutBug =
-        CheckedSimulation.runAndCheck(scenarioYaml, "off", SimulationHooks.NONE, outputDirectory)
+        CheckedSimulation.runAndCheck(scenarioYaml, controls, SimulationHooks.NONE, outputDirectory)
             .getPromise(Promise.DURABILITY);
     assertThat(withoutBug.status()).as("without: %s", withoutBug).isEqualTo(PromiseStatus.PASS);
-    assertThat(bug.checkPromise(Promise.DURABILITY, scenarioYaml, outputDirectory))
+    assertThat(bug.checkPromise(Promise.DURABILITY, scenarioYaml, controls, outputDirectory))
         .isEqualTo(PromiseStatus.FAIL);
   }
 
@@ -204,37 +213,31 @@ class PlantedBugsTest {
   private String assertCaught(
       Promise promise, String controls, String keys, Tier tier, UnaryOperator<Environment> bug)
       throws Exception {
-    return assertCaught(promise, controls, keys, tier, UnaryOperator.identity(), bug);
+    return assertCaughtInScenario(promise, controls, CHAIN + keys, tier, bug);
   }
 
-  private static SimulationHooks decorateTier(
-      Tier tier, Function<Environment, Environment> decorator) {
-    return new SimulationHooks() {
-      @Override
-      public Environment decorateEnvironment(int nodeIndex, Environment environment) {
-        return nodeIndex < TOPOLOGY.countNodes() && TOPOLOGY.getTier(nodeIndex) == tier
-            ? decorator.apply(environment)
-            : environment;
-      }
-    };
-  }
-
-  /** As above, with {@code condition} applied to the tier in both runs. */
-  private String assertCaught(
+  private String assertCaughtInScenario(
       Promise promise,
       String controls,
-      String keys,
+      String scenarioYaml,
       Tier tier,
-      UnaryOperator<Environment> condition,
       UnaryOperator<Environment> bug)
       throws Exception {
-    SimulationHooks hooks = decorateTier(tier, condition.andThen(bug));
+    Topology topology = ScenarioDocument.parse(scenarioYaml, "test").resolve().topology();
+    SimulationHooks hooks =
+        new SimulationHooks() {
+          @Override
+          public Environment decorateEnvironment(int nodeIndex, Environment environment) {
+            return nodeIndex < topology.countNodes() && topology.getTier(nodeIndex) == tier
+                ? bug.apply(environment)
+                : environment;
+          }
+        };
     PromiseResult withoutBug =
-        CheckedSimulation.runAndCheck(
-                CHAIN + keys, controls, decorateTier(tier, condition), outputDirectory)
+        CheckedSimulation.runAndCheck(scenarioYaml, controls, SimulationHooks.NONE, outputDirectory)
             .getPromise(promise);
     PromiseResult withBug =
-        CheckedSimulation.runAndCheck(CHAIN + keys, controls, hooks, outputDirectory)
+        CheckedSimulation.runAndCheck(scenarioYaml, controls, hooks, outputDirectory)
             .getPromise(promise);
     assertThat(withoutBug.status()).as("without: %s", withoutBug).isEqualTo(PromiseStatus.PASS);
     assertThat(withBug.status()).as("with the bug: %s", withBug).isEqualTo(PromiseStatus.FAIL);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
@@ -26,14 +27,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LoadGeneratorTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long SECOND = 1000 * MILLISECOND;
+  private static final long EJECTION_CONFIRMATION_NANOS = 50 * MILLISECOND;
+  private static final long MIN_EJECTION_NANOS = 500 * MILLISECOND;
   private static final String BOOKINGS = "workload: {rate: 1000, booking_share: 1}";
   private static final String READS = "workload: {rate: 1000, booking_share: 0}";
   private static final BookingResult SOLD_OUT =
@@ -123,7 +129,7 @@ class LoadGeneratorTest {
   @ParameterizedTest
   @CsvSource({"NOT_FORWARDED, false", "UNAVAILABLE, true", "OUTCOME_UNKNOWN, true"})
   void failsOverFromRefusingGatewayAndEjectsIt(Refusal refusal, boolean marked) throws IOException {
-    Fixture fixture = createWarmFixture();
+    Fixture fixture = createWarmFixture(BOOKINGS);
     fixture.gateways.script =
         (call, handler) -> handler.onReply(call.gateway() == 0 ? refusal : SOLD_OUT);
 
@@ -136,11 +142,63 @@ class LoadGeneratorTest {
     assertThat(resent)
         .hasSizeBetween(5, 40)
         .allMatch(attempts -> attempts.size() == 2 && attempts.get(1).retry() == marked);
+    List<Long> failureNanos =
+        resent.stream().map(attempts -> attempts.get(0).timeNanos()).sorted().toList();
+    long ejectionNanos =
+        failureNanos.stream()
+            .filter(time -> time < failureNanos.get(0) + MIN_EJECTION_NANOS)
+            .reduce(0L, Math::max);
+    assertThat(failureNanos)
+        .as("failures outside the confirmation of the ejection")
+        .filteredOn(
+            time -> time <= ejectionNanos - EJECTION_CONFIRMATION_NANOS || time > ejectionNanos)
+        .hasSizeBetween(5, 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "STALE, , true",
+    "OUTCOME_UNKNOWN, , true",
+    ", TIMEOUT, true",
+    ", CONNECTION_LOST, true",
+    ", NOT_SENT, false"
+  })
+  void triesEveryGatewayOnceWithinTheTimeoutWithFailover(
+      Refusal refusal, CallFailure failure, boolean marked) throws IOException {
+    Fixture fixture = createWarmFixture(BOOKINGS + "\nrider: {backoff: 20ms}");
+    List<Call> calls = fixture.gateways.calls;
+    Predicate<Call> isFailing =
+        call -> !calls.isEmpty() && call.request().equals(calls.get(0).request());
+    BiConsumer<Call, ReplyHandler> failingScript =
+        refusal == null ? failWith(failure) : replyWith(refusal);
+    fixture.gateways.script =
+        (call, handler) ->
+            (isFailing.test(call) ? failingScript : replyWith(SOLD_OUT)).accept(call, handler);
+
+    assertThat(fixture.measureOneSecond().lostCount()).isOne();
+
+    List<Call> attempts = calls.stream().filter(isFailing).toList();
+    assertThat(attempts).extracting(Call::gateway).containsExactlyInAnyOrder(0, 1, 2, 3);
+    assertThat(attempts).extracting(Call::retry).containsExactly(false, marked, true, true);
+    assertThat(attempts.get(1).timeNanos() - attempts.get(0).timeNanos())
+        .isEqualTo(21 * MILLISECOND);
+    assertThat(attempts.get(3).timeNanos() - attempts.get(0).timeNanos()).isLessThan(SECOND);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STALE", "OUTCOME_UNKNOWN"})
+  void marksEveryResendWhenEveryRequestFailsWithFailover(Refusal refusal) throws IOException {
+    Fixture fixture = new Fixture(BOOKINGS, "on");
+    fixture.gateways.script = replyWith(refusal);
+
+    for (List<Call> attempts : fixture.measureAttemptsByRequest()) {
+      assertThat(attempts).extracting(Call::retry).containsExactly(false, true, true, true);
+    }
   }
 
   @Test
   void hedgesRequestsThatAGatewayHolds() throws IOException {
-    Fixture fixture = createWarmFixture();
+    Fixture fixture = createWarmFixture(BOOKINGS);
     fixture.gateways.script =
         (call, handler) -> {
           if (call.gateway() == 0) {
@@ -157,7 +215,7 @@ class LoadGeneratorTest {
 
   @Test
   void defersResendsUntilAnOutageOfAllGatewaysHasEnded() throws IOException {
-    Fixture fixture = createWarmFixture();
+    Fixture fixture = createWarmFixture(BOOKINGS);
     long outageEndNanos = fixture.world.nanoTime() + 400 * MILLISECOND;
     fixture.gateways.script =
         (call, handler) ->
@@ -169,8 +227,8 @@ class LoadGeneratorTest {
   }
 
   /** Returns a fixture whose riders have earned retry credit. */
-  private static Fixture createWarmFixture() throws IOException {
-    Fixture fixture = new Fixture(BOOKINGS, "on");
+  private static Fixture createWarmFixture(String yaml) throws IOException {
+    Fixture fixture = new Fixture(yaml, "on");
     fixture.gateways.script = replyWith(SOLD_OUT);
     fixture.runStep(onFinished -> fixture.generator.warmUp(1, 2 * SECOND, onFinished));
     fixture.gateways.calls.clear();
