@@ -75,6 +75,7 @@ The first version was also looser than 0.1.0 in four ways. Each was tightened al
 | An attempt sent over 1 s before a fault is never exempt | 0 |
 | `latency` does not lengthen detection | 2, both `slow_disk`, whose sync must end to be measured. So only `delay` lost it |
 
+Restoring the tests of 0.1.0 showed a fifth: the first attempt after a gateway had resumed could start its detection.
 A slowdown under 50-fold can still excuse a failure, which 0.1.0 never did. That step was itself a wrong answer.
 
 ## Hedges

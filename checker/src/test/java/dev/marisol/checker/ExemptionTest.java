@@ -301,6 +301,24 @@ class ExemptionTest extends RunTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "PAUSE, 1, 19000, PASS",
+    "PAUSE, 0, 19000, FAIL",
+    "PAUSE, 1, 20001, FAIL",
+    "KILL, 1, 35000, PASS",
+    "PARTITION, 1, 19000, FAIL"
+  })
+  void exemptsUncooperativeAttemptsSentToStoppedGateway(
+      FaultType type, int gateway, long sendMillis, PromiseStatus expected) {
+    run.cooperativeRiders = false;
+    addFault(type, "gateway-1", null, 15_000, 5000, 1, 0);
+    run.addRequest(sendMillis)
+        .setGateway(gateway)
+        .addRead(sendMillis, sendMillis + 1000, Outcome.TIMED_OUT, 0);
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, 20500, PASS", "true, 21001, FAIL", "false, 20500, FAIL"})
   void exemptsElectionAfterFollowerRejoinsWithDamagedDisk(
       boolean damaged, long sendMillis, PromiseStatus expected) {

@@ -154,12 +154,15 @@ final class FaultEffect {
 
   /** Sets the time of detection from {@code attempt}, the first that met the fault. */
   void markObserved(Attempt attempt) {
-    detectionNanos = attempt.sendNanos() + reactionNanos;
+    long latestNanos = attempt.sendNanos() + reactionNanos;
     if (fault.type() == FaultType.SLOWDOWN) {
-      detectionNanos =
-          Math.max(
-              fault.startNanos() + reactionNanos, Math.min(detectionNanos, attempt.endNanos() - 1));
+      latestNanos = Math.min(latestNanos, attempt.endNanos() - 1);
     }
+    // A kill has no end, and a slow sync can outlast its fault.
+    if (fault.type() != FaultType.KILL && fault.type() != FaultType.SLOW_DISK) {
+      latestNanos = Math.min(latestNanos, fault.endNanos());
+    }
+    detectionNanos = Math.max(fault.startNanos() + reactionNanos, latestNanos);
   }
 
   /** Returns the most time that the fault can have added through {@code messageCount} messages. */
