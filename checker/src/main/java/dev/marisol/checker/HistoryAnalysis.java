@@ -9,8 +9,8 @@ import dev.marisol.checker.history.RiderHistoryReader;
 import dev.marisol.checker.history.RiderHistoryVisitor;
 import dev.marisol.checker.safety.SafetyChecks;
 import dev.marisol.checker.traffic.BookingGaps;
-import dev.marisol.checker.traffic.KeyTally;
-import dev.marisol.checker.traffic.LossTally;
+import dev.marisol.checker.traffic.KeyCounts;
+import dev.marisol.checker.traffic.LossCounts;
 import dev.marisol.checker.traffic.LossTimeline;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
@@ -29,8 +29,8 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   final SafetyChecks safety;
   final ShedLatencyCheck shedLatency;
   final Traffic traffic = new Traffic();
-  final LossTally loss;
-  final KeyTally keys = new KeyTally();
+  final LossCounts loss = new LossCounts();
+  final KeyCounts keys = new KeyCounts();
   final BookingGaps bookingGaps;
   final GeneratorHealth generators = new GeneratorHealth();
   final ShardTraffic shards;
@@ -60,7 +60,6 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     shedLatency = new ShedLatencyCheck(events, shedLatencyFromNanos);
     shards = new ShardTraffic(shardCount);
     faultCoverage = new FaultCoverage(events.run(), events.faults(), events.samples());
-    loss = new LossTally(shardCount);
     bookingGaps = new BookingGaps(shardCount);
   }
 

@@ -48,7 +48,10 @@ public final class RunChecker {
 
     RunResult.Loss loss =
         history.loss.createFigures(
-            history.traffic, history.keys.measureLeastPopularKeys(), history.problems.isEmpty());
+            history.traffic,
+            history.shards,
+            history.keys.measureLeastPopularKeys(),
+            history.problems.isEmpty());
     RecoveryCheck recovery = new RecoveryCheck(events, history.traffic, history.shards);
     long promiseStartNanos = valid ? recovery.getPromiseStartNanos() : 0;
     AmplificationCheck amplification =

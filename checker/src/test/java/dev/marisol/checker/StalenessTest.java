@@ -116,11 +116,13 @@ class StalenessTest extends RunTest {
               .filter(seat -> (shownBits >> seat & 1) == 1)
               .toArray();
       run.addAcceptedRead(sendMillis, ageMillis, shown);
-      long vouchedMillis = Math.max(sendMillis - ageMillis, sendMillis + 10 - 2000);
+      long coveredUntilMillis = Math.max(sendMillis - ageMillis, sendMillis + 10 - 2000);
       boolean stale =
           IntStream.range(0, RunBuilder.SEAT_COUNT)
               .anyMatch(
-                  seat -> (shownBits >> seat & 1) == 0 && acknowledgedMillis[seat] < vouchedMillis);
+                  seat ->
+                      (shownBits >> seat & 1) == 0
+                          && acknowledgedMillis[seat] < coveredUntilMillis);
       expectedCount += stale ? 1 : 0;
     }
     assertThat(run.checkRun().getPromise(STALENESS).violationCount())

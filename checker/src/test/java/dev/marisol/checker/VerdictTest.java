@@ -120,7 +120,6 @@ class VerdictTest extends RunTest {
   @Test
   void isNotCollapsedWhenAnswersAreOnlyLate() {
     run.backgroundLatencies = time -> time < 12_000 ? 1000L : 1001L;
-    run.storeUtilization = 1;
     RunResult result = run.checkRun();
     assertThat(result.verdict()).isEqualTo(Verdict.DEGRADED);
     assertThat(result.loss().requestsByCause()).containsEntry(LossCause.LATE, 28 * 200L);

@@ -22,7 +22,7 @@ class RequestContextTest {
   private static final ContextHeaders TRUSTING = new ContextHeaders(MAX_TIMEOUT, true);
 
   @Test
-  void crossesAWrappedExecutorAndLeavesItsThreadClean() throws Exception {
+  void crossesAWrappedExecutorAndRestoresTheContextOfItsThread() throws Exception {
     RequestContext context = RequestContext.DEFAULT.asRetry();
     ExecutorService pool = Executors.newSingleThreadExecutor();
     try (RequestContext.Scope unused = context.attach()) {

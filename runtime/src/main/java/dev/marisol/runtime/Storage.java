@@ -19,7 +19,4 @@ public interface Storage {
 
   /** Replaces or creates a file, atomically and durably. */
   void replaceFile(String name, byte[] contents) throws IOException;
-
-  /** Deletes a file durably, if it exists. */
-  void deleteFile(String name) throws IOException;
 }

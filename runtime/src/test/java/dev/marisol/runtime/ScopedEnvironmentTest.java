@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class ScopedEnvironmentTest {
   @Test
-  void closeEndsTimersAndConnectionsForGood() {
+  void closeEndsTimersAndConnectionsPermanently() {
     SimulatedWorld world = new SimulatedWorld(1, 2);
     Environment server = world.getNode(1).start();
     new RpcServer(server.loop(), (request, context, responder) -> {}, () -> 0)

@@ -86,7 +86,7 @@ final class AttemptPaths {
     return false;
   }
 
-  /** A gateway leaves a key's home node only if that has a queue, or a fault to avoid. */
+  /** A gateway bypasses a key's home node only if it has a queue, or a fault to avoid. */
   private boolean mayHaveTaken(int path) {
     return homePath == Attempt.UNKNOWN_NODE
         || path == homePath

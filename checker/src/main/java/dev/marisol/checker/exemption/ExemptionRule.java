@@ -133,17 +133,18 @@ final class ExemptionRule {
         .anyMatch(effect -> effect.getOverlapNanos(attempt) > 0 && condition.test(effect));
   }
 
-  /** A silenced gateway can refuse nothing, so only a rider with a choice can react to it. */
+  /** An unresponsive gateway can refuse nothing, so only a rider with a choice can react to it. */
   private boolean isUndetectable(FaultEffect effect, Attempt attempt) {
     if (effect.isInExemptInterval(attempt) && !isMasked(effect.fault, attempt)) {
       return true;
     }
-    return silencesGateway(effect, layout.getGateway(attempt), attempt)
+    return makesGatewayUnresponsive(effect, layout.getGateway(attempt), attempt)
         && (!run.cooperativeRiders()
             || gateways.stream()
                 .allMatch(
                     gateway ->
-                        hasEffect(attempt, other -> silencesGateway(other, gateway, attempt))));
+                        hasEffect(
+                            attempt, other -> makesGatewayUnresponsive(other, gateway, attempt))));
   }
 
   /**
@@ -175,7 +176,7 @@ final class ExemptionRule {
   /**
    * Returns whether {@code effect} stops {@code gateway}, or delays its replies past the timeout.
    */
-  private boolean silencesGateway(FaultEffect effect, int gateway, Attempt attempt) {
+  private boolean makesGatewayUnresponsive(FaultEffect effect, int gateway, Attempt attempt) {
     Fault fault = effect.fault;
     boolean delaysPastTimeout =
         fault.type() == FaultType.DELAY

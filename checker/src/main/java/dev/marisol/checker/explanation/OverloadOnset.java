@@ -40,7 +40,7 @@ final class OverloadOnset {
     long timeNanos = events.getFinalPeriod().startNanos();
     long triggerNanos = events.getTrigger().startNanos();
     while (timeNanos > triggerNanos
-        && !(requests.getGoodput(createSecond(timeNanos)) >= HEALTHY_GOODPUT)) {
+        && !(requests.getGoodput(createSecondFrom(timeNanos)) >= HEALTHY_GOODPUT)) {
       timeNanos -= STEP_NANOS;
     }
     healthyNanos = Math.max(triggerNanos, timeNanos);
@@ -49,7 +49,7 @@ final class OverloadOnset {
   List<Explanation.Step> findSteps() {
     List<Explanation.Step> steps = new ArrayList<>();
     List<Onset> saturations =
-        findOnsets(resources, (resource, time) -> resource.isSaturated(createSecond(time)));
+        findOnsets(resources, (resource, time) -> resource.isSaturated(createSecondFrom(time)));
     if (!saturations.isEmpty()) {
       Onset first = saturations.get(0);
       long otherCount =
@@ -68,7 +68,7 @@ final class OverloadOnset {
               otherCount == 0 ? "" : ", and " + otherCount + " more of its tier within 1 s"));
     }
     events.run().tiers().forEach(tier -> findTimeoutStep(tier).ifPresent(steps::add));
-    findTime(time -> requests.getGoodput(createSecond(time - Nanos.SECOND / 2)) < 0.5)
+    findTime(time -> requests.getGoodput(createSecondFrom(time - Nanos.SECOND / 2)) < 0.5)
         .ifPresent(time -> steps.add(createStep(time, "Goodput fell under 50%%.")));
     return steps;
   }
@@ -126,7 +126,7 @@ final class OverloadOnset {
         .findFirst();
   }
 
-  private static Interval createSecond(long startNanos) {
+  private static Interval createSecondFrom(long startNanos) {
     return new Interval(startNanos, startNanos + Nanos.SECOND);
   }
 }

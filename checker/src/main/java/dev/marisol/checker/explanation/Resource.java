@@ -14,7 +14,7 @@ import java.util.Optional;
 
 /** What can saturate: a shard, or one node of another tier. Rates are per second. */
 record Resource(String name, Tier tier, int group, List<Integer> nodes, ClusterSamples samples) {
-  static final double SATURATED_UTILIZATION = 0.95;
+  private static final double SATURATED_UTILIZATION = 0.95;
 
   static List<Resource> listResources(RunEvents events) {
     ClusterSamples samples = events.samples();

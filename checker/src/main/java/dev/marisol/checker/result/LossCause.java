@@ -1,6 +1,6 @@
 package dev.marisol.checker.result;
 
-/** Why a request was lost, judged by its last attempt. */
+/** Why a request was lost, judged by its first answer, or else its last attempt. */
 public enum LossCause {
   SHED,
   /** Refused as stale, by the chain or by the rider client. */

@@ -28,10 +28,12 @@ public final class BookingGaps {
 
   /** Returns each shard's longest gap up to {@code endNanos}; NaN if it answered no booking. */
   public List<Double> measureLongestGapsMillis(long endNanos) {
-    return answerTimesByShard.stream().map(times -> measureLongestGap(times, endNanos)).toList();
+    return answerTimesByShard.stream()
+        .map(times -> measureLongestGapMillis(times, endNanos))
+        .toList();
   }
 
-  private static double measureLongestGap(LongArrayList times, long endNanos) {
+  private static double measureLongestGapMillis(LongArrayList times, long endNanos) {
     long longestNanos = 0;
     long previousNanos = 0;
     for (long timeNanos : times.longStream().filter(time -> time < endNanos).sorted().toArray()) {

@@ -20,7 +20,7 @@ public final class LossTimeline {
 
   /** Counts the lost request that {@code deciding} decided. */
   public void addLoss(Attempt deciding) {
-    getCounter(LossTally.getCause(deciding.outcome())).increment(deciding.arrivalNanos());
+    getCounter(LossCounts.getCause(deciding.outcome())).increment(deciding.arrivalNanos());
   }
 
   /** Counts a failed first attempt. A resend says less, since it turns to another gateway. */

@@ -2,7 +2,9 @@ package dev.marisol.checker.traffic;
 
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.result.RunResult.LossShare;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The reads and the bookings of each shard over time. */
@@ -33,6 +35,18 @@ public final class ShardTraffic {
   public void addRequest(Attempt deciding, boolean booking, boolean answered) {
     (booking ? getBookings(deciding.shard()) : getReads(deciding.shard()))
         .addRequest(deciding.arrivalNanos(), answered);
+  }
+
+  public List<LossShare> listLossShares() {
+    return IntStream.range(0, getShardCount()).mapToObj(this::measureLossShare).toList();
+  }
+
+  private LossShare measureLossShare(int shard) {
+    RequestCounts all = new RequestCounts();
+    all.addAll(getReads(shard));
+    all.addAll(getBookings(shard));
+    long requestCount = all.requests().sumAll();
+    return new LossShare(requestCount, requestCount - all.answered().sumAll());
   }
 
   public void addAll(ShardTraffic other) {

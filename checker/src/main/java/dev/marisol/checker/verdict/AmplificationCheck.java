@@ -81,9 +81,9 @@ public final class AmplificationCheck {
     if (window.startNanos() < fromNanos) {
       return;
     }
-    long allowedBase = events.run().cooperativeRiders() ? requestCount : attemptCount;
-    checkedRatio = Math.max(checkedRatio, queryCount / Math.max(1, allowedBase));
-    if (Math.rint(queryCount) > BOUND * allowedBase) {
+    long countedRequests = events.run().cooperativeRiders() ? requestCount : attemptCount;
+    checkedRatio = Math.max(checkedRatio, queryCount / Math.max(1, countedRequests));
+    if (Math.rint(queryCount) > BOUND * countedRequests) {
       findings.addViolation(
           () ->
               String.format(
@@ -91,7 +91,7 @@ public final class AmplificationCheck {
                   "In the 10 s from %s, %,.0f queries reached the store for %,d requests.",
                   Nanos.formatTime(window.startNanos()),
                   queryCount,
-                  allowedBase));
+                  countedRequests));
     }
   }
 

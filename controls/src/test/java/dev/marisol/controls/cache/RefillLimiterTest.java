@@ -17,7 +17,7 @@ class RefillLimiterTest {
   private final RefillLimiter limiter = new RefillLimiter(QueueDelayLimit.DEFAULT, backlog);
 
   @Test
-  void withholdsAllButCriticalCallsUntilAReportLapses() {
+  void withholdsAllButCriticalCallsUntilAReportExpires() {
     backlog.recordBacklog(Duration.ofSeconds(1).toNanos());
     assertThat(limiter.hasHeadroom(Priority.NORMAL, Deadline.NONE)).isFalse();
     assertThat(limiter.hasHeadroom(Priority.CRITICAL, Deadline.NONE)).isTrue();

@@ -39,6 +39,7 @@ class OutlierDetectorTest {
   void ejectsNoneWhenAllFailAlike() {
     RandomGenerator random = new SplittableRandom(1);
     for (int count = 0; count < 100_000; count++) {
+      clock.advance(Duration.ofMillis(1));
       if (random.nextDouble() < 0.3) {
         detector.recordFailure(count % 4);
       } else {
@@ -51,7 +52,11 @@ class OutlierDetectorTest {
 
   @Test
   void ignoresOneBurstOfFailures() {
-    IntStream.range(0, 100).forEach(count -> detector.recordFailure(2));
+    for (int count = 0; count < 50; count++) {
+      IntStream.of(0, 1, 3).forEach(detector::recordSuccess);
+      clock.advance(Duration.ofMillis(1));
+      detector.recordFailure(2);
+    }
 
     assertThat(listEjected()).isEmpty();
   }

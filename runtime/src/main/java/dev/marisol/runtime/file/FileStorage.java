@@ -104,15 +104,7 @@ public final class FileStorage implements Storage, Closeable {
     syncDirectory(directory);
   }
 
-  @Override
-  public void deleteFile(String name) throws IOException {
-    waitForAddedLatency();
-    closeFile(name);
-    Files.deleteIfExists(resolveFile(name));
-    syncDirectory(directory);
-  }
-
-  /** Adds {@code latencyNanos} to each later sync, replacement and deletion. Thread-safe. */
+  /** Adds {@code latencyNanos} to each later sync and replacement. Thread-safe. */
   public void setAddedLatency(long latencyNanos) {
     addedLatencyNanos = latencyNanos;
   }

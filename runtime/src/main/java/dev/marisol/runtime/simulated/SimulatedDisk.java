@@ -95,13 +95,6 @@ public final class SimulatedDisk implements Storage {
     syncedFiles.put(name, Contents.copyOf(contents));
   }
 
-  @Override
-  public void deleteFile(String name) {
-    beginOperation(name, 0);
-    unsyncedBytes.remove(name);
-    syncedFiles.remove(name);
-  }
-
   /** Returns a copy of the synced files, by name. */
   public Map<String, byte[]> copyFiles() {
     Map<String, byte[]> copy = new TreeMap<>();
@@ -123,7 +116,7 @@ public final class SimulatedDisk implements Storage {
     capacityBytes = newCapacityBytes;
   }
 
-  /** Adds {@code latencyNanos} to each later sync, replacement and deletion. */
+  /** Adds {@code latencyNanos} to each later sync and replacement. */
   public void setAddedLatency(long latencyNanos) {
     addedLatencyNanos = latencyNanos;
   }

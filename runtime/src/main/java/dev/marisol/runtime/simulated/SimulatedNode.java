@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,6 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private final SimulatedDisk disk;
   private LinkConditions links = LinkConditions.HEALTHY;
-  private @Nullable Consumer<RuntimeException> crashListener;
   private @Nullable SimulatedTransport queryPort;
   private @Nullable SimulatedTransport replicationPort;
   private List<SimulatedTransport> ports = List.of();
@@ -93,14 +91,6 @@ public final class SimulatedNode {
             links.delayNanos(), links.delayNanosByDestination(), Set.copyOf(nodeIndexes)));
   }
 
-  /**
-   * Makes an uncaught exception kill the process and reach {@code listener}. By default it ends the
-   * run of the world with an {@link IllegalStateException}.
-   */
-  public void setCrashListener(Consumer<RuntimeException> listener) {
-    crashListener = listener;
-  }
-
   public SimulatedDisk getDisk() {
     return disk;
   }
@@ -145,13 +135,9 @@ public final class SimulatedNode {
   }
 
   private void handleCrash(RuntimeException cause) {
-    if (crashListener == null) {
-      throw new IllegalStateException(
-          "node %d crashed at %d ns with seed %d: %s"
-              .formatted(index, scheduler.nanoTime(), world.getSeed(), cause),
-          cause);
-    }
-    kill();
-    crashListener.accept(cause);
+    throw new IllegalStateException(
+        "node %d crashed at %d ns with seed %d: %s"
+            .formatted(index, scheduler.nanoTime(), world.getSeed(), cause),
+        cause);
   }
 }

@@ -47,9 +47,7 @@ class FileStorageTest {
       for (String name : new String[] {"c", "a", "b"}) {
         storage.replaceFile(name, new byte[0]);
       }
-      storage.deleteFile("b");
-      storage.deleteFile("absent");
-      assertThat(storage.listFiles()).containsExactly("a", "c");
+      assertThat(storage.listFiles()).containsExactly("a", "b", "c");
     }
   }
 

@@ -77,7 +77,7 @@ class LinkEquivalenceTest {
   }
 
   @Test
-  void delayOfOneLinkLeavesTheOthersAlone() {
+  void delayOfOneLinkDoesNotAffectTheOthers() {
     long delayNanos = LONG_DELAY.delayNanos();
     assertReceived(
         new Script(

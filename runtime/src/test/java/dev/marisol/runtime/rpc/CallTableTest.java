@@ -2,21 +2,13 @@ package dev.marisol.runtime.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.marisol.runtime.Message;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class CallTableTest {
-  private static final ReplyHandler HANDLER =
-      new ReplyHandler() {
-        @Override
-        public void onReply(Message reply) {}
-
-        @Override
-        public void onFailure(CallFailure failure) {}
-      };
+  private static final ReplyHandler HANDLER = ReplyHandler.of(reply -> {}, failure -> {});
 
   @Test
   void agreesWithAHashMapWhileOldCallsCollideWithNewOnes() {

@@ -105,16 +105,6 @@ class RpcClientTest {
         new Echo(value),
         RequestContext.DEFAULT,
         timeoutNanos,
-        new ReplyHandler() {
-          @Override
-          public void onReply(Message reply) {
-            outcomes.add(reply);
-          }
-
-          @Override
-          public void onFailure(CallFailure failure) {
-            outcomes.add(failure);
-          }
-        });
+        ReplyHandler.of(outcomes::add, outcomes::add));
   }
 }

@@ -52,7 +52,7 @@ class SimulatedDiskTest {
             disk.append("log", new byte[1000]);
             disk.sync("log");
             disk.replaceFile("new", new byte[1]);
-            disk.deleteFile("snapshot");
+            disk.replaceFile("snapshot", new byte[] {8});
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -61,6 +61,7 @@ class SimulatedDiskTest {
     node.kill();
     assertThat(disk.listFiles()).containsExactly("log", "snapshot");
     assertThat(disk.readFile("log").length).isBetween(1, 999);
+    assertThat(disk.readFile("snapshot")).containsExactly(9);
   }
 
   @Test

@@ -178,14 +178,4 @@ class SimulatedWorldTest {
         .hasMessageContainingAll("node 1", "seed 1")
         .hasCauseInstanceOf(NumberFormatException.class);
   }
-
-  @Test
-  void crashListenerSeesKilledProcess() {
-    List<RuntimeException> crashes = new ArrayList<>();
-    world.getNode(1).setCrashListener(crashes::add);
-    link.server().environment.loop().execute(() -> Integer.parseInt("x"));
-    world.runFor(MILLISECOND);
-    assertThat(crashes).hasSize(1);
-    assertThat(link.client().closeCount).isEqualTo(1);
-  }
 }

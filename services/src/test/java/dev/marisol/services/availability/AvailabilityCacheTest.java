@@ -82,7 +82,7 @@ class AvailabilityCacheTest {
   }
 
   @Test
-  void doesNotVouchForEntriesAcrossGapInTheFeed() {
+  void doesNotServeEntriesAcrossGapInTheFeed() {
     applyPoll(0);
     fillKey(KEY, readToken(KEY), EMPTY, 0);
     world.runFor(3 * SECOND);

@@ -238,20 +238,13 @@ final class SimulatedShard {
 
   /** Sends a request. {@code onOutcome} gets the reply, or a {@link CallFailure}. */
   void send(int replica, Message request, long timeoutNanos, Consumer<Object> onOutcome) {
-    ReplyHandler handler =
-        new ReplyHandler() {
-          @Override
-          public void onReply(Message reply) {
-            onOutcome.accept(reply);
-          }
-
-          @Override
-          public void onFailure(CallFailure failure) {
-            onOutcome.accept(failure);
-          }
-        };
-    RequestContext context = RequestContext.DEFAULT;
-    clients.get(replica).call(request, context, timeoutNanos, handler);
+    clients
+        .get(replica)
+        .call(
+            request,
+            RequestContext.DEFAULT,
+            timeoutNanos,
+            ReplyHandler.of(onOutcome::accept, onOutcome::accept));
   }
 
   /** Sends all requests at once and returns their outcomes in the same order. */

@@ -254,7 +254,7 @@ class StoreRecoveryTest {
   }
 
   @Test
-  void damagedReplicasDoNotVouchForEachOther() {
+  void damagedReplicasDoNotOpenEachOthersGates() {
     SimulatedShard shard = new SimulatedShard(1, 5);
     assertThat(shard.waitForLeader()).isZero();
     shard.isolate(3);

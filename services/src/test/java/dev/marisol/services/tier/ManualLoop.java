@@ -3,16 +3,9 @@ package dev.marisol.services.tier;
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 
-/** An event loop whose clock, lag and busy time the test sets. It runs no tasks. */
+/** An event loop whose lag the test sets. Its clock stands at 0, and it runs no tasks. */
 public final class ManualLoop implements EventLoop {
-  private long nowNanos;
-  private long busyNanos;
   private long lagNanos;
-
-  void advanceClock(long durationNanos, double busyShare) {
-    nowNanos += durationNanos;
-    busyNanos += (long) (busyShare * (double) durationNanos);
-  }
 
   public void setLagNanos(long lagNanos) {
     this.lagNanos = lagNanos;
@@ -20,7 +13,7 @@ public final class ManualLoop implements EventLoop {
 
   @Override
   public long nanoTime() {
-    return nowNanos;
+    return 0;
   }
 
   @Override
@@ -30,7 +23,7 @@ public final class ManualLoop implements EventLoop {
 
   @Override
   public long getBusyNanos() {
-    return busyNanos;
+    return 0;
   }
 
   @Override

@@ -28,9 +28,4 @@ record UnsyncedStorage(Storage delegate) implements Storage {
   public void replaceFile(String name, byte[] contents) throws IOException {
     delegate.replaceFile(name, contents);
   }
-
-  @Override
-  public void deleteFile(String name) throws IOException {
-    delegate.deleteFile(name);
-  }
 }

@@ -25,7 +25,7 @@ final class ServiceTimeRule implements TransferRule {
   private static final long PROBE_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
   /** Probing stops early unless the follower looks at least this much faster. */
-  private static final double PROMISING_RATIO = 1.25;
+  private static final double MIN_RATIO_TO_CONTINUE = 1.25;
 
   /** At {@code timeNanos} the leader exceeded a threshold that a follower's probes had set. */
   private record Evidence(double thresholdNanos, int windowSize, long timeNanos) {}
@@ -110,12 +110,12 @@ final class ServiceTimeRule implements TransferRule {
 
     private void recordProbe(OptionalLong serviceNanos) {
       serviceNanos.ifPresent(probeNanos::add);
-      boolean isPromising =
+      boolean shouldContinue =
           serviceNanos.isPresent() && (!windowSizes.contains(probeNanos.size()) || compareWindow());
-      if (!isPromising) {
+      if (!shouldContinue) {
         evidence = null;
       }
-      isProbing = isPromising && probeNanos.size() < Collections.max(windowSizes);
+      isProbing = shouldContinue && probeNanos.size() < Collections.max(windowSizes);
       nextProbeNanos = clock.nanoTime() + PROBE_PAUSE_NANOS;
       if (isProbing) {
         sendProbe();
@@ -132,7 +132,8 @@ final class ServiceTimeRule implements TransferRule {
       if (evidence == null && times.exceedsThreshold(thresholdNanos, windowSize)) {
         evidence = new Evidence(thresholdNanos, windowSize, clock.nanoTime());
       }
-      return times.exceedsThreshold(PROMISING_RATIO * probeNanos.get(windowSize / 2), windowSize);
+      return times.exceedsThreshold(
+          MIN_RATIO_TO_CONTINUE * probeNanos.get(windowSize / 2), windowSize);
     }
   }
 }

@@ -61,8 +61,8 @@ final class ServiceTimes {
   /** Returns the ratio between two windows of {@code windowSize} that chance does not explain. */
   double getSignificantRatio(int windowSize) {
     // A small window is far from normally distributed, so it needs a wider margin.
-    double errorCount = STANDARD_ERROR_COUNT * (1 + 2.0 / windowSize);
-    return MIN_RATIO * StrictMath.exp(errorCount * Math.sqrt(2 * variance / windowSize));
+    double standardErrorCount = STANDARD_ERROR_COUNT * (1 + 2.0 / windowSize);
+    return MIN_RATIO * StrictMath.exp(standardErrorCount * Math.sqrt(2 * variance / windowSize));
   }
 
   boolean exceedsThreshold(double thresholdNanos, int windowSize) {

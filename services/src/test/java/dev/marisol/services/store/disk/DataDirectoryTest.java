@@ -100,7 +100,9 @@ class DataDirectoryTest {
   @ValueSource(strings = {RaftLogFile.NAME, DataDirectory.LEDGER_NAME})
   void onlyReplicaRefusesMissingFile(String name) throws IOException {
     SimulatedDisk disk = createDisk(UNREPLICATED);
-    disk.deleteFile(name);
+    Map<String, byte[]> files = disk.copyFiles();
+    files.remove(name);
+    disk.restoreFiles(files);
     assertThatThrownBy(() -> DataDirectory.load(disk, UNREPLICATED)).hasMessageContaining(name);
   }
 

@@ -22,7 +22,7 @@ class ReplicationCodecTest {
   private static final ReplicationCodec CODEC = new ReplicationCodec();
 
   @Property(seed = "1", tries = 20_000)
-  void rejectsArbitraryBytesOrDecodesThemFaithfully(@ForAll long seed) {
+  void rejectsArbitraryBytesOrRoundTripsThem(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     // Mostly zeros and ones, which are valid lengths and booleans, so decoding gets past them.
     byte[] bytes = new byte[random.nextInt(28, 200)];

@@ -5,7 +5,7 @@ import dev.marisol.checker.result.RunResult;
 import java.util.Arrays;
 
 /** Counts the requests and the lost requests of each key. */
-public final class KeyTally {
+public final class KeyCounts {
   private static final double LEAST_POPULAR_SHARE = 0.1;
 
   /** The request count in the high half and the lost count in the low half: one lookup for both. */
@@ -18,11 +18,11 @@ public final class KeyTally {
     countsByKey.addValue(deciding.train(), deciding.day(), (1L << 32) + (answered ? 0 : 1));
   }
 
-  public void addAll(KeyTally other) {
+  public void addAll(KeyCounts other) {
     sharedKeyCount += other.sharedKeyCount + countsByKey.addAll(other.countsByKey);
   }
 
-  /** Returns how many keys occurred in more than one of the added tallies. */
+  /** Returns how many keys occurred in more than one of the added instances. */
   public long getSharedKeyCount() {
     return sharedKeyCount;
   }

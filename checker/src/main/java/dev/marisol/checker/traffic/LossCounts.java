@@ -7,42 +7,33 @@ import dev.marisol.checker.result.RunResult;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.stream.IntStream;
 
-/** Counts lost requests by cause and by shard. */
-public final class LossTally {
+/** Counts lost requests by cause. */
+public final class LossCounts {
   private static final Outcome[] OUTCOMES = Outcome.values();
 
   private final long[] lostRequestsByOutcome = new long[OUTCOMES.length];
   private final long[] lostBookingsByOutcome = new long[OUTCOMES.length];
-  private final long[] requestsByShard;
-  private final long[] lostRequestsByShard;
-
-  public LossTally(int shardCount) {
-    requestsByShard = new long[shardCount];
-    lostRequestsByShard = new long[shardCount];
-  }
 
   /** Counts the request that {@code deciding} decided. */
   @SuppressWarnings("EnumOrdinal") // An EnumMap would box each count.
   public void addRequest(Attempt deciding, boolean booking, boolean answered) {
-    requestsByShard[deciding.shard()]++;
     if (!answered) {
-      lostRequestsByShard[deciding.shard()]++;
       lostRequestsByOutcome[deciding.outcome().ordinal()]++;
       lostBookingsByOutcome[deciding.outcome().ordinal()] += booking ? 1 : 0;
     }
   }
 
-  public void addAll(LossTally other) {
+  public void addAll(LossCounts other) {
     addCounts(lostRequestsByOutcome, other.lostRequestsByOutcome);
     addCounts(lostBookingsByOutcome, other.lostBookingsByOutcome);
-    addCounts(requestsByShard, other.requestsByShard);
-    addCounts(lostRequestsByShard, other.lostRequestsByShard);
   }
 
   public RunResult.Loss createFigures(
-      Traffic traffic, RunResult.LossShare leastPopularKeys, boolean complete) {
+      Traffic traffic,
+      ShardTraffic shards,
+      RunResult.LossShare leastPopularKeys,
+      boolean complete) {
     return new RunResult.Loss(
         complete,
         traffic.getRequests().requests().sumAll(),
@@ -52,11 +43,7 @@ public final class LossTally {
         Arrays.stream(lostBookingsByOutcome).sum(),
         groupByCause(lostRequestsByOutcome),
         groupByCause(lostBookingsByOutcome),
-        IntStream.range(0, requestsByShard.length)
-            .mapToObj(
-                shard ->
-                    new RunResult.LossShare(requestsByShard[shard], lostRequestsByShard[shard]))
-            .toList(),
+        shards.listLossShares(),
         leastPopularKeys);
   }
 
