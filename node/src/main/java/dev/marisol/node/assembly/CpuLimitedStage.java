@@ -2,6 +2,7 @@ package dev.marisol.node.assembly;
 
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.SaturationQueue;
+import dev.marisol.controls.admission.StallBacklog;
 import dev.marisol.peers.PeerPreset;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.settings.ChainSettings;
@@ -50,7 +51,9 @@ final class CpuLimitedStage implements ControlledStage {
     directStage.setDeadlines(deadlines);
     if (hasAdmission && tier == Tier.GATEWAY) {
       var queue = new SaturationQueue(loop, loop::getLagNanos, loop::executeAfterPoll, limit);
-      stage = new QueuedStage(directStage, queue, metrics);
+      stage =
+          new QueuedStage(
+              directStage, queue, new StallBacklog(loop, loop::getLagNanos, limit), metrics);
       backlogNanos = queue::getQueueDelayNanos;
     } else {
       stage = directStage;

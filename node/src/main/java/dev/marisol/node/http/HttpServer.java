@@ -1,6 +1,7 @@
 package dev.marisol.node.http;
 
 import dev.marisol.runtime.fault.NetworkFaults;
+import dev.marisol.runtime.netty.InputState;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.netty.WriteBatcher;
@@ -60,6 +61,11 @@ public final class HttpServer {
 
   private void buildPipeline(Channel channel) {
     acceptedCount++;
+    if (loop.getLagNanos() > ServerConnection.MAX_NORMAL_LAG_NANOS
+        && ServerConnection.isAbandoned(InputState.readFrom(channel))) {
+      Sockets.close(channel);
+      return;
+    }
     WriteBatcher batcher = WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES);
     var connection = new ServerConnection(loop, channel, batcher, connections);
     if (!connections.tryAdd(connection)) {

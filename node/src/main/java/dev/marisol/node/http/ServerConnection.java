@@ -94,18 +94,22 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
         hasInput && lagNanos <= MAX_NORMAL_LAG_NANOS
             ? InputState.FRESH
             : InputState.readFrom(channel);
-    // Executing the requests of clients that timed out during a pause would prolong the outage.
-    boolean isAbandoned = state.isRemoteClosed() && state.ageNanos() > MAX_NORMAL_LAG_NANOS;
-    if (isAbandoned || (!hasInput && !mayBeHttp(input))) {
+    if (isAbandoned(state) || (!hasInput && !mayBeHttp(input))) {
       input.release();
       Sockets.close(channel);
       return;
     }
-    hasInput = true;
     // Input that arrived after a pause is read in the same iteration as input from its start.
-    inputAgeNanos = Math.max(state.ageNanos(), Math.min(lagNanos, MAX_NORMAL_LAG_NANOS));
+    inputAgeNanos =
+        Math.max(state.ageNanos(), hasInput ? Math.min(lagNanos, MAX_NORMAL_LAG_NANOS) : 0);
+    hasInput = true;
     context.fireChannelRead(input);
     reportBufferedBytes();
+  }
+
+  /** Executing the requests of clients that timed out during a pause would prolong the outage. */
+  static boolean isAbandoned(InputState state) {
+    return state.isRemoteClosed() && state.ageNanos() > MAX_NORMAL_LAG_NANOS;
   }
 
   private void reportBufferedBytes() {

@@ -35,7 +35,7 @@ import java.util.concurrent.locks.LockSupport;
 final class SyntheticRemote implements RequestHandler {
   private static final int REQUEST_COUNT = 4000;
   private static final int BACKLOG_REQUEST_COUNT = 3000;
-  private static final long STALL_NANOS = MILLISECONDS.toNanos(60);
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(250);
   private static final int CONCURRENCY = 16;
   private static final int KEY_COUNT = 256;
   private static final int RARE_CASE_PERIOD = 7;

@@ -50,6 +50,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private boolean waiting;
   private boolean isPollRequested;
   private boolean hasUnreadInput;
+  private int acceptCount;
   private long carriedLagNanos;
   private long plannedWakeNanos;
   private long wakeNanos = System.nanoTime();
@@ -152,9 +153,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return sendBuffers;
   }
 
-  /** Starts the next iteration without a wait. */
-  void requestPoll() {
+  /** Starts the next iteration without a wait, since the connection's first input may be there. */
+  void recordAccept() {
+    recordInput();
     isPollRequested = true;
+    hasUnreadInput |= ++acceptCount >= Sockets.MAX_ACCEPTS_PER_POLL;
   }
 
   void addFlush(Runnable flush) {
@@ -163,7 +166,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private void recordPartialRead() {
     hasUnreadInput = true;
-    requestPoll();
+    isPollRequested = true;
   }
 
   private void runIterations() {
@@ -200,6 +203,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     waiting = true;
     carriedLagNanos = hasUnreadInput ? lagNanos : 0;
     hasUnreadInput = false;
+    acceptCount = 0;
     requestBuffers.startPoll();
     while (!tasksAfterPoll.isEmpty()) {
       tasks.add(tasksAfterPoll.remove());

@@ -35,7 +35,7 @@ public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
 
   /** Bounds the share of an iteration that new connections take. */
-  private static final int MAX_ACCEPTS_PER_POLL = 64;
+  static final int MAX_ACCEPTS_PER_POLL = 32;
 
   /** Linux's timeout, in seconds, for a closed socket whose remote end has not closed its side. */
   private static final ChannelOption<Integer> TCP_LINGER2 =
@@ -85,9 +85,7 @@ public final class Sockets {
             .childHandler(
                 new Initializer(
                     channel -> {
-                      loop.recordInput();
-                      // The connection's first input, and further connections, may be waiting.
-                      loop.requestPoll();
+                      loop.recordAccept();
                       initializer.accept(channel);
                     }))
             .bind(address);

@@ -2,20 +2,26 @@ package dev.marisol.services.tier;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SaturationQueue;
+import dev.marisol.controls.admission.StallBacklog;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Refusal;
 
 /**
  * The {@code admission} control of a gateway that only its CPU limits: all but critical work passes
- * through {@code queue} while the loop is saturated.
+ * through {@code queue} while the loop is saturated, or through {@code stallBacklog} after a stall.
  */
-public record QueuedStage(DirectStage stage, SaturationQueue queue, Metrics metrics)
+public record QueuedStage(
+    DirectStage stage, SaturationQueue queue, StallBacklog stallBacklog, Metrics metrics)
     implements NodeStage {
   @Override
   public void submit(Message request, RequestContext context, Work work) {
     if (!queue.isSaturated() || context.priority().isCritical() || stage.isExpired(context)) {
       stage.submit(request, context, work);
-    } else if (!queue.tryEnqueue(context.deadline(), () -> stage.submit(request, context, work))) {
+      return;
+    }
+    Runnable task = () -> stage.submit(request, context, work);
+    if (!stallBacklog.tryAdd(context.deadline(), task)
+        && !queue.tryEnqueue(context.deadline(), task)) {
       metrics.increment(Metric.REQUESTS);
       metrics.increment(Metric.SHED);
       work.onRefused(Refusal.SHED);
