@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call has a home endpoint, which belongs to a cell of eight neighbours. The selector takes
  * the best endpoint of that cell, and looks further only if none there is healthy. From best to
- * worst: without a backlog; with one; ejected; already tried by this call; without headroom;
- * suspect. So an ejection never removes capacity that the load needs, and when all endpoints are
- * silent, calls are still sent. An endpoint that is down is never chosen.
+ * worst: without a backlog; with one; tried once by this call; ejected; tried more often; without
+ * headroom; suspect. So an ejection never removes capacity that the load needs, and when all
+ * endpoints are silent, calls are still sent. An endpoint that is down is never chosen.
  */
 public final class EndpointSelector {
   /** The result of {@link #selectEndpoint} when every endpoint is down. */
@@ -20,8 +20,8 @@ public final class EndpointSelector {
 
   public static final int MAX_CELL_SIZE = 8;
   private static final int BACKLOG_COST = 1;
-  private static final int EJECTED_COST = 2;
   private static final int ATTEMPT_COST = 4;
+  private static final int EJECTED_COST = 6;
   private static final int NO_HEADROOM_COST = 1 << 20;
   private static final int SUSPECT_COST = 1 << 21;
   private static final int DOWN_COST = Integer.MAX_VALUE;

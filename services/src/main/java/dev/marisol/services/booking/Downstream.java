@@ -35,7 +35,7 @@ final class Downstream {
       singleAttemptShards.add(calls.wrapShardOnce(shard, limiter));
     }
     this.cacheOutliers =
-        calls.getEndpoints().createOutlierDetector(topology.cacheNodes(), /* messageCount= */ 1);
+        calls.getEndpoints().createOutlierDetector(topology.cacheNodes(), Tier.CACHE);
     this.caches = new CacheClient[topology.cacheNodes()];
   }
 

@@ -28,6 +28,11 @@ public interface Destination extends Caller {
     return false;
   }
 
+  /** Returns whether the round trip of a second attempt would by itself make a refusal late. */
+  default boolean hasOnlySlowLinks() {
+    return false;
+  }
+
   @Override
   default void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {

@@ -3,6 +3,7 @@ package dev.marisol.services.call;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.routing.OutlierDetector;
 import dev.marisol.runtime.Environment;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,11 @@ public record EndpointFactory(
    * Returns the detector of {@link FailoverTimes#createOutlierDetector}, or null without {@code
    * failover}.
    */
-  public @Nullable OutlierDetector createOutlierDetector(int nodeCount, int messageCount) {
+  public @Nullable OutlierDetector createOutlierDetector(int nodeCount, Tier tier) {
     if (failover == null) {
       return null;
     }
-    OutlierDetector outliers =
-        failover.createOutlierDetector(nodeCount, messageCount, environment.loop());
+    OutlierDetector outliers = failover.createOutlierDetector(nodeCount, tier, environment.loop());
     metrics.addSource(Metric.EJECTIONS, outliers::getEjectionCount);
     return outliers;
   }

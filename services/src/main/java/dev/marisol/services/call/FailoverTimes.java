@@ -42,10 +42,18 @@ public record FailoverTimes(long riderTimeoutNanos) {
   }
 
   /**
-   * Returns the detector of a tier whose latency counts {@code messageCount} times in one request.
+   * Returns the detector of {@code tier}. The more an ejection costs, the more latency is
+   * tolerated: a cache node takes its keys with it, a gateway its capacity, and a booking node is
+   * still used when the others are full.
    */
-  public OutlierDetector createOutlierDetector(int nodeCount, int messageCount, NanoClock clock) {
-    return new OutlierDetector(nodeCount, getLatencyShare(1.0 / (messageCount + 1)), clock);
+  public OutlierDetector createOutlierDetector(int nodeCount, Tier tier, NanoClock clock) {
+    double share =
+        switch (tier) {
+          case CACHE, STORE -> 1.0 / 2;
+          case GATEWAY -> 1.0 / 3;
+          case BOOKING -> 1.0 / 12; // A quarter for its lookup, query and reply together.
+        };
+    return new OutlierDetector(nodeCount, getLatencyShare(share), clock);
   }
 
   /**

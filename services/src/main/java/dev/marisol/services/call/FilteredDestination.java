@@ -33,4 +33,9 @@ record FilteredDestination(CallFilter filter, Destination next) implements Desti
   public boolean isSlow() {
     return next.isSlow();
   }
+
+  @Override
+  public boolean hasOnlySlowLinks() {
+    return next.hasOnlySlowLinks();
+  }
 }

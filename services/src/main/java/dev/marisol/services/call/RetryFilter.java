@@ -209,9 +209,10 @@ record RetryFilter(
                 || (refusal == Refusal.NOT_FORWARDED
                     && call.request() instanceof ReadAvailability
                     && elapsedNanos < MAX_REFUSAL_NANOS);
-        return isLikelyToRecur
-            && elapsedNanos > MAX_PROMPT_LAG_NANOS
-            && loop.nanoTime() - sentNanos > SLOW_ATTEMPT_NANOS;
+        return next.hasOnlySlowLinks()
+            || (isLikelyToRecur
+                && elapsedNanos > MAX_PROMPT_LAG_NANOS
+                && loop.nanoTime() - sentNanos > SLOW_ATTEMPT_NANOS);
       }
 
       private void failAttempt(Refusal refusal, AttemptStatus status) {

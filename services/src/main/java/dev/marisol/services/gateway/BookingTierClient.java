@@ -1,6 +1,7 @@
 package dev.marisol.services.gateway;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.SendWindow;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.controls.routing.FailureRates;
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * node would shed is shed here, where that is cheapest.
  */
 final class BookingTierClient implements Destination {
-  /** A booking node sends a lookup, a query and a reply. */
-  private static final int MESSAGE_COUNT = 3;
 
   private record BookingNode(Endpoint endpoint, @Nullable SendWindow window)
       implements EndpointSelector.Candidate {
@@ -71,7 +70,7 @@ final class BookingTierClient implements Destination {
     this.loop = endpoints.environment().loop();
     this.metrics = endpoints.metrics();
     this.nodes = new BookingNode[topology.bookingNodes()];
-    OutlierDetector outliers = endpoints.createOutlierDetector(nodes.length, MESSAGE_COUNT);
+    OutlierDetector outliers = endpoints.createOutlierDetector(nodes.length, Tier.BOOKING);
     for (int index = 0; index < nodes.length; index++) {
       int tierIndex = index;
       Endpoint endpoint =
@@ -110,9 +109,18 @@ final class BookingTierClient implements Destination {
 
   @Override
   public boolean isSlow() {
+    return areAllLinksSlowerThan(FailoverTimes.SLOW_LINK_NANOS);
+  }
+
+  @Override
+  public boolean hasOnlySlowLinks() {
+    return areAllLinksSlowerThan(QueueDelayLimit.DEFAULT.promptShedTime().toNanos());
+  }
+
+  private boolean areAllLinksSlowerThan(long roundTripNanos) {
     for (BookingNode node : nodes) {
       if (node.getHealth() == Health.HEALTHY
-          && node.endpoint().getRoundTripNanos() <= FailoverTimes.SLOW_LINK_NANOS) {
+          && node.endpoint().getRoundTripNanos() <= roundTripNanos) {
         return false;
       }
     }
@@ -128,7 +136,9 @@ final class BookingTierClient implements Destination {
             Placement.getFallbackOffset(key, Integer.MAX_VALUE),
             call.context(),
             call.route());
-    if (index == EndpointSelector.NO_ENDPOINT) {
+    // A suspect node is chosen only if all are silent, which is then why a marked call is repeated.
+    if (index == EndpointSelector.NO_ENDPOINT
+        || (call.context().isRetry() && nodes[index].getHealth() == Health.SUSPECT)) {
       loop.execute(() -> handler.onFailure(CallFailure.NOT_SENT));
     } else if (nodes[index].hasHeadroom(call.context())) {
       sendToNode(index, call, handler);

@@ -9,6 +9,7 @@ import dev.marisol.controls.routing.Route;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.FailoverTimes;
+import dev.marisol.services.settings.Tier;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the gateway for each attempt of a rider, and calls it. Confined to one loop. */
 final class GatewayRouter {
-  /** A gateway sends a request and a reply. */
-  private static final int MESSAGE_COUNT = 2;
 
   private final List<? extends Caller> gateways;
   private final @Nullable EndpointSelector selector;
@@ -32,7 +31,7 @@ final class GatewayRouter {
       return;
     }
     OutlierDetector outliers =
-        failover.createOutlierDetector(clients.size(), MESSAGE_COUNT, scheduler);
+        failover.createOutlierDetector(clients.size(), Tier.GATEWAY, scheduler);
     List<MonitoredGateway> monitored =
         IntStream.range(0, clients.size())
             .mapToObj(

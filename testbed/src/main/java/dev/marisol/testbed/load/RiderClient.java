@@ -58,6 +58,7 @@ final class RiderClient {
     openRequestCount++;
     if (policy.failover() != null) {
       retries.budget().recordRequest();
+      retries.resends().recordRequest();
     }
     retries.executor().execute(RequestContext.DEFAULT, new OpenRequest(arrival, message));
   }
@@ -87,6 +88,8 @@ final class RiderClient {
     private int attemptCount;
     private int openCount;
     private boolean mayBeLost;
+    private boolean wasResentEarly;
+    private boolean hadFinalResend;
     private boolean finished;
     private boolean counted;
 
@@ -130,37 +133,33 @@ final class RiderClient {
       finished =
           policy.failover() == null
               || outcome.isAnswer()
+              || (hadFinalResend && !arrival.booking())
               || !hasResendLeft()
               || getRemainingNanos() <= minDelayNanos * 3 / 2;
       if (!finished) {
-        deferResend(policy.retries() + 1 - attemptCount, minDelayNanos);
+        deferredRequestCount++;
+        retries
+            .resends()
+            .scheduleResend(
+                arrival.booking(),
+                getRemainingNanos(),
+                Math.max(
+                    minDelayNanos,
+                    policy.backoff().drawDelayNanos(attemptCount - 1, retries.random())),
+                policy.retries() + 1 - attemptCount,
+                this::sendDeferredResend);
+      } else if (wasResentEarly && outcome.isAnswer()) {
+        retries.resends().recordEarlyAnswer();
       }
     }
 
-    private void deferResend(int resendCount, long minDelayNanos) {
-      deferredRequestCount++;
-      retries
-          .resends()
-          .scheduleResend(
-              getRemainingNanos(),
-              Math.max(
-                  minDelayNanos,
-                  policy.backoff().drawDelayNanos(attemptCount - 1, retries.random())),
-              resendCount,
-              () -> {
-                if (!resending) {
-                  return;
-                }
-                deferredRequestCount--;
-
-                // The history already says that another attempt follows, so the last needs no
-                // credit.
-                if (resendCount == 1 || retries.budget().getCredit() >= 1) {
-                  retries.executor().execute(RequestContext.DEFAULT.asRetry(), this);
-                } else {
-                  deferResend(resendCount - 1, 0);
-                }
-              });
+    private void sendDeferredResend(boolean isFinal) {
+      if (resending) {
+        deferredRequestCount--;
+        wasResentEarly = !isFinal;
+        hadFinalResend = isFinal;
+        retries.executor().execute(RequestContext.DEFAULT.asRetry(), this);
+      }
     }
 
     private boolean hasResendLeft() {

@@ -48,6 +48,30 @@ class RetryIncidentsTest {
   }
 
   @Test
+  void refusesPromptlyOverSlowLinksWhileTheStoreIsPaused() throws Exception {
+    runAndAssertPromises(
+        """
+        scale: 0.02
+        faults:
+          - {at: 5s, type: delay, target: gateway-0, from: booking, latency: 110ms, duration: 3s}
+          - {at: 5s, type: pause, target: store, duration: 3s}
+        """);
+  }
+
+  @Test
+  void outageOfEveryRequestLittleMoreThanDoublesTheAttempts() throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            """
+        scale: 0.02
+        faults: [{at: 5s, type: error, target: booking, share: 1, duration: 8s}]
+        """);
+
+    assertThat((double) (result.loss().attemptCount() - result.loss().requestCount()))
+        .isLessThan(1.6 * (double) result.loss().lostRequests());
+  }
+
+  @Test
   void ridersStopWaitingForGatewaysThatHaveBeenSilentForOneTimeout() throws Exception {
     RunResult result =
         runAndAssertPromises(
