@@ -22,11 +22,12 @@ import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** A rider's HTTP/2 connection, which carries each request frame and its reply on one stream. */
 final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     implements Connection {
-  /** Streams are reset in batches, between one and two intervals after their timeout. */
+  /** Streams are reset in batches, within two intervals of their caller's timeout. */
   private static final long RESET_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
   /** Each send time is a new entry, and a full default table made every lookup slow. */
@@ -34,6 +35,10 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
 
   private final NettyEventLoop loop;
   private final ConnectionLifecycle lifecycle;
+
+  /** A frame's timeout is the server's, and its caller may wait a round trip longer. */
+  private final LongPredicate isCallPending;
+
   private final AsciiString authority;
   private final RequestCodec requestCodec;
   private final ResponseCodec responseCodec;
@@ -58,10 +63,12 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
       Channel channel,
       ConnectionLifecycle lifecycle,
       String authority,
-      Inventory inventory) {
+      Inventory inventory,
+      LongPredicate isCallPending) {
     super(channel, WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES), false);
     this.loop = loop;
     this.lifecycle = lifecycle;
+    this.isCallPending = isCallPending;
     this.authority = AsciiString.of(authority);
     requestCodec = new RequestCodec(inventory);
     responseCodec = new ResponseCodec(inventory);
@@ -182,7 +189,9 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     }
     long cutoffNanos = loop.nanoTime() - RESET_INTERVAL_NANOS;
     for (Exchange oldest = streams.findOldest();
-        oldest != null && cutoffNanos - oldest.call.sentAtNanos() >= oldest.call.timeoutNanos();
+        oldest != null
+            && cutoffNanos - oldest.call.sentAtNanos() >= oldest.call.timeoutNanos()
+            && !isCallPending.test(oldest.call.callId());
         oldest = streams.findOldest()) {
       streams.close(oldest.id);
       writer.writeReset(oldest.id, Http2Error.CANCEL);

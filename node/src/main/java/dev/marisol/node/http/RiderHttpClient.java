@@ -33,7 +33,13 @@ public final class RiderHttpClient implements Caller {
                   channel
                       .pipeline()
                       .addLast(
-                          new Http2ClientSession(loop, channel, lifecycle, authority, inventory)));
+                          new Http2ClientSession(
+                              loop,
+                              channel,
+                              lifecycle,
+                              authority,
+                              inventory,
+                              this::isCallPending)));
         };
     client = new RpcClient(loop, connector, new SplittableRandom(), 0, new RpcClient.Listener() {});
   }
@@ -47,5 +53,9 @@ public final class RiderHttpClient implements Caller {
   /** Opens the connection ahead of its first use. */
   public void connectIfIdle() {
     client.connectIfIdle();
+  }
+
+  private boolean isCallPending(long callId) {
+    return client.getPendingCalls().contains(callId);
   }
 }

@@ -25,9 +25,10 @@ enum JvmProfile {
   BUSY("-XX:+UseSerialGC -Xms512m -Xmn16m -XX:MaxTenuringThreshold=2"),
 
   /**
-   * A gateway whose open requests would be copied several times in the young generation of BUSY.
+   * A gateway. Under latency, its open requests would be copied several times in the young
+   * generation of BUSY.
    */
-  VERY_BUSY("-XX:+UseSerialGC -Xms768m -Xmn192m -XX:MaxTenuringThreshold=2"),
+  BUSY_GATEWAY("-XX:+UseSerialGC -Xms768m -Xmn192m -XX:MaxTenuringThreshold=2"),
 
   /** A process that a collapse fills with live objects, which a copying pause would stall. */
   LARGE_HEAP("-XX:+UseZGC -Xms256m -Xmx4g -XX:-ZUncommit -XX:-ZProactive");
@@ -63,10 +64,8 @@ enum JvmProfile {
       return COMPACT;
     } else if (settings.bookingStage().maxConcurrency() > JvmCommand.MAX_BOUNDING_POOL_SIZE) {
       return tier == Tier.CACHE ? BUSY : LARGE_HEAP;
-    } else if (nodeRate >= MIN_VERY_BUSY_REQUEST_RATE && tier == Tier.GATEWAY) {
-      return VERY_BUSY;
-    } else if (isRescued && isBusy && tier == Tier.GATEWAY) {
-      return LARGE_HEAP;
+    } else if (isBusy && tier == Tier.GATEWAY) {
+      return isRescued && nodeRate < MIN_VERY_BUSY_REQUEST_RATE ? LARGE_HEAP : BUSY_GATEWAY;
     }
     return isBusy ? BUSY : tier == Tier.STORE ? REPLICA : LIGHT;
   }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
@@ -135,6 +136,25 @@ class RiderHttpClientTest implements ReplyHandler {
         () ->
             gateway.loop.schedule(
                 MILLISECONDS.toNanos(100), () -> openCall.responder().reply(Refusal.STALE)));
+    assertThat(outcomes.take()).isEqualTo(Refusal.STALE);
+  }
+
+  @Test
+  void acceptsReplyAfterTheDeadlineThatItSentToTheGateway() throws Exception {
+    sendsAPingAsAHealthCheck();
+    gateway.loop.runAndWait(
+        () ->
+            client.call(
+                READ,
+                RequestContext.DEFAULT.withDeadline(
+                    Deadline.of(gateway.loop, gateway.loop.nanoTime(), MILLISECONDS.toNanos(10))),
+                TIMEOUT_NANOS,
+                this));
+    TestGateway.Call call = gateway.calls.take();
+    gateway.loop.runAndWait(
+        () ->
+            gateway.loop.schedule(
+                MILLISECONDS.toNanos(100), () -> call.responder().reply(Refusal.STALE)));
     assertThat(outcomes.take()).isEqualTo(Refusal.STALE);
   }
 

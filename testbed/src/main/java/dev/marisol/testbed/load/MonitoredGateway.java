@@ -1,6 +1,7 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.EndpointSelector;
@@ -19,7 +20,7 @@ import java.util.function.LongConsumer;
 /** Connects a gateway's client to a {@link FailureDetector}, which one generator's riders share. */
 final class MonitoredGateway implements Caller, FailureDetector.Target, EndpointSelector.Candidate {
   private final Caller client;
-  private final Scheduler scheduler;
+  private final NanoClock clock;
   private final LongConsumer onRoundTrip;
   private final FailureDetector detector;
 
@@ -29,7 +30,7 @@ final class MonitoredGateway implements Caller, FailureDetector.Target, Endpoint
   MonitoredGateway(
       Caller client, FailoverTimes times, Scheduler scheduler, LongConsumer onRoundTrip) {
     this.client = client;
-    this.scheduler = scheduler;
+    this.clock = scheduler;
     this.onRoundTrip = onRoundTrip;
     this.detector = times.createFailureDetector(scheduler, this);
   }
@@ -37,17 +38,13 @@ final class MonitoredGateway implements Caller, FailureDetector.Target, Endpoint
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    if (getHealth() == Health.DOWN && detector.getSilenceNanos() > timeoutNanos) {
-      // Calls have timed out for this silence. More of them would only form a backlog.
-      scheduler.schedule(0, () -> handler.onFailure(CallFailure.NOT_SENT));
-      return;
-    }
+
     OpenCall call = new OpenCall(handler);
     calls.add(call);
     client.call(
         request,
         detector.reserveRoundTrip(
-            context.withDeadline(Deadline.of(scheduler, scheduler.nanoTime(), timeoutNanos)), 0),
+            context.withDeadline(Deadline.of(clock, clock.nanoTime(), timeoutNanos)), 0),
         timeoutNanos,
         call);
     detector.recordCall();

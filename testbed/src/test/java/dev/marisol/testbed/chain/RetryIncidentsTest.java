@@ -72,19 +72,6 @@ class RetryIncidentsTest {
   }
 
   @Test
-  void ridersStopWaitingForGatewaysThatHaveBeenSilentForOneTimeout() throws Exception {
-    RunResult result =
-        runAndAssertPromises(
-            """
-        scale: 0.02
-        rider: {timeout: 300ms}
-        faults: [{at: 5s, type: pause, target: gateway, duration: 5s}]
-        """);
-
-    assertThat(result.refusals().exemptLateFailures()).isLessThan(result.loss().lostRequests() / 8);
-  }
-
-  @Test
   void retryBudgetAloneEndsTheCollapseOfStoreWithSevenPercentSpareCapacity() throws Exception {
     RunResult result =
         CheckedSimulation.runAndCheck(
