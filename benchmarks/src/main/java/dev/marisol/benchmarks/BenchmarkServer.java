@@ -22,15 +22,15 @@ import org.springframework.web.bind.annotation.RestController;
 @EnableAutoConfiguration
 @RestController
 public final class BenchmarkServer {
+  private static final long COMPUTATION_NANOS = 5_000_000;
+
   private final ServiceType service;
-  private final long iterationCount;
   private final Semaphore connections;
   private final AtomicInteger inFlightCount = new AtomicInteger();
 
   BenchmarkServer(
-      @Value("${service}") ServiceType service, @Value("${iterations}") long iterationCount) {
+      @Value("${service}") ServiceType service) {
     this.service = service;
-    this.iterationCount = iterationCount;
     this.connections = new Semaphore(service.workerCount, /* fair= */ true);
   }
 
@@ -59,7 +59,7 @@ public final class BenchmarkServer {
   String handleRequest(@RequestParam("id") long id, @RequestParam("trigger") boolean isTrigger) {
     switch (service) {
       case POOL -> holdConnection(25);
-      case CPU, VIRTUAL_THREADS -> Computation.runIterations(iterationCount);
+      case CPU, VIRTUAL_THREADS -> Computation.consumeCpu(COMPUTATION_NANOS);
       case RETROGRADE -> {
         sleepMillis(9.6 * (1 + Math.pow(inFlightCount.incrementAndGet() / 8.0, 3) / 2));
         inFlightCount.decrementAndGet();

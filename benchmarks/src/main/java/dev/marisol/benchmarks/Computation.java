@@ -1,36 +1,23 @@
 package dev.marisol.benchmarks;
 
-import java.util.Arrays;
-
-/** CPU-bound work of a fixed size, which takes longer when it shares a core. */
+/**
+ * CPU-bound work, which takes longer when it shares a core. Its size is a CPU time, because the
+ * speed of a virtual machine's cores varies more between runs than the limiters do.
+ */
 final class Computation {
-  private static final int CALIBRATION_ITERATIONS = 2_000_000;
-  private static final int CALIBRATION_RUNS = 100;
-
-  /** Keeps the compiler from removing the loop. */
-  private static volatile long state = 1;
+  /** A longer gap between two clock reads is time for which the thread was descheduled. */
+  private static final long MAX_RUNNING_GAP_NANOS = 10_000;
 
   private Computation() {}
 
-  static void runIterations(long iterationCount) {
-    long value = state;
-    for (long index = 0; index < iterationCount; index++) {
-      value ^= value << 13;
-      value ^= value >>> 7;
-      value ^= value << 17;
+  /** Does not use {@code ThreadMXBean}, which reports no CPU time for a virtual thread. */
+  static void consumeCpu(long cpuNanos) {
+    long consumedNanos = 0;
+    long previousNanos = System.nanoTime();
+    while (consumedNanos < cpuNanos) {
+      long gapNanos = System.nanoTime() - previousNanos;
+      consumedNanos += gapNanos <= MAX_RUNNING_GAP_NANOS ? gapNanos : 0;
+      previousNanos += gapNanos;
     }
-    state = value;
-  }
-
-  /** Returns the iteration count that takes {@code nanos} on an idle core. */
-  static long calibrateIterations(long nanos) {
-    long[] runNanos = new long[CALIBRATION_RUNS];
-    for (int run = 0; run < CALIBRATION_RUNS; run++) {
-      long startNanos = System.nanoTime();
-      runIterations(CALIBRATION_ITERATIONS);
-      runNanos[run] = System.nanoTime() - startNanos;
-    }
-    Arrays.sort(runNanos);
-    return CALIBRATION_ITERATIONS * nanos / runNanos[CALIBRATION_RUNS / 2];
   }
 }

@@ -17,7 +17,6 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description = "Measures goodput at twice the capacity. Each run takes about 70 s.")
 public final class LimiterBenchmark implements Callable<Integer> {
-  private static final long COMPUTATION_NANOS = 5_000_000;
   private static final int VIRTUAL_THREADS_VERSION = 21;
 
   @Option(names = "--services", split = ",", description = "The services to run.")
@@ -46,13 +45,12 @@ public final class LimiterBenchmark implements Callable<Integer> {
       System.err.println("virtual threads need JDK 21 or later, got " + Runtime.version());
       return CommandLine.ExitCode.USAGE;
     }
-    long iterationCount = Computation.calibrateIterations(COMPUTATION_NANOS);
     LoadGenerator generator = new LoadGenerator();
     System.out.println("service,limiter,seed," + RunCounts.CSV_HEADER);
     for (ServiceType service : services) {
       for (long seed : seeds) {
         for (LimiterType limiter : limiters) {
-          Process server = startServer(service, limiter, iterationCount);
+          Process server = startServer(service, limiter);
           try {
             RunCounts counts = generator.runLoad(service, readPort(server), seed);
             System.out.println(service + "," + limiter + "," + seed + "," + counts.formatCsv());
@@ -65,7 +63,7 @@ public final class LimiterBenchmark implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  private Process startServer(ServiceType service, LimiterType limiter, long iterationCount)
+  private Process startServer(ServiceType service, LimiterType limiter)
       throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> command =
@@ -85,8 +83,7 @@ public final class LimiterBenchmark implements Callable<Integer> {
                 "--logging.level.root=off",
                 "--spring.mvc.servlet.load-on-startup=1",
                 "--spring.threads.virtual.enabled=" + (service == ServiceType.VIRTUAL_THREADS),
-                "--service=" + service,
-                "--iterations=" + iterationCount));
+                "--service=" + service));
     command.addAll(limiter.createArguments(service));
     return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
