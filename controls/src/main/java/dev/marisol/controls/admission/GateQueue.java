@@ -24,6 +24,7 @@ final class GateQueue {
 
   private final ConcurrencyLimit bounds;
   private final int maxWaitingCount;
+  private final long defaultTimeoutNanos;
   private final Scheduler scheduler;
   private final PartitionTable partitions;
   private final LimitEstimator estimator;
@@ -40,6 +41,7 @@ final class GateQueue {
       Scheduler scheduler) {
     this.bounds = bounds;
     this.maxWaitingCount = maxWaitingCount;
+this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
     this.scheduler = scheduler;
     this.partitions =
         new PartitionTable(bounds, () -> new AdmissionController(delayLimit, scheduler));
@@ -63,7 +65,7 @@ final class GateQueue {
     if (!canStart && isQueueFull(partition, context.priority())) {
       return refuseRequest(partition, ShedReason.QUEUE_FULL);
     }
-    Permit controllerPermit = partition.controller.acquire(context.priority(), context.deadline());
+    Permit controllerPermit = acquireControllerPermit(partition, context, nowNanos);
     ShedReason reason = controllerPermit.getShedReason();
     if (reason != null) {
       return refuseRequest(partition, reason);
@@ -90,7 +92,9 @@ final class GateQueue {
           partitions.addWorkers(permit.partition, permit.suspensionCount == 0 ? -1 : 0);
           if (isMeasured) {
             permit.controllerPermit.close();
-            sampler.recordCompletion(permit, scheduler.nanoTime());
+long nowNanos = scheduler.nanoTime();
+permit.partition.burstAllowance.recordCompletion(nowNanos);
+sampler.recordCompletion(permit, nowNanos);
           } else {
             permit.controllerPermit.discard();
           }
@@ -128,6 +132,19 @@ final class GateQueue {
 
   synchronized List<AdmissionController> getControllers() {
     return partitions.getControllers();
+  }
+
+  private Permit acquireControllerPermit(Partition partition, RequestContext context, long nowNanos) {
+    Permit permit = partition.controller.acquire(context.priority(), context.deadline());
+    boolean isBurst =
+        permit.getShedReason() == ShedReason.QUEUE_DELAY
+            && !context.priority().equals(Priority.BACKGROUND)
+            && partition.burstAllowance.allowsWaiter(
+                partition.waiters.size(),
+                partition.getOldestWaitNanos(nowNanos),
+                Math.min(context.deadline().getRemainingNanos(), defaultTimeoutNanos),
+                nowNanos);
+    return isBurst ? partition.controller.grantPermit(context.priority()) : permit;
   }
 
   private boolean isQueueFull(Partition partition, Priority priority) {

@@ -86,14 +86,18 @@ final class LimitEstimator {
     }
   }
 
-  /** Ends the experiment because demand no longer exceeds the limit. */
-  void recordSpareCapacity() {
+  /**
+   * Ends the experiment because demand no longer exceeds the limit.
+   *
+   * @param lastBatch the completions since the last saturated batch; may be empty
+   */
+  void recordSpareCapacity(ThroughputSample lastBatch) {
+    // An increase also ends the queue by moving it into the service, so that is no evidence for it.
     boolean keepsTrial =
-        limit != baselineLimit
-            && (isSlow()
-                || (trial.completionCount() > 0
-                    && trial.computeGain(baseline) > computeStandardError(trial)));
-    restartBaseline(keepsTrial ? limit : Math.max(limit, baselineLimit));
+        limit > baselineLimit
+            ? getLatencyNanos() * limit / baselineLimit < HARMLESS_LATENCY_NANOS || showsGain(trial.addSample(lastBatch))
+            : isSlow() || showsGain(trial);
+    restartBaseline(keepsTrial ? limit : baselineLimit);
     restartSearch();
   }
 
@@ -228,6 +232,10 @@ final class LimitEstimator {
 
   private boolean isSlow() {
     return getLatencyNanos() > SLOW_LATENCY_NANOS;
+  }
+
+  private boolean showsGain(ThroughputSample sample) {
+    return sample.completionCount() > 0 && sample.computeGain(baseline) > computeStandardError(sample);
   }
 
   private double computeStandardError(ThroughputSample sample) {

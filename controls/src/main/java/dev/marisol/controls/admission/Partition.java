@@ -12,6 +12,7 @@ final class Partition {
   private static final int SHED_SHARE_SAMPLES = 256;
 
   final AdmissionController controller;
+  final BurstAllowance burstAllowance = new BurstAllowance();
 
   /** In arrival order. A set, so that a cancellation takes constant time. */
   final Set<GatePermit> waiters = new LinkedHashSet<>();

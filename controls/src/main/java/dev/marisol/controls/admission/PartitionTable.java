@@ -68,6 +68,9 @@ final class PartitionTable {
   }
 
   void addWaiter(GatePermit permit) {
+    if (permit.partition.waiters.isEmpty()) {
+      permit.partition.burstAllowance.recordFirstWaiter(permit.arrivalNanos);
+    }
     permit.partition.waiters.add(permit);
     waitingCount++;
     updateActivity(permit.partition);
@@ -85,19 +88,21 @@ final class PartitionTable {
           partitionsByName.size() > 1 && limit > 1 ? Math.max(1, limit / FIXED_RESERVE_DIVISOR) : 0;
       return workerCount < limit && partition.workerCount < limit - reserve;
     }
-    if (workerCount < limit) {
-      return true;
+    return workerCount < limit
+        || (workerCount < Math.min(2L * limit, bounds.max()) && isBelowShare(partition, limit));
+  }
+
+  /** Returns whether {@code partition} lacks its share only because others exceed theirs. */
+  private boolean isBelowShare(Partition partition, int limit) {
+    long totalWeight = partition.isIdle() ? partition.weight : 0;
+    for (Partition other : activePartitions) {
+      totalWeight += other.weight;
     }
-    long totalWeight =
-        activePartitions.stream().mapToLong(other -> other.weight).sum()
-            + (partition.isIdle() ? partition.weight : 0);
-    return partition.workerCount < partition.computeShare(limit, totalWeight)
-        && workerCount < Math.min(2L * limit, bounds.max())
-        && activePartitions.stream()
-                .mapToLong(
-                    other -> Math.min(other.workerCount, other.computeShare(limit, totalWeight)))
-                .sum()
-            < limit;
+    long withinShareCount = 0;
+    for (Partition other : activePartitions) {
+      withinShareCount += Math.min(other.workerCount, other.computeShare(limit, totalWeight));
+    }
+    return partition.workerCount < partition.computeShare(limit, totalWeight) && withinShareCount < limit;
   }
 
   /** Returns the waiter that gets the next worker, or null if none may start. */

@@ -89,7 +89,7 @@ final class ThroughputSampler {
       if (measuredPartitions.isEmpty()) {
         dropDetector.recordSaturation();
       }
-      stopMeasurement();
+      stopMeasurement(nowNanos);
       startMeasurement(backlogged);
     }
   }
@@ -112,7 +112,7 @@ final class ThroughputSampler {
   private void finishBatch(long nowNanos) {
     if (contendedCount < MIN_CONTENDED_SHARE * completionCount
         && (double) shedCount < MIN_SHED_RATIO * completionCount) {
-      stopMeasurement();
+      stopMeasurement(nowNanos);
       return;
     }
     if (isFirstBatch && dropDetector.hasDropped(estimator.getLimit())) {
@@ -120,8 +120,7 @@ final class ThroughputSampler {
     }
     isFirstBatch = false;
     int previousLimit = estimator.getLimit();
-    estimator.recordBatch(
-        new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos)));
+    estimator.recordBatch(getBatch(nowNanos));
     warmUpCount = estimator.getLimit() == previousLimit ? 0 : previousLimit;
     startBatch(nowNanos);
   }
@@ -132,9 +131,14 @@ final class ThroughputSampler {
     warmUpCount = 1; // The first batch starts at a completion.
   }
 
-  private void stopMeasurement() {
+  private void stopMeasurement(long nowNanos) {
     measuredPartitions = Set.of();
-    estimator.recordSpareCapacity();
+    estimator.recordSpareCapacity(getBatch(nowNanos));
+    startBatch(nowNanos);
+  }
+
+  private ThroughputSample getBatch(long nowNanos) {
+    return new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos));
   }
 
   private void startBatch(long nowNanos) {

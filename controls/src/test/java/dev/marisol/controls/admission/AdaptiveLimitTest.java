@@ -1,5 +1,7 @@
 package dev.marisol.controls.admission;
 
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.admission.SimulatedService.Model;
@@ -40,10 +42,52 @@ class AdaptiveLimitTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"MIXED_ROUTES", "RETROGRADE", "HEAVY_TAILED"})
+  void shedsLittleBelowCapacityInEveryRun(Model model) {
+    for (int seed = 0; seed < 20; seed++) {
+      SimulatedService service = new SimulatedService(model, seed);
+      service.offerLoad(0.7, 5);
+
+      assertThat(service.offerLoad(0.7, 10).getShedShare()).as("seed %d", seed).isLessThan(0.005);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void leavesARetrogradeCollapseBelowCapacityQuickly(long seed) {
     assertThat(new SimulatedService(Model.RETROGRADE, seed).offerLoad(0.7, 20).getShedShare())
         .isLessThan(0.01);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void doesNotMoveTheQueueOfASlightOverloadIntoTheService(long seed) {
+    SimulatedService service = new SimulatedService(Model.POOL, seed);
+
+    service.offerLoad(1.05, 60);
+
+    assertThat(service.gate.getLimit()).isLessThan(6 * Model.POOL.poolSize);
+  }
+
+  @Test
+  void endsTheBurstAllowanceInALastingOverload() {
+    SimulatedService service = new SimulatedService(Model.POOL, 1);
+    service.offerLoad(0.7, 5);
+
+    service.offerLoad(2, 10);
+
+    assertThat(service.gate.getQueueDelayNanos()).isLessThan(Duration.ofMillis(150).toNanos());
+  }
+
+  @Test
+  void endsTheBurstAllowanceInALastingStall() {
+    SimulatedService service = new SimulatedService(Model.POOL, 1);
+    service.offerLoad(0.25, 5);
+
+    service.slowdownFactor = 1000;
+    SimulatedService.Counts counts = service.offerLoad(0.25, 1);
+
+    assertThat(counts.getShedShare()).isGreaterThan(0.4);
   }
 
   @ParameterizedTest
