@@ -65,7 +65,11 @@ this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
     if (!canStart && isQueueFull(partition, context.priority())) {
       return refuseRequest(partition, ShedReason.QUEUE_FULL);
     }
-    Permit controllerPermit = acquireControllerPermit(partition, context, nowNanos);
+    Permit controllerPermit = partition.controller.acquire(context.priority(), context.deadline());
+    // The controller does not know the limit, so it predicts a wait for a worker that was just added.
+    if (controllerPermit.getShedReason() == ShedReason.QUEUE_DELAY && (canStart || isBurst(partition, context, nowNanos))) {
+      controllerPermit = partition.controller.grantPermit(context.priority());
+    }
     ShedReason reason = controllerPermit.getShedReason();
     if (reason != null) {
       return refuseRequest(partition, reason);
@@ -134,17 +138,13 @@ sampler.recordCompletion(permit, nowNanos);
     return partitions.getControllers();
   }
 
-  private Permit acquireControllerPermit(Partition partition, RequestContext context, long nowNanos) {
-    Permit permit = partition.controller.acquire(context.priority(), context.deadline());
-    boolean isBurst =
-        permit.getShedReason() == ShedReason.QUEUE_DELAY
-            && !context.priority().equals(Priority.BACKGROUND)
+  private boolean isBurst(Partition partition, RequestContext context, long nowNanos) {
+    return !context.priority().equals(Priority.BACKGROUND)
             && partition.burstAllowance.allowsWaiter(
                 partition.waiters.size(),
                 partition.getOldestWaitNanos(nowNanos),
                 Math.min(context.deadline().getRemainingNanos(), defaultTimeoutNanos),
                 nowNanos);
-    return isBurst ? partition.controller.grantPermit(context.priority()) : permit;
   }
 
   private boolean isQueueFull(Partition partition, Priority priority) {

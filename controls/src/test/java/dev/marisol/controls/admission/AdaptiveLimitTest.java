@@ -70,6 +70,17 @@ class AdaptiveLimitTest {
   }
 
   @Test
+  void raisesTheLimitWhenLatencyLeavesNoTimeToQueue() {
+    SimulatedService service = new SimulatedService(Model.UNLIMITED, 1);
+    service.offerLoad(0.7, 5);
+
+    service.slowdownFactor = 24;
+    service.offerLoad(1, 20);
+
+    assertThat(service.offerLoad(1, 5).getShedShare()).isLessThan(0.005);
+  }
+
+  @Test
   void endsTheBurstAllowanceInALastingOverload() {
     SimulatedService service = new SimulatedService(Model.POOL, 1);
     service.offerLoad(0.7, 5);
