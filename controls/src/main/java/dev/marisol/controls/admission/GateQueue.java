@@ -46,7 +46,7 @@ this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
     this.partitions =
         new PartitionTable(bounds, () -> new AdmissionController(delayLimit, scheduler));
     this.estimator = new LimitEstimator(bounds);
-    this.sampler = new ThroughputSampler(estimator, partitions);
+    this.sampler = new ThroughputSampler(estimator, partitions, scheduler.nanoTime());
     this.serverQueue = new ServerQueueMonitor(delayLimit);
     this.callbacks = new CallbackRunner(scheduler);
   }

@@ -55,6 +55,7 @@ final class LimitEstimator {
   private boolean isIncreasing = true;
   private boolean isFirstTrial = true;
   private boolean hasAcceptedTrial;
+  private boolean isDemandLasting;
 
   /** Whether the latest trial found that throughput falls steeply as the limit rises. */
   private boolean isPastPeak;
@@ -74,8 +75,13 @@ final class LimitEstimator {
     return limit;
   }
 
-  /** Adds a batch throughout which the current limit was in force and demand exceeded it. */
-  void recordBatch(ThroughputSample batch) {
+  /**
+   * Adds a batch throughout which the current limit was in force and demand exceeded it.
+   *
+   * @param isDemandLasting false if the excess may be only a burst, which starts no increase
+   */
+  void recordBatch(ThroughputSample batch, boolean isDemandLasting) {
+    this.isDemandLasting = isDemandLasting;
     batchCount++;
     if (limit == baselineLimit) {
       extendBaseline(batch);
@@ -87,18 +93,18 @@ final class LimitEstimator {
   }
 
   /**
-   * Ends the experiment because demand no longer exceeds the limit.
-   *
-   * @param lastBatch the completions since the last saturated batch; may be empty
+   * Records that demand no longer exceeds the limit. An increase stays on trial until the next
+   * saturation, since it may only have moved the queue into the service.
    */
-  void recordSpareCapacity(ThroughputSample lastBatch) {
-    // An increase also ends the queue by moving it into the service, so that is no evidence for it.
-    boolean keepsTrial =
-        limit > baselineLimit
-            ? getLatencyNanos() * limit / baselineLimit < HARMLESS_LATENCY_NANOS || showsGain(trial.addSample(lastBatch))
-            : isSlow() || showsGain(trial);
-    restartBaseline(keepsTrial ? limit : baselineLimit);
-    restartSearch();
+  void recordSpareCapacity() {
+    if (limit <= baselineLimit) {
+      restartSearch(isSlow() || showsGain() ? limit : baselineLimit);
+    }
+  }
+
+  /** Keeps a limit that has sufficed for so long that the baseline is out of date. */
+  void confirmLimit() {
+    restartSearch(limit);
   }
 
   /**
@@ -133,15 +139,16 @@ final class LimitEstimator {
 
   private void startTrial() {
     isIncreasing = limit == bounds.min() || (isIncreasing && limit < bounds.max());
+    if (isIncreasing && !isDemandLasting) {
+      return; // Throughput rises after a short stall at any limit.
+    }
     // Noise hides a short step.
     double widenedStep = Math.min(MAX_STEP, Math.max(step, 1 + Math.sqrt(dispersion) / 2));
+    double decreaseStep = Math.max(step, isPastPeak || !isHarmless() ? Math.min(widenedStep, FIRST_STEP) : 1);
     long nextLimit =
         isIncreasing
             ? Math.max(limit + 1L, Math.round(limit * widenedStep))
-            : Math.min(
-                limit - 1L,
-                Math.round(
-                    limit / Math.max(step, isPastPeak ? Math.min(widenedStep, FIRST_STEP) : 1)));
+            : Math.min(limit - 1L, Math.round(limit / decreaseStep));
     limit = (int) Math.max(bounds.min(), Math.min(bounds.max(), nextLimit));
     trial = ThroughputSample.EMPTY;
     batchCount = 0;
@@ -166,7 +173,7 @@ final class LimitEstimator {
     boolean isProbablyBetter =
         isIncreasing
             ? elasticity > UNDECIDED_ELASTICITY
-            : elasticity < (isSlow() ? UNDECIDED_ELASTICITY : RETROGRADE_ELASTICITY);
+            : elasticity < getUndecidedDecreaseThreshold();
     if (isBetter || (isOver && isProbablyBetter)) {
       acceptTrial(elasticity, isIncreasing || Math.abs(elasticity) > 2 * margin);
     } else if (!isIncreasing
@@ -183,11 +190,16 @@ final class LimitEstimator {
 
   /** Spare concurrency absorbs bursts, so while it adds little latency only a gain removes it. */
   private double getDecreaseThreshold(double margin) {
-    double threshold =
-        getLatencyNanos() > HARMLESS_LATENCY_NANOS
-            ? MAX_DECREASE_ELASTICITY
-            : -MAX_DECREASE_ELASTICITY;
+    double threshold = isHarmless() ? -MAX_DECREASE_ELASTICITY : MAX_DECREASE_ELASTICITY;
     return threshold - Math.max(0, margin - DECREASE_TOLERANCE);
+  }
+
+  /** The longer the latency, the more a limit that is too high costs. */
+  private double getUndecidedDecreaseThreshold() {
+    if (isSlow()) {
+      return UNDECIDED_ELASTICITY;
+    }
+    return isHarmless() ? RETROGRADE_ELASTICITY : MAX_DECREASE_ELASTICITY;
   }
 
   private void acceptTrial(double elasticity, boolean isSignificant) {
@@ -217,7 +229,8 @@ final class LimitEstimator {
     batchCount = 0;
   }
 
-  private void restartSearch() {
+  private void restartSearch(int newLimit) {
+    restartBaseline(newLimit);
     requiredBaselineBatches = MIN_BASELINE_BATCHES;
     step = FIRST_STEP;
     isIncreasing = true;
@@ -230,12 +243,16 @@ final class LimitEstimator {
     return baselineLimit * baseline.durationNanos() / baseline.completionCount();
   }
 
+  private boolean isHarmless() {
+    return getLatencyNanos() <= HARMLESS_LATENCY_NANOS;
+  }
+
   private boolean isSlow() {
     return getLatencyNanos() > SLOW_LATENCY_NANOS;
   }
 
-  private boolean showsGain(ThroughputSample sample) {
-    return sample.completionCount() > 0 && sample.computeGain(baseline) > computeStandardError(sample);
+  private boolean showsGain() {
+    return trial.completionCount() > 0 && trial.computeGain(baseline) > computeStandardError(trial);
   }
 
   private double computeStandardError(ThroughputSample sample) {

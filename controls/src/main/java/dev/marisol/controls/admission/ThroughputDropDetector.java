@@ -13,6 +13,7 @@ final class ThroughputDropDetector {
   private ThroughputSample beforeSaturation = ThroughputSample.EMPTY;
   private ThroughputSample sinceSaturation = ThroughputSample.EMPTY;
   private long lastCompletionNanos;
+  private double demandBeforeSaturation;
 
   /** The longest service time since saturation of a request that started well below the limit. */
   private long maxLowConcurrencyNanos;
@@ -28,16 +29,19 @@ final class ThroughputDropDetector {
     lastCompletionNanos = nowNanos;
   }
 
-  void recordSaturation() {
+  void recordSaturation(double meanDemand) {
+    demandBeforeSaturation = meanDemand;
     beforeSaturation = recent;
     maxLowConcurrencyNanos = 0;
     sinceSaturation = ThroughputSample.EMPTY;
   }
 
+  /** Returns false too if half of {@code limit} could not have carried the earlier load. */
   boolean hasDropped(int limit) {
     double saturatedLatencyNanos =
         limit * sinceSaturation.durationNanos() / sinceSaturation.completionCount();
     return (double) maxLowConcurrencyNanos < LOW_CONCURRENCY_SHARE * saturatedLatencyNanos
+        && 2 * demandBeforeSaturation <= limit
         && 4 * beforeSaturation.completionCount() >= HISTORY_COMPLETIONS
         && sinceSaturation.computeGain(beforeSaturation) < MAX_GAIN;
   }

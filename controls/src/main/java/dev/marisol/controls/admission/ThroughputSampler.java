@@ -14,6 +14,8 @@ final class ThroughputSampler {
   private static final int MIN_BATCH_SIZE = 8;
   private static final long MIN_BATCH_NANOS = 40_000_000;
   private static final long MAX_MIXING_NANOS = 250_000_000;
+  private static final double DEMAND_WINDOW_NANOS = 1e9;
+  private static final long MAX_BASELINE_AGE_NANOS = 30_000_000_000L;
 
   /** A batch is saturated if this share of its completions found a waiting request. */
   private static final double MIN_CONTENDED_SHARE = 0.9;
@@ -31,6 +33,11 @@ final class ThroughputSampler {
   /** Completions to skip, of requests that started under the previous limit. */
   private int warmUpCount;
 
+  /** The running and waiting requests, as a moving average over {@link #DEMAND_WINDOW_NANOS}. */
+  private double meanDemand;
+
+  private long lastCompletionNanos;
+  private long lastSaturatedNanos;
   private boolean isFirstBatch;
   private int uncheckedCount;
   private long batchStartNanos;
@@ -38,9 +45,11 @@ final class ThroughputSampler {
   private int contendedCount;
   private long shedCount;
 
-  ThroughputSampler(LimitEstimator estimator, PartitionTable partitions) {
+  ThroughputSampler(LimitEstimator estimator, PartitionTable partitions, long nowNanos) {
     this.estimator = estimator;
     this.partitions = partitions;
+this.lastCompletionNanos = nowNanos;
+this.lastSaturatedNanos = nowNanos;
   }
 
   /** Records a refusal. It says nothing about the limit unless much of that is in use. */
@@ -50,7 +59,7 @@ final class ThroughputSampler {
     }
     shedCount++;
     if (measuredPartitions.isEmpty() && partitions.getWaitingCount() == 0) {
-      dropDetector.recordSaturation();
+      dropDetector.recordSaturation(meanDemand);
       startMeasurement(Set.of(partition));
     }
   }
@@ -58,6 +67,7 @@ final class ThroughputSampler {
   /** Records a completion, after its worker was released and before that is granted again. */
   void recordCompletion(GatePermit permit, long nowNanos) {
     dropDetector.recordCompletion(permit, estimator.getLimit(), nowNanos);
+    updateMeanDemand(nowNanos);
     boolean isContended = partitions.getWaitingCount() > 0;
     if (isContended && (measuredPartitions.isEmpty() || ++uncheckedCount >= estimator.getLimit())) {
       selectPartitions(nowNanos);
@@ -80,6 +90,12 @@ final class ThroughputSampler {
     }
   }
 
+  private void updateMeanDemand(long nowNanos) {
+    int demand = partitions.getWorkerCount() + partitions.getWaitingCount() + 1;
+    meanDemand += (demand - meanDemand) * Math.min(1, (nowNanos - lastCompletionNanos) / DEMAND_WINDOW_NANOS);
+    lastCompletionNanos = nowNanos;
+  }
+
   /** Starts again if the backlog has moved to other partitions, or spread to twice as many. */
   private void selectPartitions(long nowNanos) {
     uncheckedCount = 0;
@@ -87,9 +103,9 @@ final class ThroughputSampler {
     if (backlogged.size() >= 2 * measuredPartitions.size()
         || Collections.disjoint(backlogged, measuredPartitions)) {
       if (measuredPartitions.isEmpty()) {
-        dropDetector.recordSaturation();
+        dropDetector.recordSaturation(meanDemand);
       }
-      stopMeasurement(nowNanos);
+      stopMeasurement();
       startMeasurement(backlogged);
     }
   }
@@ -112,15 +128,19 @@ final class ThroughputSampler {
   private void finishBatch(long nowNanos) {
     if (contendedCount < MIN_CONTENDED_SHARE * completionCount
         && (double) shedCount < MIN_SHED_RATIO * completionCount) {
-      stopMeasurement(nowNanos);
+      stopMeasurement();
       return;
     }
+    if (batchStartNanos - lastSaturatedNanos > MAX_BASELINE_AGE_NANOS) {
+      estimator.confirmLimit();
+    }
+    lastSaturatedNanos = nowNanos;
     if (isFirstBatch && dropDetector.hasDropped(estimator.getLimit())) {
       estimator.recordThroughputDrop();
     }
     isFirstBatch = false;
     int previousLimit = estimator.getLimit();
-    estimator.recordBatch(getBatch(nowNanos));
+    estimator.recordBatch(new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos)), shedCount > 0 || meanDemand >= previousLimit);
     warmUpCount = estimator.getLimit() == previousLimit ? 0 : previousLimit;
     startBatch(nowNanos);
   }
@@ -131,14 +151,9 @@ final class ThroughputSampler {
     warmUpCount = 1; // The first batch starts at a completion.
   }
 
-  private void stopMeasurement(long nowNanos) {
+  private void stopMeasurement() {
     measuredPartitions = Set.of();
-    estimator.recordSpareCapacity(getBatch(nowNanos));
-    startBatch(nowNanos);
-  }
-
-  private ThroughputSample getBatch(long nowNanos) {
-    return new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos));
+    estimator.recordSpareCapacity();
   }
 
   private void startBatch(long nowNanos) {

@@ -81,6 +81,30 @@ class AdaptiveLimitTest {
   }
 
   @Test
+  void lowersAnExcessiveLimitDespiteNoise() {
+    for (int seed = 0; seed < 20; seed++) {
+      SimulatedService service = new SimulatedService(Model.MIXED_ROUTES, seed, new ConcurrencyLimit(1, 120, 10_000));
+service.sendsDeadline = false;
+
+      service.offerLoad(2, 15);
+
+      assertThat(service.offerLoad(2, 5).answeredCount / 5.0).as("seed %d", seed).isGreaterThan(0.9 * Model.MIXED_ROUTES.capacity);
+    }
+  }
+
+  @Test
+  void servesASlightOverloadOfMixedRoutesWithoutDeadlines() {
+    for (int seed = 0; seed < 5; seed++) {
+      SimulatedService service = new SimulatedService(Model.MIXED_ROUTES, seed);
+      service.sendsDeadline = false;
+
+      service.offerLoad(1.05, 20);
+
+      assertThat(service.offerLoad(1.05, 20).answeredCount / 20.0).as("seed %d", seed).isGreaterThan(0.8 * Model.MIXED_ROUTES.capacity);
+    }
+  }
+
+  @Test
   void endsTheBurstAllowanceInALastingOverload() {
     SimulatedService service = new SimulatedService(Model.POOL, 1);
     service.offerLoad(0.7, 5);

@@ -47,15 +47,21 @@ final class SimulatedService {
   }
 
   private final ManualClock clock = new ManualClock();
-  final WorkerGate gate = WorkerGate.builder().scheduler(clock).build();
+  final WorkerGate gate;
   private final Model model;
   private final Random random;
   private final Queue<Runnable> poolQueue = new ArrayDeque<>();
   private int busyCount;
   double slowdownFactor = 1;
   int routeCount = 1;
+  boolean sendsDeadline = true;
 
   SimulatedService(Model model, long seed) {
+    this(model, seed, ConcurrencyLimit.ADAPTIVE);
+  }
+
+  SimulatedService(Model model, long seed, ConcurrencyLimit limit) {
+    this.gate = WorkerGate.builder().limit(limit).scheduler(clock).build();
     this.model = model;
     this.random = new Random(seed);
   }
@@ -79,7 +85,7 @@ final class SimulatedService {
         RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)));
     String route = isSlowRoute ? "slow" : "route-" + random.nextInt(routeCount);
     var unused =
-        gate.acquireAsync(new AdmissionRequest(context, route, 0))
+        gate.acquireAsync(new AdmissionRequest(sendsDeadline ? context : RequestContext.DEFAULT, route, 0))
             .thenAccept(
                 permit -> {
                   if (!permit.isGranted()) {
