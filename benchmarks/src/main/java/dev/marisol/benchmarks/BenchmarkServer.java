@@ -28,8 +28,7 @@ public final class BenchmarkServer {
   private final Semaphore connections;
   private final AtomicInteger inFlightCount = new AtomicInteger();
 
-  BenchmarkServer(
-      @Value("${service}") ServiceType service) {
+  BenchmarkServer(@Value("${service}") ServiceType service) {
     this.service = service;
     this.connections = new Semaphore(service.workerCount, /* fair= */ true);
   }

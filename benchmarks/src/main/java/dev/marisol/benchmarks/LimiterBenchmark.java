@@ -63,8 +63,7 @@ public final class LimiterBenchmark implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  private Process startServer(ServiceType service, LimiterType limiter)
-      throws IOException {
+  private Process startServer(ServiceType service, LimiterType limiter) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> command =
         new ArrayList<>(

@@ -3,9 +3,9 @@ package dev.marisol.controls.admission;
 /**
  * Lets a partition that has kept up with its arrivals queue through a short stall. Not thread-safe.
  *
- * <p>An {@link AdmissionController} extrapolates from the latest completions, so it takes a pause of
- * the JVM or a pool that is briefly full for a lasting slowdown. Until a request has in fact waited
- * long, this class predicts from the throughput of the last seconds instead. See
+ * <p>An {@link AdmissionController} extrapolates from the latest completions, so it takes a pause
+ * of the JVM or a pool that is briefly full for a lasting slowdown. Until a request has in fact
+ * waited long, this class predicts from the throughput of the last seconds instead. See
  * journal/adaptive-limit.md.
  */
 final class BurstAllowance {
@@ -34,7 +34,8 @@ final class BurstAllowance {
    * queue that has not been empty for a whole timeout is an overload.
    */
   boolean allowsWaiter(int waitingCount, long oldestWaitNanos, long timeoutNanos, long nowNanos) {
-    double predictedWaitNanos = (waitingCount + 1) * THROUGHPUT_WINDOW_NANOS / getCompletionWeight(nowNanos);
+    double predictedWaitNanos =
+        (waitingCount + 1) * THROUGHPUT_WINDOW_NANOS / getCompletionWeight(nowNanos);
     return waitingCount > 0
         && nowNanos - queueStartNanos <= timeoutNanos
         && Math.max((double) oldestWaitNanos, predictedWaitNanos) <= MAX_WAIT_SHARE * timeoutNanos;
@@ -43,6 +44,7 @@ final class BurstAllowance {
   private double getCompletionWeight(long nowNanos) {
     return completionWeight == 0
         ? 0
-        : completionWeight * StrictMath.exp((lastCompletionNanos - nowNanos) / THROUGHPUT_WINDOW_NANOS);
+        : completionWeight
+            * StrictMath.exp((lastCompletionNanos - nowNanos) / THROUGHPUT_WINDOW_NANOS);
   }
 }

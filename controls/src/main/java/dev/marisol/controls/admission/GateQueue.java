@@ -41,7 +41,7 @@ final class GateQueue {
       Scheduler scheduler) {
     this.bounds = bounds;
     this.maxWaitingCount = maxWaitingCount;
-this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
+    this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
     this.scheduler = scheduler;
     this.partitions =
         new PartitionTable(bounds, () -> new AdmissionController(delayLimit, scheduler));
@@ -66,9 +66,11 @@ this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
       return refuseRequest(partition, ShedReason.QUEUE_FULL);
     }
     Permit controllerPermit = partition.controller.acquire(context.priority(), context.deadline());
-    // The controller does not know the limit, so it predicts a wait for a worker that was just added.
-    if (controllerPermit.getShedReason() == ShedReason.QUEUE_DELAY && (canStart || isBurst(partition, context, nowNanos))) {
-      controllerPermit = partition.controller.grantPermit(context.priority());
+    // The controller does not know the limit, so it predicts a wait for a worker that was just
+    // added.
+    if (controllerPermit.getShedReason() == ShedReason.QUEUE_DELAY
+        && (canStart || isBurst(partition, context, nowNanos))) {
+      controllerPermit = partition.grantPermit(context);
     }
     ShedReason reason = controllerPermit.getShedReason();
     if (reason != null) {
@@ -96,9 +98,9 @@ this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
           partitions.addWorkers(permit.partition, permit.suspensionCount == 0 ? -1 : 0);
           if (isMeasured) {
             permit.controllerPermit.close();
-long nowNanos = scheduler.nanoTime();
-permit.partition.burstAllowance.recordCompletion(nowNanos);
-sampler.recordCompletion(permit, nowNanos);
+            long nowNanos = scheduler.nanoTime();
+            permit.partition.burstAllowance.recordCompletion(nowNanos);
+            sampler.recordCompletion(permit, nowNanos);
           } else {
             permit.controllerPermit.discard();
           }
@@ -140,11 +142,11 @@ sampler.recordCompletion(permit, nowNanos);
 
   private boolean isBurst(Partition partition, RequestContext context, long nowNanos) {
     return !context.priority().equals(Priority.BACKGROUND)
-            && partition.burstAllowance.allowsWaiter(
-                partition.waiters.size(),
-                partition.getOldestWaitNanos(nowNanos),
-                Math.min(context.deadline().getRemainingNanos(), defaultTimeoutNanos),
-                nowNanos);
+        && partition.burstAllowance.allowsWaiter(
+            partition.waiters.size(),
+            partition.getOldestWaitNanos(nowNanos),
+            Math.min(context.deadline().getRemainingNanos(), defaultTimeoutNanos),
+            nowNanos);
   }
 
   private boolean isQueueFull(Partition partition, Priority priority) {

@@ -144,7 +144,8 @@ final class LimitEstimator {
     }
     // Noise hides a short step.
     double widenedStep = Math.min(MAX_STEP, Math.max(step, 1 + Math.sqrt(dispersion) / 2));
-    double decreaseStep = Math.max(step, isPastPeak || !isHarmless() ? Math.min(widenedStep, FIRST_STEP) : 1);
+    double decreaseStep =
+        Math.max(step, isPastPeak || !isHarmless() ? Math.min(widenedStep, FIRST_STEP) : 1);
     long nextLimit =
         isIncreasing
             ? Math.max(limit + 1L, Math.round(limit * widenedStep))

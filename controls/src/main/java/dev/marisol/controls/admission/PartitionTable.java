@@ -102,7 +102,8 @@ final class PartitionTable {
     for (Partition other : activePartitions) {
       withinShareCount += Math.min(other.workerCount, other.computeShare(limit, totalWeight));
     }
-    return partition.workerCount < partition.computeShare(limit, totalWeight) && withinShareCount < limit;
+    return partition.workerCount < partition.computeShare(limit, totalWeight)
+        && withinShareCount < limit;
   }
 
   /** Returns the waiter that gets the next worker, or null if none may start. */

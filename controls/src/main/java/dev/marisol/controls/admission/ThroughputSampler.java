@@ -48,8 +48,8 @@ final class ThroughputSampler {
   ThroughputSampler(LimitEstimator estimator, PartitionTable partitions, long nowNanos) {
     this.estimator = estimator;
     this.partitions = partitions;
-this.lastCompletionNanos = nowNanos;
-this.lastSaturatedNanos = nowNanos;
+    this.lastCompletionNanos = nowNanos;
+    this.lastSaturatedNanos = nowNanos;
   }
 
   /** Records a refusal. It says nothing about the limit unless much of that is in use. */
@@ -92,7 +92,8 @@ this.lastSaturatedNanos = nowNanos;
 
   private void updateMeanDemand(long nowNanos) {
     int demand = partitions.getWorkerCount() + partitions.getWaitingCount() + 1;
-    meanDemand += (demand - meanDemand) * Math.min(1, (nowNanos - lastCompletionNanos) / DEMAND_WINDOW_NANOS);
+    meanDemand +=
+        (demand - meanDemand) * Math.min(1, (nowNanos - lastCompletionNanos) / DEMAND_WINDOW_NANOS);
     lastCompletionNanos = nowNanos;
   }
 
@@ -140,7 +141,9 @@ this.lastSaturatedNanos = nowNanos;
     }
     isFirstBatch = false;
     int previousLimit = estimator.getLimit();
-    estimator.recordBatch(new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos)), shedCount > 0 || meanDemand >= previousLimit);
+    estimator.recordBatch(
+        new ThroughputSample(completionCount, (double) (nowNanos - batchStartNanos)),
+        shedCount > 0 || meanDemand >= previousLimit);
     warmUpCount = estimator.getLimit() == previousLimit ? 0 : previousLimit;
     startBatch(nowNanos);
   }

@@ -1,10 +1,10 @@
 package dev.marisol.controls.admission;
 
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.admission.SimulatedService.Model;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,12 +83,15 @@ class AdaptiveLimitTest {
   @Test
   void lowersAnExcessiveLimitDespiteNoise() {
     for (int seed = 0; seed < 20; seed++) {
-      SimulatedService service = new SimulatedService(Model.MIXED_ROUTES, seed, new ConcurrencyLimit(1, 120, 10_000));
-service.sendsDeadline = false;
+      SimulatedService service =
+          new SimulatedService(Model.MIXED_ROUTES, seed, new ConcurrencyLimit(1, 120, 10_000));
+      service.sendsDeadline = false;
 
       service.offerLoad(2, 15);
 
-      assertThat(service.offerLoad(2, 5).answeredCount / 5.0).as("seed %d", seed).isGreaterThan(0.9 * Model.MIXED_ROUTES.capacity);
+      assertThat(service.offerLoad(2, 5).answeredCount / 5.0)
+          .as("seed %d", seed)
+          .isGreaterThan(0.9 * Model.MIXED_ROUTES.capacity);
     }
   }
 
@@ -100,7 +103,9 @@ service.sendsDeadline = false;
 
       service.offerLoad(1.05, 20);
 
-      assertThat(service.offerLoad(1.05, 20).answeredCount / 20.0).as("seed %d", seed).isGreaterThan(0.8 * Model.MIXED_ROUTES.capacity);
+      assertThat(service.offerLoad(1.05, 20).answeredCount / 20.0)
+          .as("seed %d", seed)
+          .isGreaterThan(0.8 * Model.MIXED_ROUTES.capacity);
     }
   }
 

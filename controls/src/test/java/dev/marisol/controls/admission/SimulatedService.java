@@ -85,7 +85,8 @@ final class SimulatedService {
         RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)));
     String route = isSlowRoute ? "slow" : "route-" + random.nextInt(routeCount);
     var unused =
-        gate.acquireAsync(new AdmissionRequest(sendsDeadline ? context : RequestContext.DEFAULT, route, 0))
+        gate.acquireAsync(
+                new AdmissionRequest(sendsDeadline ? context : RequestContext.DEFAULT, route, 0))
             .thenAccept(
                 permit -> {
                   if (!permit.isGranted()) {
