@@ -24,6 +24,7 @@ final class CacheRead<K, V> {
       Expiry expiry,
       LoadContexts contexts,
       LoadRanker ranker,
+      @Nullable MissStreaks streaks,
       Scheduler scheduler,
       Consumer<CacheEvent> listener) {}
 
@@ -38,9 +39,10 @@ final class CacheRead<K, V> {
   private final K key;
   private final RequestContext callerContext;
   private final RequestContext context;
-  private final int requestCount;
+
   private final boolean isCoalesced;
   private final CompletableFuture<Result<V>> result = new CompletableFuture<>();
+  private int requestCount;
   private boolean isStarted;
 
   CacheRead(
@@ -76,6 +78,9 @@ final class CacheRead<K, V> {
     if (entry == null) {
       // A miss counts when it is known, since in a collapse it may never finish.
       shared.listener().accept(CacheEvent.MISS);
+      if (shared.streaks() != null && !context.isRetry()) {
+        requestCount = shared.streaks().recordMiss(key.hashCode(), requestCount);
+      }
       if (lookup instanceof CacheLookup.Unavailable<V> silence && silence.retry() != null) {
         raceStore(silence.retry().get(), silence.isBrief());
       } else {
@@ -127,7 +132,12 @@ final class CacheRead<K, V> {
   private void loadValue(Priority priority, Consumer<Throwable> onFailure) {
     Stages.subscribe(
         shared.filler().fill(key, context.withPriority(priority), isCoalesced),
-        entry -> completeIfFresh(new Result<>(entry, false)),
+        entry -> {
+          if (shared.streaks() != null) {
+            shared.streaks().endStreak(key.hashCode());
+          }
+          completeIfFresh(new Result<>(entry, false));
+        },
         onFailure);
   }
 

@@ -218,6 +218,7 @@ public final class LookAsideCacheBuilder<K, V> {
 
       stores = new NearCacheStore<>(near, stores, nearCacheMode, bound, scheduler);
     }
+    PopularityEstimator counts = popularity.get();
     return new LookAsideCache<>(
         new CacheRead.Shared<>(
             stores,
@@ -226,9 +227,10 @@ public final class LookAsideCacheBuilder<K, V> {
             expiry,
             new LoadContexts(loadTimeoutNanos, scheduler),
             new LoadRanker(random),
+            counts == null ? null : new MissStreaks(counts),
             scheduler,
             listener),
-        popularity.get(),
+        counts,
         isCoalescing);
   }
 
