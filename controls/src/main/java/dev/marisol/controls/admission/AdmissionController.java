@@ -74,10 +74,19 @@ public final class AdmissionController implements AdmissionStatistics {
   /**
    * Reports what became of a request after it had released its permit, on a server that then calls
    * another. Queue delays add up over tiers, so this controller shortens its queue while the next
-   * tier is slow, and keeps it within {@link QueueDelayLimit#promptShedTime} while that tier sheds.
+   * tier is slow, and keeps it within {@link QueueDelayLimit#promptShedTime} while that tier
+   * refuses requests, for whatever reason.
    */
-  public void recordDownstreamCall(long latencyNanos, boolean wasShed) {
-    policy.recordDownstreamCall(latencyNanos, wasShed);
+  public void recordDownstreamCall(long latencyNanos, boolean wasRefused) {
+    policy.recordDownstreamCall(latencyNanos, wasRefused);
+  }
+
+  /**
+   * For the next second, lets work that is not critical wait at most {@link
+   * QueueDelayLimit#promptShedTime}.
+   */
+  public void shortenQueue() {
+    policy.shortenQueue();
   }
 
   /**
@@ -99,8 +108,7 @@ public final class AdmissionController implements AdmissionStatistics {
 
   @Override
   public long getQueueDelayNanos() {
-    Snapshot snapshot = queue.takeSnapshot();
-    return (long) (snapshot.waitingCount() * snapshot.estimateIntervalNanos());
+    return (long) queue.takeSnapshot().estimateQueueDelayNanos();
   }
 
   /**
@@ -109,12 +117,20 @@ public final class AdmissionController implements AdmissionStatistics {
    * controller's current ones.
    */
   public long getBacklogNanos() {
-    return policy.getBacklogNanos(queue.takeSnapshot());
+    return getBacklogNanos(Deadline.NONE);
+  }
+
+  /**
+   * As {@link #getBacklogNanos()}, for a server that shortens the deadline of a new request to
+   * {@code deadline}.
+   */
+  public long getBacklogNanos(Deadline deadline) {
+    return policy.getBacklogNanos(deadline, queue.takeSnapshot());
   }
 
   @Override
   public long getServiceTimeNanos() {
-    return (long) queue.takeSnapshot().service().meanNanos();
+    return (long) queue.takeSnapshot().getRunningServiceNanos();
   }
 
   @Override

@@ -55,8 +55,7 @@ final class ServiceTimeEstimator {
     return estimate;
   }
 
-  void addSample(long startNanos, long endNanos) {
-    double sampleNanos = Math.max(1, endNanos - startNanos);
+  void addSample(double sampleNanos, long endNanos) {
     double log = Math.log(sampleNanos);
     if (sampleCount == 0) {
       restartMean(sampleNanos, log, 1);

@@ -29,8 +29,8 @@ final class ShedPolicy {
   /** In an overload, the limit falls by this many seconds per second. */
   private static final double DRAIN_RATE = 0.25;
 
-  /** Within this many service times, their spread does not average out. */
-  private static final double FEW_SERVICE_TIMES = 10;
+  /** The standard deviations of a request's wait and service that its deadline must leave. */
+  private static final double SPREAD_MARGIN = 2;
 
   /**
    * A queue that fills within this many service times may hide a slowdown that no sample shows yet.
@@ -40,44 +40,53 @@ final class ShedPolicy {
   /** Time spent downstream counts this many times, since it may grow while a request waits here. */
   private static final double DOWNSTREAM_MARGIN = 8;
 
-  private static final long DOWNSTREAM_WINDOW_NANOS = 500_000_000;
+  private static final long WINDOW_NANOS = 500_000_000;
 
   private final QueueDelayLimit limit;
   private final OverloadEpisode rankedOverload;
   private final OverloadEpisode criticalOverload;
-  private final OverloadEpisode downstreamOverload;
+  private final OverloadEpisode shortQueueEpisode;
   private final RecentMaximum downstreamNanos;
+
+  /** Is 1 while critical work has recently been shed. */
+  private final RecentMaximum criticalSheds;
 
   ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
+    this.criticalSheds = new RecentMaximum(clock, WINDOW_NANOS);
     this.rankedOverload = new OverloadEpisode(clock);
     this.criticalOverload = new OverloadEpisode(clock);
-    this.downstreamOverload = new OverloadEpisode(clock);
-    this.downstreamNanos = new RecentMaximum(clock, DOWNSTREAM_WINDOW_NANOS);
+    this.shortQueueEpisode = new OverloadEpisode(clock);
+    this.downstreamNanos = new RecentMaximum(clock, WINDOW_NANOS);
   }
 
   /** See {@link AdmissionController#recordDownstreamCall}. */
-  void recordDownstreamCall(long latencyNanos, boolean wasShed) {
+  void recordDownstreamCall(long latencyNanos, boolean wasRefused) {
     downstreamNanos.recordValue(latencyNanos);
-    if (wasShed) {
-      downstreamOverload.recordFullQueue();
+    if (wasRefused) {
+      shortenQueue();
     }
   }
 
-  /** See {@link AdmissionController#getBacklogNanos}. */
-  long getBacklogNanos(Snapshot snapshot) {
+  /** See {@link AdmissionController#shortenQueue}. */
+  void shortenQueue() {
+    shortQueueEpisode.recordFullQueue();
+  }
+
+  /** See {@link AdmissionController#getBacklogNanos(Deadline)}. */
+  long getBacklogNanos(Deadline deadline, Snapshot snapshot) {
     if (snapshot.waitingCount() == 0) {
       return 0;
     }
-    double delayNanos = snapshot.waitingCount() * snapshot.estimateIntervalNanos();
-    double feasibleNanos = getFeasibleWaitNanos(Deadline.NONE, snapshot);
+    double delayNanos = snapshot.estimateQueueDelayNanos();
+    double feasibleNanos = getFeasibleWaitNanos(Priority.NORMAL, deadline, snapshot);
     ToDoubleFunction<Priority> scaleDelay =
         priority ->
             delayNanos
                 * limit.getLimitNanos(priority, Deadline.NONE, 0)
                 / Math.max(
                     Math.max(1, snapshot.getMeanIntervalNanos()),
-                    getLimitNanos(priority, Deadline.NONE, feasibleNanos, snapshot));
+                    getLimitNanos(priority, deadline, feasibleNanos, snapshot));
     double rankedFloorNanos =
         QueueDelayLimit.LOWEST_RANK_SHARE * limit.getBaseNanos(Deadline.NONE, 0);
     return (long)
@@ -88,11 +97,24 @@ final class ShedPolicy {
 
   /** Returns null to admit the request. */
   @Nullable ShedReason findShedReason(Priority priority, Deadline deadline, Snapshot snapshot) {
+    // Even an idle worker is then soon needed for critical work.
+    if (priority.equals(Priority.BACKGROUND) && criticalSheds.getValue() > 0) {
+      return ShedReason.QUEUE_DELAY;
+    }
+    ShedReason reason = checkLimits(priority, deadline, snapshot);
+    if (reason == ShedReason.QUEUE_DELAY && priority.isCritical()) {
+      criticalSheds.recordValue(1);
+    }
+    return reason;
+  }
+
+  private @Nullable ShedReason checkLimits(
+      Priority priority, Deadline deadline, Snapshot snapshot) {
     long remainingNanos = deadline.getRemainingNanos();
     if (remainingNanos <= 0) {
       return ShedReason.DEADLINE_EXPIRED;
     }
-    if (getServiceAllowanceNanos(snapshot) > remainingNanos) {
+    if (getServiceAllowanceNanos(priority, snapshot) > remainingNanos) {
       return ShedReason.DEADLINE_UNREACHABLE;
     }
     if (!snapshot.mustWait()) {
@@ -100,20 +122,22 @@ final class ShedPolicy {
       criticalOverload.recordIdleWorker();
       return null;
     }
-    double intervalNanos = snapshot.estimateIntervalNanos();
-    double delayNanos = (snapshot.waitingCount() + 1) * intervalNanos;
+    double delayNanos = snapshot.estimateQueueDelayNanos() + snapshot.estimateIntervalNanos();
     if (snapshot.waitingCount() == 0) {
       // The next worker is free within a few intervals, and within one service.
       double longestWaitNanos = SERVICE_MARGIN * delayNanos * Math.min(2, snapshot.runningCount());
-      return longestWaitNanos + getServiceAllowanceNanos(snapshot) > remainingNanos
+      return longestWaitNanos + getServiceAllowanceNanos(priority, snapshot) > remainingNanos
           ? ShedReason.QUEUE_DELAY
           : null;
     }
-    double feasibleNanos = getFeasibleWaitNanos(deadline, snapshot);
+    double feasibleNanos = getFeasibleWaitNanos(priority, deadline, snapshot);
     double limitNanos = getLimitNanos(priority, deadline, feasibleNanos, snapshot);
     // Overdue work of lower priority may fill the queue past a critical request's limit.
     double countedNanos =
-        priority.isCritical() ? snapshot.criticalWaitingCount() * intervalNanos : delayNanos;
+        priority.isCritical()
+            ? snapshot.estimateDelayNanos(
+                snapshot.criticalWaitingCount(), snapshot.criticalWaitingCount())
+            : delayNanos;
     // Callers withhold what is over the limit, so a full queue is seen as an almost full one.
     if (countedNanos > 0.9 * limitNanos && !priority.equals(Priority.BACKGROUND)) {
       getOverload(priority).recordFullQueue();
@@ -121,12 +145,14 @@ final class ShedPolicy {
     return countedNanos > limitNanos || delayNanos > feasibleNanos ? ShedReason.QUEUE_DELAY : null;
   }
 
-  private static double getServiceAllowanceNanos(Snapshot snapshot) {
-    return SERVICE_MARGIN * (1 + snapshot.service().uncertainty()) * snapshot.service().meanNanos();
+  private static double getServiceAllowanceNanos(Priority priority, Snapshot snapshot) {
+    return SERVICE_MARGIN
+        * (1 + snapshot.service().uncertainty())
+        * snapshot.getServiceNanos(priority);
   }
 
   /** Returns the longest predicted wait after which a request still meets {@code deadline}. */
-  private double getFeasibleWaitNanos(Deadline deadline, Snapshot snapshot) {
+  private double getFeasibleWaitNanos(Priority priority, Deadline deadline, Snapshot snapshot) {
     long remainingNanos =
         deadline.getTimeoutNanos() == Deadline.NEVER
             ? limit.defaultTimeout().toNanos()
@@ -135,24 +161,34 @@ final class ShedPolicy {
         Math.max(
             0,
             remainingNanos
-                - getServiceAllowanceNanos(snapshot)
+                - getServiceAllowanceNanos(priority, snapshot)
                 - snapshot.getMeanIntervalNanos() / 2);
-    double serviceNanos = snapshot.service().meanNanos();
-    if (slackNanos < FEW_SERVICE_TIMES * serviceNanos) {
-      slackNanos -=
-          Math.min(slackNanos / 3, 2 * snapshot.service().relativeVariance() * serviceNanos);
-    }
+    slackNanos -= getSpreadAllowanceNanos(priority, slackNanos, snapshot);
     // Few requests take as long downstream as the slowest, and the others must keep the workers
     // busy.
     return Math.max(slackNanos / 8, slackNanos - downstreamNanos.getValue())
         / (QUEUE_MARGIN + UNCERTAIN_QUEUE_MARGIN * snapshot.service().uncertainty());
   }
 
+  /**
+   * Returns what the spread of service times needs of {@code slackNanos}, beyond the fixed margins.
+   */
+  private static double getSpreadAllowanceNanos(
+      Priority priority, double slackNanos, Snapshot snapshot) {
+    double serviceNanos = snapshot.getServiceNanos(priority);
+    double deviationNanos =
+        Math.sqrt(
+            snapshot.service().relativeVariance()
+                * (slackNanos * snapshot.getQueueIntervalNanos() + serviceNanos * serviceNanos));
+    double fixedNanos = (1 - 1 / QUEUE_MARGIN) * slackNanos + (SERVICE_MARGIN - 1) * serviceNanos;
+    return Math.min(slackNanos / 2, Math.max(0, SPREAD_MARGIN * deviationNanos - fixedNanos));
+  }
+
   private double getLimitNanos(
       Priority priority, Deadline deadline, double feasibleNanos, Snapshot snapshot) {
     double share = QueueDelayLimit.getShare(priority);
     double overloadLimitNanos =
-        limit.getLimitNanos(priority, deadline, snapshot.getMeanIntervalNanos());
+        limit.getLimitNanos(priority, deadline, snapshot.getQueueIntervalNanos());
     OverloadEpisode overload = getOverload(priority);
     double drainedNanos = share * DRAIN_RATE * overload.getDurationNanos();
     if (limit.isOverdue(priority, deadline)) {
@@ -172,12 +208,12 @@ final class ShedPolicy {
       return Math.min(maxNanos, Math.max(overloadLimitNanos, burstLimitNanos));
     }
     double promptNanos = Math.min(overloadLimitNanos, share * limit.promptShedTime().toNanos());
-    if (downstreamOverload.getDurationNanos() > 0) {
+    if (shortQueueEpisode.getDurationNanos() > 0) {
       return Math.min(maxNanos, promptNanos);
     }
     double minNanos =
         Math.max(
-            promptNanos, share * limit.getMinBaseNanos(deadline, snapshot.getMeanIntervalNanos()));
+            promptNanos, share * limit.getMinBaseNanos(deadline, snapshot.getQueueIntervalNanos()));
     return Math.min(
         maxNanos,
         Math.max(minNanos, Math.max(overloadLimitNanos - nextTierNanos, burstLimitNanos)));

@@ -17,15 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The stage of a tier with a capacity. */
 final class WorkerLimitedStage implements ControlledStage {
-  /** Below the gateway, a read's wait counts twice: in its age, and in the rider's round trip. */
-  private static final double INNER_STALENESS_SHARE = 0.5;
-
-  /** The rest is left for the age of a cached entry. */
-  private static final double GATEWAY_STALENESS_SHARE = 0.8;
-
-  /** A cache node cannot see the store, which may still refuse a read that missed here. */
-  private static final long MAX_CACHE_WAIT_NANOS = 60_000_000;
-
   private final Tier tier;
   private final MeasuredAdmission measured;
   private final WorkerStage stage;
@@ -39,11 +30,9 @@ final class WorkerLimitedStage implements ControlledStage {
             clock,
             NodeAssembly.createQueueDelayLimit(settings),
             Mode.OFF,
+            tier,
             settings.cache().maxStalenessNanos(),
-            tier == Tier.GATEWAY ? GATEWAY_STALENESS_SHARE : INNER_STALENESS_SHARE,
-            Math.min(
-                settings.getStage(tier).queueTimeoutNanos(),
-                tier == Tier.CACHE ? MAX_CACHE_WAIT_NANOS : Long.MAX_VALUE));
+            settings.getStage(tier).queueTimeoutNanos());
     metrics.bind(Metric.BACKLOG_NANOS, measured::getQueueDelayNanos);
     stage =
         new WorkerStage(

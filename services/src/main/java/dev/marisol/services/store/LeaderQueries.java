@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +34,13 @@ import org.jspecify.annotations.Nullable;
 final class LeaderQueries {
   private static final double LATENCY_MARGIN = 1.05;
   private static final double MIN_PROBED_TIMEOUT_SHARE = 0.9;
+  private static final long PROMPT_SHED_NANOS = QueueDelayLimit.DEFAULT.promptShedTime().toNanos();
 
   private final Leader leader;
   private final EventLoop queryLoop;
   private final EventLoop replicationLoop;
   private final ServiceStage stage;
+  private final LongSupplier queueDelayNanos;
   private final LeaderAssessment assessment;
   private final Supplier<StoreControls> controls;
   private final CommitLatencyEstimator commitLatency;
@@ -53,6 +56,7 @@ final class LeaderQueries {
       EventLoop queryLoop,
       EventLoop replicationLoop,
       ServiceStage stage,
+      LongSupplier queueDelayNanos,
       LeaderAssessment assessment,
       Consumer<Runnable> hedgeRoundStarter,
       Supplier<StoreControls> controls) {
@@ -62,6 +66,7 @@ final class LeaderQueries {
     this.queryLoop = queryLoop;
     this.replicationLoop = replicationLoop;
     this.stage = stage;
+    this.queueDelayNanos = queueDelayNanos;
     this.assessment = assessment;
     this.barrier = new ReadBarrier(queryLoop, this::confirmLeadership, hedgeRoundStarter);
   }
@@ -87,7 +92,7 @@ final class LeaderQueries {
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
     assessment.recordAcceptedRequest();
     Query query = new Query(request, context, responder);
-    if (query.wouldBeLate()) {
+    if (query.wouldBeLate(request instanceof BookSeat ? queueDelayNanos.getAsLong() : 0)) {
       stage.shedWork(context, query);
       probeSlowCommits();
     } else {
@@ -165,6 +170,18 @@ final class LeaderQueries {
     return controls.get().refusesLateQueries() ? commitLatency.predictLatencyNanos() : 0;
   }
 
+  /**
+   * Returns the same for a booking that first waits {@code waitNanos} for a worker, and may then
+   * find a new sync in progress. After a short wait it is checked again instead.
+   */
+  private long predictCommitNanos(long waitNanos) {
+    long commitNanos = predictCommitNanos();
+    long syncWaitNanos = leader.getRemainingSyncNanos();
+    return commitNanos == 0 || waitNanos <= Math.max(syncWaitNanos, PROMPT_SHED_NANOS)
+        ? commitNanos
+        : waitNanos + leader.getLastSyncNanos() + commitNanos - syncWaitNanos;
+  }
+
   /** Without a round in progress the read is admitted, and renews the estimate. */
   private long predictReadNanos() {
     return controls.get().refusesLateQueries() && barrier.hasPendingRound()
@@ -222,8 +239,8 @@ final class LeaderQueries {
       }
       // A sync may have begun since the arrival. A refusal that is no longer prompt gains nothing.
       if (request instanceof BookSeat
-          && wouldBeLate()
-          && deadline.getElapsedNanos() < QueueDelayLimit.DEFAULT.promptShedTime().toNanos()) {
+          && wouldBeLate(0)
+          && deadline.getElapsedNanos() < PROMPT_SHED_NANOS) {
         sendReply(Refusal.SHED);
         return;
       }
@@ -254,9 +271,9 @@ final class LeaderQueries {
       sendReply(redirect == null ? refusal : redirect);
     }
 
-    boolean wouldBeLate() {
+    boolean wouldBeLate(long waitNanos) {
       long replicationNanos =
-          request instanceof BookSeat ? predictCommitNanos() : predictReadNanos();
+          request instanceof BookSeat ? predictCommitNanos(waitNanos) : predictReadNanos();
       return LATENCY_MARGIN * (double) replicationNanos > Math.max(0, deadline.getRemainingNanos());
     }
 

@@ -294,6 +294,7 @@ public final class StoreService implements Service {
             queryLoop,
             replicationLoop,
             stage,
+            () -> metrics.getValue(Metric.BACKLOG_NANOS),
             assessment,
             onConfirmed -> termConfirmation.confirmTerm(leaderTerm, onConfirmed),
             () -> controls);

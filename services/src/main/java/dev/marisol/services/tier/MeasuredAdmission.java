@@ -10,36 +10,56 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.settings.Tier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code admission} control for a stage with workers: an {@link AdmissionController}. */
 public final class MeasuredAdmission implements AdmissionPolicy {
 
+  /** Below the gateway, a read's wait counts twice: in its age, and in the rider's round trip. */
+  private static final double INNER_STALENESS_SHARE = 0.5;
+
+  /** The rest is left for the age of a cached entry. */
+  private static final double GATEWAY_STALENESS_SHARE = 0.8;
+
+  /** A cache node cannot see the store, which may still refuse a read that missed here. */
+  private static final long MAX_CACHE_WAIT_NANOS = 60_000_000;
+
   private final AdmissionController controller;
   private final WorkerClock clock;
+  private final Tier tier;
   private final long maxStalenessNanos;
+
+  /** The share of what is left of {@link #maxStalenessNanos} that a read may spend here. */
   private final double stalenessShare;
+
   private final long maxWaitNanos;
 
   /**
-   * Creates the policy of a stage.
-   *
-   * @param stalenessShare the share of what is left of {@code maxStalenessNanos} that a read may
-   *     spend here
-   * @param maxWaitNanos the longest that any request may spend here
+   * The deadline of a read at its start. Callers assume the rider's timeout, which may be longer.
    */
+  private final Deadline newReadDeadline;
+
+  /** Creates the policy of a stage of {@code tier}. */
   public MeasuredAdmission(
       WorkerClock workerClock,
       QueueDelayLimit limit,
       Mode mode,
+      Tier tier,
       long maxStalenessNanos,
-      double stalenessShare,
-      long maxWaitNanos) {
-    this.stalenessShare = stalenessShare;
+      long queueTimeoutNanos) {
     this.clock = workerClock;
+    this.tier = tier;
     this.maxStalenessNanos = maxStalenessNanos;
-    this.maxWaitNanos = maxWaitNanos;
-
+    this.stalenessShare = tier == Tier.GATEWAY ? GATEWAY_STALENESS_SHARE : INNER_STALENESS_SHARE;
+    this.maxWaitNanos =
+        tier == Tier.CACHE ? Math.min(queueTimeoutNanos, MAX_CACHE_WAIT_NANOS) : queueTimeoutNanos;
+    this.newReadDeadline =
+        Deadline.of(
+            () -> 0,
+            0,
+            Math.min(
+                limit.defaultTimeout().toNanos(), (long) (stalenessShare * maxStalenessNanos)));
     this.controller = new AdmissionController(limit, workerClock);
     controller.setMode(mode);
   }
@@ -49,7 +69,7 @@ public final class MeasuredAdmission implements AdmissionPolicy {
   }
 
   public long getBacklogNanos() {
-    return controller.getBacklogNanos();
+    return controller.getBacklogNanos(newReadDeadline);
   }
 
   public long getQueueDelayNanos() {
@@ -60,6 +80,10 @@ public final class MeasuredAdmission implements AdmissionPolicy {
   public @Nullable Ticket tryAdmit(Message request, RequestContext context) {
     Permit permit =
         controller.acquire(context.priority(), shortenDeadline(request, context.deadline()));
+    if (tier == Tier.GATEWAY && context.isRetry() && !permit.isGranted()) {
+      // The excess already waits at the riders, and their last resends have little time left.
+      controller.shortenQueue();
+    }
     return permit.isGranted() ? new PermitTicket(permit) : null;
   }
 

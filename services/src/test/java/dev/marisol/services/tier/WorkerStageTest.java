@@ -21,6 +21,8 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.CostModel;
 import dev.marisol.services.settings.Operation;
 import dev.marisol.services.settings.ServiceTimeDistribution;
+import dev.marisol.services.settings.Tier;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,23 +67,69 @@ class WorkerStageTest {
   @Test
   void keepsItsCapacityWhenTheLoopPollsLessOftenThanServicesEnd() {
     WorkerStage stage = createStage(5000, 1, createAdmission());
-    for (int poll = 0; poll < 1000; poll++) {
-      if (poll == 600) {
-        // Until now the overload could have been a burst, which may queue for longer.
-        assertThat(maxLatencyNanos).isLessThan(SECOND / 2);
-        maxLatencyNanos = 0;
-      }
-      for (int request = 0; request < 40; request++) {
-        submitRequest(stage, Priority.NORMAL);
-      }
-      world.getNode(0).pause();
-      world.runFor(MILLISECONDS.toNanos(4));
-      world.getNode(0).resume();
-      world.runFor(0);
+    // The start of an overload cannot be told from a burst, which may use half of the timeout. That
+    // queue is full after 0.5 s, and shrinks by 175 ms each second.
+    pollUnderOverload(stage, 350);
+    assertThat(maxLatencyNanos).isLessThan(SECOND / 2);
+    maxLatencyNanos = 0;
+    pollUnderOverload(stage, 250);
+    assertThat(maxLatencyNanos).isLessThan(SECOND / 7 + MILLISECONDS.toNanos(175));
+    long burstServedCount = metrics.getValue(Metric.SERVED);
+    assertThat(burstServedCount).isCloseTo(12_000, withinPercentage(1));
+    maxLatencyNanos = 0;
+
+    pollUnderOverload(stage, 1000);
+
+    assertThat(metrics.getValue(Metric.SERVED) - burstServedCount)
+        .isCloseTo(20_000, withinPercentage(1));
+    assertThat(maxLatencyNanos).isLessThan(SECOND / 7);
+    assertThat(maxRefusalNanos).isZero();
+  }
+
+  @Test
+  void answersEverythingAdmittedWhenCostlyBookingsSurge() {
+    costs = new CostModel(ServiceTimeDistribution.UNIFORM, 5, 0, 0);
+    timeoutNanos = SECOND / 4;
+    WorkerStage stage = createStage(250, 4, createAdmission());
+    offerLoad(stage, 120, 60 * SECOND, Priority.NORMAL);
+    offerLoad(stage, 5, 60 * SECOND, Priority.CRITICAL);
+    for (int surge = 0; surge < 12; surge++) {
+      world.runFor(5 * SECOND);
+      offerLoad(stage, 150, SECOND / 2, Priority.CRITICAL);
     }
 
-    assertThat(metrics.getValue(Metric.SERVED)).isCloseTo(20_000, withinPercentage(1));
-    assertThat(maxLatencyNanos).isLessThan(SECOND / 7);
+    assertThat(refusedCounts).containsKey(Priority.CRITICAL);
+    assertThat(maxLatencyNanos).isLessThan(timeoutNanos);
+    assertThat(maxRefusalNanos).isLessThan(MILLISECONDS.toNanos(50));
+  }
+
+  @Test
+  void servesNoBackgroundWorkWhileItShedsBookings() {
+    timeoutNanos = SECOND / 5;
+    WorkerStage stage = createStage(100, 80, createAdmission());
+    offerLoad(stage, 150, 12 * SECOND, Priority.CRITICAL);
+    world.runFor(2 * SECOND);
+    for (int count = 0; count < 1000; count++) {
+      submitRequest(stage, Priority.BACKGROUND);
+      world.runFor(MILLISECONDS.toNanos(10));
+    }
+
+    assertThat(refusedCounts).containsEntry(Priority.BACKGROUND, 1000);
+  }
+
+  @Test
+  void reportsFullQueueWhenStalenessBoundsItBeforeTheTimeout() {
+    timeoutNanos = 30 * SECOND;
+    QueueDelayLimit limit =
+        new QueueDelayLimit(Duration.ofNanos(timeoutNanos), 7, Duration.ofMillis(20));
+    MeasuredAdmission admission =
+        new MeasuredAdmission(
+            clock, limit, Mode.ENFORCE, Tier.BOOKING, 2 * SECOND, queueTimeoutNanos);
+    offerLoad(createStage(1000, 5, admission), 3000, 6 * SECOND, Priority.NORMAL);
+    world.runFor(5 * SECOND);
+
+    assertThat((double) admission.getBacklogNanos())
+        .isCloseTo(limit.getLimitNanos(Priority.NORMAL, Deadline.NONE, 0), withinPercentage(10));
   }
 
   @Test
@@ -292,7 +340,7 @@ class WorkerStageTest {
 
   private AdmissionPolicy createAdmission() {
     return new MeasuredAdmission(
-        clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE, 2 * SECOND, 0.5, queueTimeoutNanos);
+        clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE, Tier.STORE, 2 * SECOND, queueTimeoutNanos);
   }
 
   private WorkerStage createStage(double capacity, int serviceMillis, AdmissionPolicy admission) {
@@ -309,6 +357,19 @@ class WorkerStageTest {
             : DeadlinePolicy.END_TO_END;
     return new WorkerStage(
         settings, loop, clock, environment.random(), admission, deadlines, metrics);
+  }
+
+  /** Offers 10,000 requests/s to a stage whose loop runs every 4 ms. */
+  private void pollUnderOverload(WorkerStage stage, int pollCount) {
+    for (int poll = 0; poll < pollCount; poll++) {
+      for (int request = 0; request < 40; request++) {
+        submitRequest(stage, Priority.NORMAL);
+      }
+      world.getNode(0).pause();
+      world.runFor(MILLISECONDS.toNanos(4));
+      world.getNode(0).resume();
+      world.runFor(0);
+    }
   }
 
   private void offerLoad(WorkerStage stage, double rate, long durationNanos, Priority priority) {

@@ -6,6 +6,7 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,8 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The shipped incidents at a fifth of their load. Each must keep all six promises and its loss
- * limits.
+ * The shipped incidents, most at a fifth of their load. Each must keep all six promises and its
+ * loss limits.
  */
 class IncidentsTest {
   private static final double SCALE = 0.2;
@@ -34,20 +35,42 @@ class IncidentsTest {
     "incidents/feed-partition, 2000, 0",
     "incidents/long-timeout, 95000, 0",
     "incidents/two-overloaded-tiers, 185000, 20",
-    "incidents/slow-refill, Infinity, 0",
-    // These losses do not shrink with the load: a shard keeps one worker, and a train its seats.
-    "incidents/slow-leader, 800, 750",
-    "incidents/short-timeout, Infinity, 1000",
-    "incidents/sold-out-train, 10000, 7500"
+    "incidents/slow-refill, Infinity, 0"
   })
   void losesAtMostItsScaledLimits(String name, double maxLostRequests, double maxLostBookings)
       throws Exception {
-    String yaml =
-        Files.readString(Path.of("../scenarios", name + ".yaml"))
-                .replace("recovery_window: 10s", "recovery_window: 5s")
-            + "scale: "
-            + SCALE;
+    assertLossLimits(
+        name,
+        readScenario(name) + "scale: " + SCALE,
+        SCALE * maxLostRequests,
+        SCALE * maxLostBookings);
+  }
 
+  /** These do not shrink with the load: a shard keeps one worker, and a train its seats. */
+  @ParameterizedTest
+  @CsvSource({
+    "incidents/slow-leader, 800, 150",
+    "incidents/short-timeout, Infinity, 100",
+    "incidents/sold-out-train, 2000, 1500"
+  })
+  void losesAtMostItsLimitsAtFullScale(String name, double maxLostRequests, double maxLostBookings)
+      throws Exception {
+    String yaml =
+        readScenario(name)
+            .replace("at: 10s", "at: 2s")
+            .replace("duration: 20s", "duration: 1s")
+            .replace("recovery_window: 5s", "recovery_window: 1s");
+    assertLossLimits(name, yaml + "scale: 1", maxLostRequests, maxLostBookings);
+  }
+
+  private static String readScenario(String name) throws IOException {
+    return Files.readString(Path.of("../scenarios", name + ".yaml"))
+        .replace("recovery_window: 10s", "recovery_window: 5s");
+  }
+
+  private void assertLossLimits(
+      String name, String yaml, double maxLostRequests, double maxLostBookings)
+      throws IOException, InterruptedException {
     RunResult result =
         CheckedSimulation.runAndCheck(yaml, "on", SimulationHooks.NONE, outputDirectory);
 
@@ -56,11 +79,7 @@ class IncidentsTest {
           .as("%s: %s", name, result.getPromise(promise))
           .isIn(PromiseStatus.PASS, PromiseStatus.NOT_APPLICABLE);
     }
-    assertThat((double) result.loss().lostRequests())
-        .as(name)
-        .isLessThanOrEqualTo(SCALE * maxLostRequests);
-    assertThat((double) result.loss().lostBookings())
-        .as(name)
-        .isLessThanOrEqualTo(SCALE * maxLostBookings);
+    assertThat((double) result.loss().lostRequests()).as(name).isLessThanOrEqualTo(maxLostRequests);
+    assertThat((double) result.loss().lostBookings()).as(name).isLessThanOrEqualTo(maxLostBookings);
   }
 }

@@ -31,6 +31,9 @@ public interface Leader {
   /** Returns how long a new entry waits for the sync in progress. Thread-safe. */
   long getRemainingSyncNanos();
 
+  /** Returns how long the latest sync took. Thread-safe. */
+  long getLastSyncNanos();
+
   /** Makes {@code replica} the leader, unless it is silent or far behind. */
   void transferLeadership(int replica);
 }

@@ -129,6 +129,11 @@ final class RaftSession implements Leader {
     return store.getRemainingSyncNanos() + (hasUncommittedEntries ? followerExcessSyncNanos : 0);
   }
 
+  @Override
+  public long getLastSyncNanos() {
+    return store.getLastSyncNanos();
+  }
+
   boolean hasLeader() {
     return status.leaderReplica() != StoreMessage.NO_LEADER;
   }

@@ -29,7 +29,7 @@ final class RaftStoreAdapter implements RaftStore {
   private final EventLoop loop;
   private boolean isFlushDeferred;
   private volatile long expectedSyncEndNanos;
-  private long lastSyncNanos;
+  private volatile long lastSyncNanos;
   private long previousSyncNanos;
 
   RaftStoreAdapter(DataDirectory directory, EventLoop loop) {
