@@ -21,6 +21,9 @@ public record CacheLayout(ChainSettings settings) {
   /** Keys that are not cached must be counted too, or none would ever be admitted. */
   private static final int COUNTED_KEYS_PER_ENTRY = 4;
 
+  /** Fits a gateway's heap, which is not sized by the inventory. */
+  private static final int MAX_GATEWAY_FALLBACK_ENTRIES = 32_768;
+
   /**
    * Returns the {@link #GATEWAY_SHARE} in {@code controlParameters}.
    *
@@ -59,6 +62,14 @@ public record CacheLayout(ChainSettings settings) {
             : 0;
     long entryCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
     return (int) (share * NEAR_SHARE * (double) entryCount / settings.topology().gateways());
+  }
+
+  /** Returns the size of each gateway's fallback cache: its share of the cache tier's entries. */
+  public int countGatewayFallbackEntries() {
+    long entryCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
+    return (int)
+        Math.max(
+            1, Math.min(MAX_GATEWAY_FALLBACK_ENTRIES, entryCount / settings.topology().gateways()));
   }
 
   /** Returns one booking node's share of the cache tier's capacity. */

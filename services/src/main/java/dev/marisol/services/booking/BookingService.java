@@ -18,7 +18,6 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
-import dev.marisol.services.tier.StagedHandler;
 
 /** The middle tier: reads availability through the cache, and passes bookings to their shard. */
 public final class BookingService implements Service, CacheHolder {
@@ -54,7 +53,8 @@ public final class BookingService implements Service, CacheHolder {
     this.riderHandler =
         controls
             .calls()
-            .wrapHandler(controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
+            .wrapHandler(
+                controls.pool().wrap(controls.calls().wrapStage(stage, this::executeRequest)));
   }
 
   @Override

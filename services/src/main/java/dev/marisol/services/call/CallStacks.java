@@ -3,6 +3,7 @@ package dev.marisol.services.call;
 import static dev.marisol.services.call.FilteredDestination.wrapDestination;
 
 import dev.marisol.controls.Mode;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.retry.RetryExecutor;
@@ -18,6 +19,8 @@ import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.DeadlinePolicy;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
+import dev.marisol.services.tier.ServiceStage;
+import dev.marisol.services.tier.StagedHandler;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +94,7 @@ public final class CallStacks {
       executor.refundOnSuccess();
       this.retryCharge = null;
       this.amplification = null;
-      this.account = new RetryAccount.Gateway(callBudget, createBudget(FUTILE_RETRY_RATIO));
+      this.account = new RetryAccount.Gateway(callBudget, createBudget(FUTILE_RETRY_RATIO), loop);
       this.cacheHedges = null;
     } else {
       RetryBudget cacheBudget = createBudget(FUTILE_RETRY_RATIO);
@@ -122,6 +125,20 @@ public final class CallStacks {
   /** Returns a handler whose original requests earn this node's retries. */
   public RequestHandler wrapHandler(RequestHandler handler) {
     return controls.has(Control.RETRY_BUDGET) ? account.wrapHandler(handler) : handler;
+  }
+
+  /**
+   * Returns {@code handler} behind {@code stage}, whose sheds are entered in this node's budgets.
+   */
+  public RequestHandler wrapStage(ServiceStage stage, RequestHandler handler) {
+    return controls.has(Control.RETRY_BUDGET)
+        ? account.wrapStage(stage, handler)
+        : new StagedHandler(stage, handler);
+  }
+
+  /** Notes a request that this node has shed or answered without calling the next tier. */
+  public void recordUnforwardedRequest(RequestContext context) {
+    account.recordUnforwardedRequest(context);
   }
 
   public Destination wrapBookingTier(Destination bookingTier) {

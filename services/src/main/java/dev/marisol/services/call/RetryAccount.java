@@ -1,21 +1,40 @@
 package dev.marisol.services.call;
 
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.tier.ServiceStage;
+import dev.marisol.services.tier.StagedHandler;
+import java.time.Duration;
 import java.util.List;
 
 /** Enters the requests that arrive at a node in its retry budgets. */
 interface RetryAccount {
   RequestHandler wrapHandler(RequestHandler handler);
 
+  /** Notes a request that this node has shed or answered without calling the next tier. */
+  default void recordUnforwardedRequest(RequestContext context) {}
+
+  /** Returns {@code handler} behind {@code stage}. */
+  default RequestHandler wrapStage(ServiceStage stage, RequestHandler handler) {
+    return new StagedHandler(stage, handler);
+  }
+
   /**
    * A gateway, which also refuses riders' resends once too many have been futile, unless they are
    * critical.
    */
   final class Gateway implements RetryAccount {
+    /** Half a percent of the window of the bound on store attempts. */
+    private static final Duration UNFORWARDED_CREDIT_LIFETIME = Duration.ofMillis(50);
+
     private final RetryBudget callBudget;
     private final RetryBudget resendBudget;
+
+    /** One credit for each original request that has just ended at this gateway. */
+    private final RetryBudget unforwardedOriginals;
 
     /** A rider waits longer after a shed, so an outage must not be reported as overload. */
     private Refusal resendRefusal = Refusal.SHED;
@@ -26,9 +45,41 @@ interface RetryAccount {
      * @param callBudget pays for the gateway's own retries
      * @param resendBudget pays for riders' marked resends that get no answer
      */
-    Gateway(RetryBudget callBudget, RetryBudget resendBudget) {
+    Gateway(RetryBudget callBudget, RetryBudget resendBudget, NanoClock clock) {
       this.callBudget = callBudget;
       this.resendBudget = resendBudget;
+      this.unforwardedOriginals = new RetryBudget(1, UNFORWARDED_CREDIT_LIFETIME, clock);
+    }
+
+    /**
+     * What the stage sheds costs the later tiers nothing. So a shed resend is refunded, and a
+     * resend that is served instead of an original takes over its query, and is forwarded unmarked.
+     */
+    @Override
+    public RequestHandler wrapStage(ServiceStage stage, RequestHandler handler) {
+      return new StagedHandler(
+          stage,
+          (request, context, responder) ->
+              handler.handle(
+                  request,
+                  context.isRetry() && unforwardedOriginals.tryAcquireRetry()
+                      ? new RequestContext(
+                          context.deadline(), context.priority(), /* isRetry= */ false)
+                      : context,
+                  responder),
+          context -> {
+            if (context.isRetry()) {
+              resendBudget.refundRetries(1);
+            }
+            recordUnforwardedRequest(context);
+          });
+    }
+
+    @Override
+    public void recordUnforwardedRequest(RequestContext context) {
+      if (!context.isRetry()) {
+        unforwardedOriginals.recordRequest();
+      }
     }
 
     @Override

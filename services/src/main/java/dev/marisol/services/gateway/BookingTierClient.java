@@ -61,10 +61,13 @@ final class BookingTierClient implements Destination {
   private final Metrics metrics;
   private final BookingNode[] nodes;
   private final EndpointSelector selector;
+  private final TierSaturation saturation;
   private final FailureRates shedRates;
-  private final boolean hasRetries;
+  private final CallStacks calls;
 
-  BookingTierClient(Topology topology, GatewayService.Controls controls) {
+  BookingTierClient(
+      Topology topology, GatewayService.Controls controls, TierSaturation saturation) {
+    this.saturation = saturation;
     EndpointFactory endpoints = controls.calls().getEndpoints();
     this.topology = topology;
     this.loop = endpoints.environment().loop();
@@ -85,7 +88,7 @@ final class BookingTierClient implements Destination {
               controls.hasSendWindows() ? new SendWindow(loop, endpoint::getBacklogNanos) : null);
     }
     this.shedRates = new FailureRates(nodes.length, CallStacks.MIN_EXCESS_SHED_RATE);
-    this.hasRetries = controls.calls().hasRetries();
+    this.calls = controls.calls();
     this.selector = new EndpointSelector(List.of(nodes), controls.balancing(), outliers);
   }
 
@@ -136,6 +139,7 @@ final class BookingTierClient implements Destination {
             Placement.getFallbackOffset(key, Integer.MAX_VALUE),
             call.context(),
             call.route());
+saturation.recordCall(index != EndpointSelector.NO_ENDPOINT && nodes[index].hasBacklog());
     // A suspect node is chosen only if all are silent, which is then why a marked call is repeated.
     if (index == EndpointSelector.NO_ENDPOINT
         || (call.context().isRetry() && nodes[index].getHealth() == Health.SUSPECT)) {
@@ -144,6 +148,7 @@ final class BookingTierClient implements Destination {
       sendToNode(index, call, handler);
     } else {
       metrics.increment(Metric.SHED);
+      calls.recordUnforwardedRequest(call.context());
       loop.execute(() -> handler.onReply(Refusal.SHED));
     }
   }
@@ -153,7 +158,7 @@ final class BookingTierClient implements Destination {
    * whose hedge was refused would otherwise wait out the hold time.
    */
   private void limitSilence(int index, @Nullable FailoverTimes failover) {
-    if (failover == null || !hasRetries || getHealth() != Health.HEALTHY) {
+    if (failover == null || !calls.hasRetries() || getHealth() != Health.HEALTHY) {
       return;
     }
     Endpoint endpoint = nodes[index].endpoint();
@@ -165,6 +170,14 @@ final class BookingTierClient implements Destination {
             endpoint.abandonPendingCalls();
           }
         });
+  }
+
+  /** Compares a node with the next one, as a sample of its siblings. */
+  private boolean hasBacklogAlone(int index) {
+    BookingNode sibling = nodes[(index + 1) % nodes.length];
+    return nodes[index].hasBacklog()
+        && sibling.getHealth() == Health.HEALTHY
+        && !sibling.hasBacklog();
   }
 
   private void sendToNode(int index, Call call, ReplyHandler handler) {
@@ -185,13 +198,13 @@ final class BookingTierClient implements Destination {
                 if (!(reply instanceof Refusal)) {
                   selector.recordAnswer(index, call.route());
                   shedRates.recordSuccess(index);
-                } else if (reply == Refusal.NOT_FORWARDED && !hasRetries) {
+                } else if (reply == Refusal.NOT_FORWARDED && !calls.hasRetries()) {
                   selector.recordFailure(index);
                 }
                 boolean isOverloadedAlone =
                     reply == Refusal.SHED
                         && nodes[index].endpoint().getBacklogNanos() > 0
-                        && shedRates.recordFailure(index);
+                        && (shedRates.recordFailure(index) || hasBacklogAlone(index));
                 if (reply == Refusal.SHED) {
                   call.route().recordShed();
                 }

@@ -18,12 +18,12 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Control;
 import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
-import dev.marisol.services.tier.StagedHandler;
 import org.jspecify.annotations.Nullable;
 
 /** The entry tier: gives a request its deadline and priority, and passes it to a booking node. */
@@ -44,6 +44,7 @@ public final class GatewayService implements Service, CacheHolder {
   private final CapacityAdvertiser advertiser;
   private final Destination filteredBookingTier;
   private final @Nullable GatewayNearCache nearCache;
+  private final @Nullable GatewayFallbackCache fallbackCache;
   private final RequestHandler riderHandler;
 
   public GatewayService(
@@ -57,7 +58,8 @@ public final class GatewayService implements Service, CacheHolder {
     this.loop = environment.loop();
     this.controls = controls;
     this.metrics = controls.calls().getEndpoints().metrics();
-    this.bookingTier = new BookingTierClient(settings.topology(), controls);
+    TierSaturation saturation = new TierSaturation(loop);
+    this.bookingTier = new BookingTierClient(settings.topology(), controls, saturation);
 
     this.advertiser = new CapacityAdvertiser(settings, environment);
     this.filteredBookingTier = controls.calls().wrapBookingTier(bookingTier);
@@ -65,10 +67,16 @@ public final class GatewayService implements Service, CacheHolder {
         new CacheLayout(settings).countGatewayEntries() == 0
             ? null
             : new GatewayNearCache(settings, nodeIndex, environment, filteredBookingTier, metrics);
+    this.fallbackCache =
+        settings.controls().has(Control.FAILOVER)
+            ? new GatewayFallbackCache(
+                settings, nodeIndex, environment, filteredBookingTier, saturation, controls.calls())
+            : null;
     this.riderHandler =
         controls
             .calls()
-            .wrapHandler(controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
+            .wrapHandler(
+                controls.pool().wrap(controls.calls().wrapStage(stage, this::executeRequest)));
   }
 
   @Override
@@ -83,6 +91,9 @@ public final class GatewayService implements Service, CacheHolder {
   public void resetCaches(WarmState state) {
     if (nearCache != null) {
       nearCache.resetCaches(state);
+    }
+    if (fallbackCache != null) {
+      fallbackCache.resetCaches(state);
     }
   }
 
@@ -100,6 +111,8 @@ public final class GatewayService implements Service, CacheHolder {
   private void executeRequest(Message request, RequestContext context, Responder responder) {
     if (nearCache != null && request instanceof RiderRequest.ReadAvailability) {
       nearCache.handle(request, context, responder);
+    } else if (fallbackCache != null) {
+      fallbackCache.handle(request, context, responder);
     } else {
       filteredBookingTier.call(request, context, responder);
     }
@@ -127,13 +140,16 @@ public final class GatewayService implements Service, CacheHolder {
         });
   }
 
-  /** With {@code priority}, bookings come first, and a resent read yields to original ones. */
+  /**
+   * With {@code priority}, bookings come first, then resent reads: an original that is shed has
+   * more time left for a resend.
+   */
   private Priority classifyRequest(RiderRequest request, boolean isRetry) {
     if (!(request instanceof RiderRequest.ReadAvailability)) {
       return controls.bookingPriority();
     }
     return isRetry && controls.bookingPriority().isCritical()
-        ? Priority.ofRank(0)
+        ? Priority.ofRank(1)
         : Priority.NORMAL;
   }
 

@@ -23,7 +23,8 @@ class RetryAccountTest {
   @CsvSource({"false, 1", "true, 0"})
   void gatewayEarnsNoCreditFromResends(boolean isRetry, double expectedCredit) {
     otherBudget.recordRequest();
-    sendRequest(new RetryAccount.Gateway(budget, otherBudget), isRetry, Refusal.UNAVAILABLE);
+    sendRequest(
+        new RetryAccount.Gateway(budget, otherBudget, () -> 0), isRetry, Refusal.UNAVAILABLE);
 
     assertThat(budget.getCredit()).isEqualTo(expectedCredit);
   }
@@ -49,7 +50,7 @@ class RetryAccountTest {
   @CsvSource({"SHED, SHED", "UNAVAILABLE, NOT_FORWARDED"})
   void gatewayWithoutCreditShedsResendsOnlyDuringOverload(
       Refusal latestReply, Refusal expectedReply) {
-    RetryAccount account = new RetryAccount.Gateway(budget, otherBudget);
+    RetryAccount account = new RetryAccount.Gateway(budget, otherBudget, () -> 0);
     sendRequest(account, false, latestReply);
     sendRequest(account, true, latestReply);
     List<Message> replies = new ArrayList<>();

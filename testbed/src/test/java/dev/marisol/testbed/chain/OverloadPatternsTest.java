@@ -1,0 +1,66 @@
+package dev.marisol.testbed.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.result.PromiseStatus;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.testbed.simulation.SimulationHooks;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Overloads of one tier whose loss is avoidable. With controls on, none may break a promise. */
+class OverloadPatternsTest {
+  private static final String SMALL_CHAIN =
+      """
+      scale: 0.05
+      duration: 1s
+      recovery_window: 4s
+      topology: {gateways: 2, booking_nodes: 2, cache_nodes: 4, store_shards: 1}
+      """;
+
+  @TempDir Path outputDirectory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void gatewaysAnswerPopularReadsForASaturatedBookingTier(boolean hasChangeFeed) throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            """
+            booking: {capacity: 80000}
+            cache: {change_feed: %s}
+            store: {capacity: 100000}
+            faults: [{at: 3s, type: surge, factor: 2.3, duration: 4s}]
+            """
+                .formatted(hasChangeFeed));
+
+    assertThat(result.loss().lostRequests()).isZero();
+  }
+
+  @Test
+  void overloadedGatewaysServeResendsBeforeTheirTimeout() throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            """
+            rider: {timeout: 6s}
+            gateway: {capacity: 80000}
+            store: {capacity: 20000}
+            faults: [{at: 3s, type: surge, factor: 2.4, duration: 8s}]
+            """);
+
+    // The surge exceeds the capacity by 11,200 requests.
+    assertThat(result.loss().lostRequests()).isLessThan(1120);
+  }
+
+  private RunResult runAndAssertPromises(String yaml) throws IOException, InterruptedException {
+    RunResult result =
+        CheckedSimulation.runAndCheck(
+            SMALL_CHAIN + yaml, "on", SimulationHooks.NONE, outputDirectory);
+    assertThat(result.promises().values())
+        .allSatisfy(promise -> assertThat(promise.status()).isEqualTo(PromiseStatus.PASS));
+    return result;
+  }
+}
