@@ -111,8 +111,10 @@ public final class AdmissionController implements AdmissionStatistics {
     return (long) queue.takeSnapshot().estimateQueueDelayNanos();
   }
 
-  /**
-   * Returns the value to report to a caller's {@link RefillLimiter}: the queue delay, scaled so
+  /** Returns the part of {@link #getQueueDelayNanos} that is due to critical work. */
+public long getCriticalQueueDelayNanos() { return (long) queue.takeSnapshot().estimateCriticalDelayNanos(); }
+
+/** Returns the value to report to a caller's {@link RefillLimiter}: the queue delay, scaled so
    * that it reaches the limits of the plain {@link QueueDelayLimit} when the queue reaches this
    * controller's current ones.
    */

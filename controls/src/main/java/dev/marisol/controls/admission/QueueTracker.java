@@ -49,7 +49,7 @@ final class QueueTracker {
      * Returns the predicted time to start {@code count} requests, {@code criticalCount} of them
      * critical.
      */
-    double estimateDelayNanos(int criticalCount, int count) {
+    private double estimateDelayNanos(int criticalCount, int count) {
       return count
           * estimateIntervalNanos()
           * getMeanCost(criticalCount, count)
@@ -60,7 +60,9 @@ final class QueueTracker {
       return estimateDelayNanos(criticalWaitingCount, waitingCount);
     }
 
-    private double getMeanCost(int criticalCount, int count) {
+    double estimateCriticalDelayNanos() { return estimateDelayNanos(criticalWaitingCount, criticalWaitingCount); }
+
+private double getMeanCost(int criticalCount, int count) {
       return 1 + (criticalCost - 1) * criticalCount / Math.max(1, count);
     }
 

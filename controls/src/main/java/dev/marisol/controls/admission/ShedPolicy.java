@@ -26,7 +26,7 @@ final class ShedPolicy {
    */
   private static final double RESERVED_SHARE = 0.25;
 
-  /** In an overload, the limit falls by this many seconds per second. */
+  /** In an overload, the limit falls by up to this many seconds per second. */
   private static final double DRAIN_RATE = 0.25;
 
   /** The standard deviations of a request's wait and service that its deadline must leave. */
@@ -37,7 +37,7 @@ final class ShedPolicy {
    */
   private static final double CONFIRMATION_SERVICE_TIMES = 4;
 
-  /** Time spent downstream counts this many times, since it may grow while a request waits here. */
+  /** A rise of the time spent downstream counts this many times, since it may go on while a request waits here. */
   private static final double DOWNSTREAM_MARGIN = 8;
 
   private static final long WINDOW_NANOS = 500_000_000;
@@ -51,7 +51,10 @@ final class ShedPolicy {
   /** Is 1 while critical work has recently been shed. */
   private final RecentMaximum criticalSheds;
 
-  ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
+  /** The value of {@link #downstreamNanos} when the present queue formed. */
+private volatile long baseDownstreamNanos;
+
+ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
     this.criticalSheds = new RecentMaximum(clock, WINDOW_NANOS);
     this.rankedOverload = new OverloadEpisode(clock);
@@ -124,7 +127,8 @@ final class ShedPolicy {
     }
     double delayNanos = snapshot.estimateQueueDelayNanos() + snapshot.estimateIntervalNanos();
     if (snapshot.waitingCount() == 0) {
-      // The next worker is free within a few intervals, and within one service.
+      baseDownstreamNanos = downstreamNanos.getValue();
+// The next worker is free within a few intervals, and within one service.
       double longestWaitNanos = SERVICE_MARGIN * delayNanos * Math.min(2, snapshot.runningCount());
       return longestWaitNanos + getServiceAllowanceNanos(priority, snapshot) > remainingNanos
           ? ShedReason.QUEUE_DELAY
@@ -135,8 +139,7 @@ final class ShedPolicy {
     // Overdue work of lower priority may fill the queue past a critical request's limit.
     double countedNanos =
         priority.isCritical()
-            ? snapshot.estimateDelayNanos(
-                snapshot.criticalWaitingCount(), snapshot.criticalWaitingCount())
+            ? snapshot.estimateCriticalDelayNanos()
             : delayNanos;
     // Callers withhold what is over the limit, so a full queue is seen as an almost full one.
     if (countedNanos > 0.9 * limitNanos && !priority.equals(Priority.BACKGROUND)) {
@@ -190,7 +193,9 @@ final class ShedPolicy {
     double overloadLimitNanos =
         limit.getLimitNanos(priority, deadline, snapshot.getQueueIntervalNanos());
     OverloadEpisode overload = getOverload(priority);
-    double drainedNanos = share * DRAIN_RATE * overload.getDurationNanos();
+    // Draining sheds work too, so a slight overload is not drained faster than it filled the queue.
+double drainRate = priority.isCritical() ? DRAIN_RATE : Math.min(DRAIN_RATE, feasibleNanos / Math.max(1, overload.getGrowthNanos()));
+double drainedNanos = share * drainRate * overload.getDurationNanos();
     if (limit.isOverdue(priority, deadline)) {
       double maxNanos = feasibleNanos * (1 - RESERVED_SHARE * (1 - share));
       return Math.min(maxNanos, Math.max(overloadLimitNanos, maxNanos - drainedNanos));
@@ -202,8 +207,9 @@ final class ShedPolicy {
             && overload.getGrowthNanos()
                 > CONFIRMATION_SERVICE_TIMES * snapshot.service().meanNanos();
     long nextTierNanos = downstreamNanos.getValue();
-    double burstLimitNanos =
-        mayBeBurst ? maxNanos - drainedNanos - share * DOWNSTREAM_MARGIN * nextTierNanos : 0;
+    double reservedNanos = nextTierNanos + (DOWNSTREAM_MARGIN - 1) * Math.max(0, nextTierNanos - baseDownstreamNanos);
+double burstLimitNanos =
+        mayBeBurst ? maxNanos - drainedNanos - share * reservedNanos : 0;
     if (priority.isCritical()) {
       return Math.min(maxNanos, Math.max(overloadLimitNanos, burstLimitNanos));
     }

@@ -141,15 +141,13 @@ public final class GatewayService implements Service, CacheHolder {
   }
 
   /**
-   * With {@code priority}, bookings come first, then resent reads: an original that is shed has
-   * more time left for a resend.
-   */
+   * With {@code priority}, bookings come first. A resent read precedes an original one if that has time for a resend of its own, and yields to it otherwise. */
   private Priority classifyRequest(RiderRequest request, boolean isRetry) {
     if (!(request instanceof RiderRequest.ReadAvailability)) {
       return controls.bookingPriority();
     }
     return isRetry && controls.bookingPriority().isCritical()
-        ? Priority.ofRank(1)
+        ? Priority.ofRank(settings.riderTimeoutNanos() > Refusal.RETRY_AFTER_NANOS ? 1 : 0)
         : Priority.NORMAL;
   }
 

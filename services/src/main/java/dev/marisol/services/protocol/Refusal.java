@@ -17,5 +17,8 @@ public enum Refusal implements Message {
   /**
    * As {@link #UNAVAILABLE}, and no query was sent to the store, so a resend is not a retry there.
    */
-  NOT_FORWARDED
+  NOT_FORWARDED;
+
+/** The {@code Retry-After} of a 503. A shed is never resent sooner. */
+public static final long RETRY_AFTER_NANOS = 1_000_000_000;
 }
