@@ -1,5 +1,7 @@
 package dev.marisol.node.http;
 
+import dev.marisol.services.protocol.Refusal;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
@@ -26,7 +28,7 @@ public enum Problem {
   OUTCOME_UNKNOWN(504);
 
   static final AsciiString CONTENT_TYPE = AsciiString.cached("application/problem+json");
-  private static final AsciiString RETRY_AFTER_SECONDS = AsciiString.cached("1");
+  private static final AsciiString RETRY_AFTER_SECONDS = AsciiString.cached(Long.toString(NANOSECONDS.toSeconds(Refusal.RETRY_AFTER_NANOS)));
 
   private final int statusCode;
 

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each request as a rider's app would, and records every attempt. Confined to one loop. */
 final class RiderClient {
-  /** The {@code Retry-After} of a 503. A shed is never resent sooner. */
-  private static final long RETRY_AFTER_NANOS = SECONDS.toNanos(1);
-
   private final EventLoop loop;
   private final GatewayRouter router;
   private final RiderRetries retries;
@@ -129,7 +126,7 @@ final class RiderClient {
 
     @Override
     public void onResult(Outcome outcome) {
-      long minDelayNanos = outcome == Outcome.SHED ? RETRY_AFTER_NANOS : 0;
+      long minDelayNanos = outcome == Outcome.SHED ? Refusal.RETRY_AFTER_NANOS : 0;
       finished =
           policy.failover() == null
               || outcome.isAnswer()
