@@ -112,9 +112,12 @@ public final class AdmissionController implements AdmissionStatistics {
   }
 
   /** Returns the part of {@link #getQueueDelayNanos} that is due to critical work. */
-public long getCriticalQueueDelayNanos() { return (long) queue.takeSnapshot().estimateCriticalDelayNanos(); }
+  public long getCriticalQueueDelayNanos() {
+    return (long) queue.takeSnapshot().estimateCriticalDelayNanos();
+  }
 
-/** Returns the value to report to a caller's {@link RefillLimiter}: the queue delay, scaled so
+  /**
+   * Returns the value to report to a caller's {@link RefillLimiter}: the queue delay, scaled so
    * that it reaches the limits of the plain {@link QueueDelayLimit} when the queue reaches this
    * controller's current ones.
    */

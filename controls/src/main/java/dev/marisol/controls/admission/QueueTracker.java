@@ -60,9 +60,11 @@ final class QueueTracker {
       return estimateDelayNanos(criticalWaitingCount, waitingCount);
     }
 
-    double estimateCriticalDelayNanos() { return estimateDelayNanos(criticalWaitingCount, criticalWaitingCount); }
+    double estimateCriticalDelayNanos() {
+      return estimateDelayNanos(criticalWaitingCount, criticalWaitingCount);
+    }
 
-private double getMeanCost(int criticalCount, int count) {
+    private double getMeanCost(int criticalCount, int count) {
       return 1 + (criticalCost - 1) * criticalCount / Math.max(1, count);
     }
 

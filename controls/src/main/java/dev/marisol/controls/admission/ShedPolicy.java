@@ -37,7 +37,10 @@ final class ShedPolicy {
    */
   private static final double CONFIRMATION_SERVICE_TIMES = 4;
 
-  /** A rise of the time spent downstream counts this many times, since it may go on while a request waits here. */
+  /**
+   * A rise of the time spent downstream counts this many times, since it may go on while a request
+   * waits here.
+   */
   private static final double DOWNSTREAM_MARGIN = 8;
 
   private static final long WINDOW_NANOS = 500_000_000;
@@ -52,9 +55,9 @@ final class ShedPolicy {
   private final RecentMaximum criticalSheds;
 
   /** The value of {@link #downstreamNanos} when the present queue formed. */
-private volatile long baseDownstreamNanos;
+  private volatile long baseDownstreamNanos;
 
-ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
+  ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
     this.criticalSheds = new RecentMaximum(clock, WINDOW_NANOS);
     this.rankedOverload = new OverloadEpisode(clock);
@@ -128,7 +131,7 @@ ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
     double delayNanos = snapshot.estimateQueueDelayNanos() + snapshot.estimateIntervalNanos();
     if (snapshot.waitingCount() == 0) {
       baseDownstreamNanos = downstreamNanos.getValue();
-// The next worker is free within a few intervals, and within one service.
+      // The next worker is free within a few intervals, and within one service.
       double longestWaitNanos = SERVICE_MARGIN * delayNanos * Math.min(2, snapshot.runningCount());
       return longestWaitNanos + getServiceAllowanceNanos(priority, snapshot) > remainingNanos
           ? ShedReason.QUEUE_DELAY
@@ -138,9 +141,7 @@ ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
     double limitNanos = getLimitNanos(priority, deadline, feasibleNanos, snapshot);
     // Overdue work of lower priority may fill the queue past a critical request's limit.
     double countedNanos =
-        priority.isCritical()
-            ? snapshot.estimateCriticalDelayNanos()
-            : delayNanos;
+        priority.isCritical() ? snapshot.estimateCriticalDelayNanos() : delayNanos;
     // Callers withhold what is over the limit, so a full queue is seen as an almost full one.
     if (countedNanos > 0.9 * limitNanos && !priority.equals(Priority.BACKGROUND)) {
       getOverload(priority).recordFullQueue();
@@ -194,8 +195,11 @@ ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
         limit.getLimitNanos(priority, deadline, snapshot.getQueueIntervalNanos());
     OverloadEpisode overload = getOverload(priority);
     // Draining sheds work too, so a slight overload is not drained faster than it filled the queue.
-double drainRate = priority.isCritical() ? DRAIN_RATE : Math.min(DRAIN_RATE, feasibleNanos / Math.max(1, overload.getGrowthNanos()));
-double drainedNanos = share * drainRate * overload.getDurationNanos();
+    double drainRate =
+        priority.isCritical()
+            ? DRAIN_RATE
+            : Math.min(DRAIN_RATE, feasibleNanos / Math.max(1, overload.getGrowthNanos()));
+    double drainedNanos = share * drainRate * overload.getDurationNanos();
     if (limit.isOverdue(priority, deadline)) {
       double maxNanos = feasibleNanos * (1 - RESERVED_SHARE * (1 - share));
       return Math.min(maxNanos, Math.max(overloadLimitNanos, maxNanos - drainedNanos));
@@ -207,9 +211,9 @@ double drainedNanos = share * drainRate * overload.getDurationNanos();
             && overload.getGrowthNanos()
                 > CONFIRMATION_SERVICE_TIMES * snapshot.service().meanNanos();
     long nextTierNanos = downstreamNanos.getValue();
-    double reservedNanos = nextTierNanos + (DOWNSTREAM_MARGIN - 1) * Math.max(0, nextTierNanos - baseDownstreamNanos);
-double burstLimitNanos =
-        mayBeBurst ? maxNanos - drainedNanos - share * reservedNanos : 0;
+    double reservedNanos =
+        nextTierNanos + (DOWNSTREAM_MARGIN - 1) * Math.max(0, nextTierNanos - baseDownstreamNanos);
+    double burstLimitNanos = mayBeBurst ? maxNanos - drainedNanos - share * reservedNanos : 0;
     if (priority.isCritical()) {
       return Math.min(maxNanos, Math.max(overloadLimitNanos, burstLimitNanos));
     }

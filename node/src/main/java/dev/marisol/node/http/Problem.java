@@ -1,7 +1,8 @@
 package dev.marisol.node.http;
 
-import dev.marisol.services.protocol.Refusal;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.marisol.services.protocol.Refusal;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
@@ -28,7 +29,8 @@ public enum Problem {
   OUTCOME_UNKNOWN(504);
 
   static final AsciiString CONTENT_TYPE = AsciiString.cached("application/problem+json");
-  private static final AsciiString RETRY_AFTER_SECONDS = AsciiString.cached(Long.toString(NANOSECONDS.toSeconds(Refusal.RETRY_AFTER_NANOS)));
+  private static final AsciiString RETRY_AFTER_SECONDS =
+      AsciiString.cached(Long.toString(NANOSECONDS.toSeconds(Refusal.RETRY_AFTER_NANOS)));
 
   private final int statusCode;
 

@@ -139,7 +139,7 @@ final class BookingTierClient implements Destination {
             Placement.getFallbackOffset(key, Integer.MAX_VALUE),
             call.context(),
             call.route());
-saturation.recordCall(index != EndpointSelector.NO_ENDPOINT && nodes[index].hasBacklog());
+    saturation.recordCall(index != EndpointSelector.NO_ENDPOINT && nodes[index].hasBacklog());
     // A suspect node is chosen only if all are silent, which is then why a marked call is repeated.
     if (index == EndpointSelector.NO_ENDPOINT
         || (call.context().isRetry() && nodes[index].getHealth() == Health.SUSPECT)) {

@@ -19,6 +19,6 @@ public enum Refusal implements Message {
    */
   NOT_FORWARDED;
 
-/** The {@code Retry-After} of a 503. A shed is never resent sooner. */
-public static final long RETRY_AFTER_NANOS = 1_000_000_000;
+  /** The {@code Retry-After} of a 503. A shed is never resent sooner. */
+  public static final long RETRY_AFTER_NANOS = 1_000_000_000;
 }

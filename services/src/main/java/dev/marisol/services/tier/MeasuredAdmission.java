@@ -1,8 +1,8 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.Priority;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.AdmissionController;
 import dev.marisol.controls.admission.Permit;
@@ -28,7 +28,8 @@ public final class MeasuredAdmission implements AdmissionPolicy {
 
   private final AdmissionController controller;
   private final WorkerClock clock;
-  private final Tier tier; private final long promptShedNanos;
+  private final Tier tier;
+  private final long promptShedNanos;
   private final long maxStalenessNanos;
 
   /** The share of what is left of {@link #maxStalenessNanos} that a read may spend here. */
@@ -50,7 +51,8 @@ public final class MeasuredAdmission implements AdmissionPolicy {
       long maxStalenessNanos,
       long queueTimeoutNanos) {
     this.clock = workerClock;
-    this.tier = tier; this.promptShedNanos = limit.promptShedTime().toNanos();
+    this.tier = tier;
+    this.promptShedNanos = limit.promptShedTime().toNanos();
     this.maxStalenessNanos = maxStalenessNanos;
     this.stalenessShare = tier == Tier.GATEWAY ? GATEWAY_STALENESS_SHARE : INNER_STALENESS_SHARE;
     this.maxWaitNanos =
@@ -79,21 +81,34 @@ public final class MeasuredAdmission implements AdmissionPolicy {
 
   @Override
   public @Nullable Ticket tryAdmit(Message request, RequestContext context) {
-    if (mayBeRefusedLate(context)) { return null; }
-Permit permit = controller.acquire(context.priority(), shortenDeadline(request, context.deadline()));
-    if (tier == Tier.GATEWAY && context.isRetry() && context.priority().level() > Priority.NORMAL.level() && !permit.isGranted()) {
+    if (mayBeRefusedLate(context)) {
+      return null;
+    }
+    Permit permit =
+        controller.acquire(context.priority(), shortenDeadline(request, context.deadline()));
+    if (tier == Tier.GATEWAY
+        && context.isRetry()
+        && context.priority().level() > Priority.NORMAL.level()
+        && !permit.isGranted()) {
       // The excess already waits at the riders, and their last resends have little time left.
       controller.shortenQueue();
     }
     return permit.isGranted() ? new PermitTicket(permit) : null;
   }
 
-  /** A resent booking needs retry credit at a booking node, and the bookings queued ahead of it earn almost none. */
-private boolean mayBeRefusedLate(RequestContext context) {
-return tier != Tier.STORE && context.isRetry() && context.priority().isCritical() && controller.getMode() == Mode.ENFORCE && controller.getCriticalQueueDelayNanos() > promptShedNanos;
-}
+  /**
+   * A resent booking needs retry credit at a booking node, and the bookings queued ahead of it earn
+   * almost none.
+   */
+  private boolean mayBeRefusedLate(RequestContext context) {
+    return tier != Tier.STORE
+        && context.isRetry()
+        && context.priority().isCritical()
+        && controller.getMode() == Mode.ENFORCE
+        && controller.getCriticalQueueDelayNanos() > promptShedNanos;
+  }
 
-private Deadline shortenDeadline(Message request, Deadline deadline) {
+  private Deadline shortenDeadline(Message request, Deadline deadline) {
     long elapsedNanos = deadline.getElapsedNanos();
     long allowedNanos =
         elapsedNanos

@@ -1,7 +1,5 @@
 package dev.marisol.testbed.load;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.controls.RequestContext;
