@@ -1,5 +1,6 @@
 package dev.marisol.node.process;
 
+import dev.marisol.runtime.rpc.CallFailure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -100,7 +101,9 @@ final class SyntheticRemote implements RequestHandler {
       calls[index] = call;
       caller.call(
           createRequest(tier, ++sentCount % keyCount),
-          RequestContext.DEFAULT,
+          sentCount % RARE_CASE_PERIOD == 2
+              ? RequestContext.DEFAULT.asRetry()
+              : RequestContext.DEFAULT,
           sentCount % RARE_CASE_PERIOD == 1 ? STALL_NANOS / 2 : TIMEOUT_NANOS,
           ReplyHandler.of(
               reply -> {
@@ -109,6 +112,10 @@ final class SyntheticRemote implements RequestHandler {
               },
               call::complete));
     }
+    // The JIT compiles a lambda that has never run as a trap, which discards all of its callers.
+    ReplyHandler ignoringHandler = ReplyHandler.of(reply -> {}, failure -> {});
+    ignoringHandler.replyLater(loop, Refusal.SHED);
+    ignoringHandler.failLater(loop, CallFailure.NOT_SENT);
     LockSupport.parkNanos(STALL_NANOS);
     return CompletableFuture.allOf(calls).thenApply(ended -> resultCount);
   }

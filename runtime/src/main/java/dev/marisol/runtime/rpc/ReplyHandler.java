@@ -1,5 +1,6 @@
 package dev.marisol.runtime.rpc;
 
+import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import java.util.function.Consumer;
 
@@ -29,4 +30,14 @@ public interface ReplyHandler {
    * and may yet be answered.
    */
   default void onEndpointSilent() {}
+
+  /** Ends a call that was not sent with {@code reply}, after its caller has returned. */
+  default void replyLater(EventLoop loop, Message reply) {
+    loop.execute(() -> onReply(reply));
+  }
+
+  /** Ends a call that was not sent with {@code failure}, after its caller has returned. */
+  default void failLater(EventLoop loop, CallFailure failure) {
+    loop.execute(() -> onFailure(failure));
+  }
 }

@@ -90,7 +90,7 @@ public final class RpcClient implements Caller {
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     if (state == State.DOWN) {
-      loop.execute(() -> handler.onFailure(CallFailure.NOT_SENT));
+      handler.failLater(loop, CallFailure.NOT_SENT);
       return;
     }
     long nowNanos = loop.nanoTime();

@@ -43,7 +43,7 @@ final class AmplificationFilter implements CallFilter {
       unchargedQueryCount++;
     } else if (!limiter.tryAcquireRetry()) {
       metrics.increment(Metric.RETRIES_DENIED);
-      loop.execute(() -> handler.onFailure(CallFailure.NOT_SENT));
+      handler.failLater(loop, CallFailure.NOT_SENT);
       return;
     }
     next.sendCall(

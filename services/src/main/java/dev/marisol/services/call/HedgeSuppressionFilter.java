@@ -17,7 +17,7 @@ record HedgeSuppressionFilter(ShardClient shard, long minHedgeAgeNanos, EventLoo
     if (context.isRetry()
         && context.deadline().getElapsedNanos() >= minHedgeAgeNanos
         && shard.isDelayed()) {
-      loop.execute(() -> handler.onReply(Refusal.NOT_FORWARDED));
+      handler.replyLater(loop, Refusal.NOT_FORWARDED);
     } else {
       next.sendCall(call, handler);
     }

@@ -14,7 +14,7 @@ record LimiterFilter(AdmissionPolicy policy, EventLoop loop) implements CallFilt
   public void filterCall(Call call, ReplyHandler handler, Destination next) {
     AdmissionPolicy.Ticket ticket = policy.tryAdmit(call.request(), call.context());
     if (ticket == null) {
-      loop.execute(() -> handler.onReply(Refusal.SHED));
+      handler.replyLater(loop, Refusal.SHED);
       return;
     }
     next.sendCall(

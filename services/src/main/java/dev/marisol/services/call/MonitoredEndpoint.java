@@ -71,7 +71,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
     boolean isSlow = getRoundTripNanos() > REFUSAL_MARGIN_NANOS;
     long allowedNanos = isSlow ? timeoutNanos - REFUSAL_MARGIN_NANOS : timeoutNanos;
     if (isSlow && getRoundTripNanos() > allowedNanos) {
-      loop.execute(() -> handler.onFailure(CallFailure.NOT_SENT));
+      handler.failLater(loop, CallFailure.NOT_SENT);
       keepAlive();
       return;
     }

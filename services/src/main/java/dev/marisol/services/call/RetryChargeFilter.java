@@ -29,7 +29,7 @@ record RetryChargeFilter(RetryBudget budget, EventLoop loop) implements CallFilt
             }
           });
     } else {
-      loop.execute(() -> handler.onReply(Refusal.NOT_FORWARDED));
+      handler.replyLater(loop, Refusal.NOT_FORWARDED);
     }
   }
 }

@@ -197,7 +197,7 @@ public final class ShardClient extends HoldingDestination {
   protected void sendToEndpoint(Call call, ReplyHandler handler) {
     int replica = leaderReplica;
     if (call.request() instanceof RiderRequest && wouldBeLate(call)) {
-      loop.execute(() -> handler.onReply(Refusal.SHED));
+      handler.replyLater(loop, Refusal.SHED);
       return;
     }
     long sentNanos = loop.nanoTime();

@@ -143,13 +143,13 @@ final class BookingTierClient implements Destination {
     // A suspect node is chosen only if all are silent, which is then why a marked call is repeated.
     if (index == EndpointSelector.NO_ENDPOINT
         || (call.context().isRetry() && nodes[index].getHealth() == Health.SUSPECT)) {
-      loop.execute(() -> handler.onFailure(CallFailure.NOT_SENT));
+      handler.failLater(loop, CallFailure.NOT_SENT);
     } else if (nodes[index].hasHeadroom(call.context())) {
       sendToNode(index, call, handler);
     } else {
       metrics.increment(Metric.SHED);
       calls.recordUnforwardedRequest(call.context());
-      loop.execute(() -> handler.onReply(Refusal.SHED));
+      handler.replyLater(loop, Refusal.SHED);
     }
   }
 
