@@ -1,12 +1,12 @@
 package dev.marisol.node.process;
 
-import dev.marisol.runtime.rpc.CallFailure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RequestHandler;
