@@ -20,8 +20,10 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.LongPredicate;
 
 /** A rider's HTTP/2 connection, which carries each request frame and its reply on one stream. */
@@ -42,6 +44,7 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
   private final AsciiString authority;
   private final RequestCodec requestCodec;
   private final ResponseCodec responseCodec;
+  private final Queue<Frame.Request> unsentCalls = new ArrayDeque<>();
   private long maxStreamCount = Long.MAX_VALUE;
   private int nextStreamId = 1;
   private boolean resetScheduled;
@@ -88,11 +91,29 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
 
   @Override
   public void send(Frame frame) {
+    unsentCalls.add((Frame.Request) frame);
+    writeUnsentCalls();
+    scheduleResets();
+  }
+
+  /** A call waits here while the socket is full, and is never written if it ends meanwhile. */
+  private void writeUnsentCalls() {
+    while (!unsentCalls.isEmpty()) {
+      if (!isCallPending.test(unsentCalls.element().callId())) {
+        unsentCalls.remove();
+      } else if (batcher.countUnsentBytes() < 2 * REQUEST_BUFFER_BYTES) {
+        writeCall(unsentCalls.remove());
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void writeCall(Frame.Request call) {
     if (!channel.isOpen() || nextStreamId < 0 || streams.size() >= maxStreamCount) {
       close();
       return;
     }
-    Frame.Request call = (Frame.Request) frame;
     Exchange exchange = new Exchange(nextStreamId, call);
     nextStreamId += 2;
     Request request =
@@ -100,7 +121,6 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     streams.open(exchange);
     writer.writeHeaders(exchange.id, createHeaders(request), request.body().length == 0);
     streams.finishMessage(exchange, request.body());
-    scheduleResets();
   }
 
   @Override
@@ -177,7 +197,7 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
   }
 
   private void scheduleResets() {
-    if (!resetScheduled && streams.size() > 0) {
+    if (!resetScheduled && (streams.size() > 0 || !unsentCalls.isEmpty())) {
       resetScheduled = true;
       loop.schedule(RESET_INTERVAL_NANOS, this::resetExpiredStreams);
     }
@@ -196,6 +216,8 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
       streams.close(oldest.id);
       writer.writeReset(oldest.id, Http2Error.CANCEL);
     }
+    writeUnsentCalls();
+    batcher.closeIfUnreachable();
     resetScheduled = false;
     scheduleResets();
   }

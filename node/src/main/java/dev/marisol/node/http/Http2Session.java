@@ -9,6 +9,7 @@ import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
@@ -28,7 +29,14 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   /** Bodies are consumed as they arrive, so the window only has to exceed any burst. */
   private static final int RECEIVE_WINDOW_INCREMENT = 1 << 28;
 
+  /**
+   * The socket buffer for requests, at each end. Linux would grow them to megabytes, where a
+   * saturated gateway then has seconds of abandoned requests to read; see journal/rescue.md.
+   */
+  static final int REQUEST_BUFFER_BYTES = 128 << 10;
+
   final Channel channel;
+  final WriteBatcher batcher;
   final Http2FrameWriter writer;
   final Http2Streams<S> streams;
   private final DefaultHttp2FrameReader reader =
@@ -39,6 +47,11 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
 
   Http2Session(Channel channel, WriteBatcher batcher, boolean isServer) {
     this.channel = channel;
+    this.batcher = batcher;
+    channel
+        .config()
+        .setOption(
+            isServer ? ChannelOption.SO_RCVBUF : ChannelOption.SO_SNDBUF, REQUEST_BUFFER_BYTES);
     writer = new Http2FrameWriter(batcher);
     streams = new Http2Streams<>(writer, isServer);
   }

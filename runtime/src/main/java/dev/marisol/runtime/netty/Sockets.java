@@ -19,6 +19,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -40,6 +41,12 @@ public final class Sockets {
   /** Linux's timeout, in seconds, for a closed socket whose remote end has not closed its side. */
   private static final ChannelOption<Integer> TCP_LINGER2 =
       new IntegerUnixChannelOption("TCP_LINGER2", /* level= */ 6, /* optname= */ 8);
+
+  /** About 1.5 s without an acknowledgement, on a local network. */
+  private static final int MAX_RETRANSMISSIONS = 3;
+
+  /** A host whose receive buffer is full drops retransmissions too, but answers each. */
+  private static final long MAX_SILENCE_MILLIS = 1000;
 
   /** Why a connection that this process opened has ended. */
   public enum CloseCause {
@@ -86,6 +93,8 @@ public final class Sockets {
                 new Initializer(
                     channel -> {
                       loop.recordAccept();
+                      // Ends a connection whose remote end was reset during a partition.
+                      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                       initializer.accept(channel);
                     }))
             .bind(address);
@@ -147,6 +156,22 @@ public final class Sockets {
    */
   public static void shortenFinTimeout(Channel channel) {
     channel.config().setOption(TCP_LINGER2, 1);
+  }
+
+  /**
+   * Resets {@code channel} if the remote host has stopped acknowledging. TCP doubles its
+   * retransmission timeout, so after a partition it would stay silent for up to as long again. The
+   * host of a paused process still acknowledges. Costs a system call; no effect without epoll.
+   */
+  static void closeIfUnreachable(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+      EpollTcpInfo info = socket.tcpInfo();
+      if (Math.max(info.retransmits(), info.probes()) >= MAX_RETRANSMISSIONS
+          && info.lastAckRecv() > MAX_SILENCE_MILLIS) {
+        socket.config().setSoLinger(0);
+        close(socket);
+      }
+    }
   }
 
   public static boolean supportsUnixSockets() {

@@ -1,5 +1,7 @@
 package dev.marisol.runtime.netty;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   private final NettyEventLoop loop;
   private final Channel channel;
   private final long maxUnsentBytes;
@@ -26,11 +30,13 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   private @Nullable ByteBuf buffer;
   private @Nullable ChannelFuture lastQueuedWrite;
   private boolean flushRequested;
+  private long lastCheckNanos;
 
   private WriteBatcher(NettyEventLoop loop, Channel channel, long maxUnsentBytes) {
     this.loop = loop;
     this.channel = channel;
     this.maxUnsentBytes = maxUnsentBytes;
+    lastCheckNanos = loop.nanoTime();
   }
 
   /** Adds a batcher to the socket end of the pipeline of {@code channel}. */
@@ -61,6 +67,15 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
         + (queue == null ? 0 : queue.totalPendingWriteBytes());
   }
 
+  /** Closes the connection if its remote host has stopped acknowledging. Each flush calls this. */
+  public void closeIfUnreachable() {
+    long nowNanos = loop.nanoTime();
+    if (nowNanos - lastCheckNanos > CHECK_INTERVAL_NANOS) {
+      lastCheckNanos = nowNanos;
+      Sockets.closeIfUnreachable(channel);
+    }
+  }
+
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     ByteBuf bytes = (ByteBuf) message;
@@ -86,6 +101,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
 
   private void flushBatch() {
     flushRequested = false;
+    closeIfUnreachable();
     writeBuffer();
     if (lastQueuedWrite != null && countUnsentBytes() > maxUnsentBytes) {
       channel.close();
