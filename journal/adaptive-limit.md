@@ -37,12 +37,72 @@ Mixed routes exceed 1 because the cheap route is served in full and the expensiv
 Rejected: batches of 100 ms instead of 40 ms (a pool of 200 sheds 5.4% instead of 2.8% while the limit grows); trials of
 24 batches instead of 12 (no change); one baseline batch always (latency shift 0.968 instead of 0.973).
 
+## Sheds at 70% load
+
+Two of 21 real runs shed over 0.5% at 70% load. Means of a few seeds had hidden it: of 100 simulated runs, 17 of the mixed
+routes, 7 of the retrograde service and 3 of the heavy-tailed one lost as much. Every shed was `queue_delay`. When a pool
+is full for 100 ms, the controller extrapolates the stall, as it must in the chain, where a refusal has to be prompt. A
+gate makes no such promise, so `BurstAllowance` predicts from the last seconds' throughput until a request has in fact waited long.
+
+| oldest and predicted wait, as shares of the timeout | runs over 0.5% | goodput of the slow pool |
+|---|--:|--:|
+| No allowance | 27 of 300 | 1.01 |
+| **1/4 and 1/4** | 0 | 1.01 |
+| 1/4 and 1/2 | 0 | 0.96 |
+| 1/2 and 1/2 | 0 | 0.90 |
+
+## A limit that only rose
+
+One of six real runs of the mixed routes then answered 161/s instead of 1,300. A repeat showed that bursts at 70% load had
+taken the limit to 79. There, throughput hardly depends on the limit, and noise hid every gain of lowering it. Loads other
+than the benchmark's showed more: at 1.05 times the capacity, a pool of ten reached a limit of 258. An increase that ended
+the queue was kept, but an increase also ends the queue by moving it into the service. Simulated, each on top of the last:
+
+| change | gain |
+|---|---|
+| Keep such an increase only if throughput rose or latency is under 100 ms (replaced below) | Mean limit of the pool at 1.05: 128 to 29. Mixed routes: 394 to 370 |
+| Never shed for queue delay while a worker is free. The controller predicted a wait at any concurrency that it had not seen | A service at 600 ms of a 1 s timeout reaches the limit of 312 that it needs; it had stayed near 20 |
+| Above 100 ms of latency, take longer downward steps and accept an undecided one that shows no loss | Mixed routes from a limit of 120: median 833 to 1,008/s, worst of 100 runs 115 to 511 |
+| Start no increase unless a request was shed or the last second's mean demand reached the limit | With the row above: runs in which bursts took the limit past 50 fell from 6 of 1,000 to 0, and the worst goodput rose from 153 to 901/s |
+| Do not halve below the concurrency that preceded the saturation | Heavy-tailed runs that shed over 14 requests at 70% load: 15 of 400 to 4 |
+| An increase that ends the queue stays on trial until the next saturation | Mixed routes at 1.05, without deadlines: 505 to 719/s of 734, and the highest limit 1,536 to 58 |
+| Confirm it after 30 s without saturation | A second slowdown 40 s later sheds about 160 requests instead of 1,200. One within 30 s still pays that |
+
+Rejected: a veto on increases that raise the geometric mean latency (no gain, and the worst run of the heavy-tailed pool of
+60 fell from 0.96 to 0.81); going downward after an undone increase (the slow pool fell to a limit of 1 to 3); leaving an
+increase on trial only above 100 ms of latency (520/s: the first two doublings do the harm).
+
+## The CPU-bound service
+
+It answered 324/s against Vegas's 368. About half of that gap was the benchmark's: its fixed iteration count took 4.7 to
+5.3 ms from run to run, and Vegas itself gave 315 to 365. With the work sized in CPU time, six simultaneous runs of each gave:
+
+| variant | goodput/s | JIT compilers, in CPU seconds of the overload's 40 |
+|---|--:|--:|
+| Vegas | 362 | 0.8 |
+| Adaptive | 341 | 1.8 |
+| With an empty 429 | 343 | 1.9 |
+| Without route matching | 338 | 2.0 |
+| Without the server queue timer | 340 | 1.9 |
+| Without all three | 333 | 1.8 |
+| The same, with a fixed limit of 4 | 345 | 1.5 |
+
+So the earlier guesses were wrong. A cheaper shed gains nothing, and every computed answer arrived in time. Nor do fewer
+threads help much: with 20 ms as the harmless latency the limit fell to about 8, and four runs gave 333/s against 348 for two
+unchanged ones. The first overload takes branches that Tomcat and the gate have not taken before. Compiling them again
+accounts for 2.5 points of the 6. The rest is probably the slower code that runs meanwhile, and a wake-up per queued
+request; those were not measured apart. Vegas already sheds at 70% load, so it compiles its refusals before the measured period.
+In an overload of 80 s, two pairs of runs gave 354 against 364 and 324 against 333, or 97%. The second pair ran while the
+host was slow, and lost 2.4% and 13% at 70% load.
+
+The benchmark's warm-up was not extended to sheds, since a real service's first overload is cold too.
+
 ## What still fails
 
 - 30 routes on two 80 ms connections reach about 0.4 in the first 20 s. Each route sees one completion a second, too few
   for its controller to predict a wait. One route on the same pool reaches 1.0.
-- The retrograde service must collapse once before the limit learns its peak. That costs about 20 requests.
+- The retrograde service must collapse once before the limit learns its peak. The queue usually absorbs that.
+- Mixed routes with deadlines, started in an overload at a limit of 120, stay above 100 in 13 of 20 runs: 794/s, not 1,340.
+- Under a heavy tail, a trial can still take the limit into the hundreds: the worst of 200 runs has 0.91 of the capacity. After
+  an overload, the worst simulated runs shed 2 to 3% for the next 10 s.
 - In observe-only mode no trial has an effect, so the limit cannot find the capacity.
-- The real CPU-bound service answered 324/s against Vegas's 368/s. The machine was noisy, and an earlier pair of runs gave 402
-  against 364. Untested causes: 20 runnable threads on two cores, which the limit keeps as harmless, and a shed that costs
-  more than Vegas's empty 429.

@@ -46,3 +46,11 @@ run, and gives the generator's worst lag where that made the run invalid.
 The first guess, that certificate checks filled the event loop, was wrong: the pool takes those, and changed little. A
 profile then put 68% of the loop's samples in generating the two key shares of the ClientHello, which the JDK does not
 delegate. The last row was chosen. Higher rates were not measured with it.
+
+## The seat example on a small machine
+
+Some of its runs were invalid because the host was out of CPU. That rule counts other processes' load too, but the example
+alone reached 2.0 cores, half of it in the C2 compilers of JVMs that live for a minute. With C1 only, its peak is 1.1
+cores, and 0.7 at `POOL_SIZE=1`. On two cores beside one spinning process, or two that spin half of the time, all eight runs
+of both sizes were then valid. Dropping the rule for a user's service was rejected: a local service on an exhausted host
+can collapse for that reason alone.

@@ -110,6 +110,31 @@ class AdaptiveLimitTest {
   }
 
   @Test
+  void doesNotHalveTheLimitBelowTheUsualConcurrency() {
+    int seedCount = 6;
+    double shedShare = 0;
+    for (int seed = 1; seed <= seedCount; seed++) {
+      SimulatedService service =
+          new SimulatedService(Model.HEAVY_TAILED, seed, new ConcurrencyLimit(1, 12, 12));
+      shedShare += service.offerLoad(0.7, 200).getShedShare() / seedCount;
+    }
+
+    assertThat(shedShare).isLessThan(0.01);
+  }
+
+  @Test
+  void doesNotCompareASecondSlowdownWithAnOldBaseline() {
+    SimulatedService service = new SimulatedService(Model.UNLIMITED, 1);
+    service.offerLoad(1, 5);
+    service.slowdownFactor = 3;
+    service.offerLoad(1, 40);
+
+    service.slowdownFactor = 12;
+
+    assertThat(service.offerLoad(1, 15).getShedShare()).isLessThan(0.1);
+  }
+
+  @Test
   void endsTheBurstAllowanceInALastingOverload() {
     SimulatedService service = new SimulatedService(Model.POOL, 1);
     service.offerLoad(0.7, 5);
