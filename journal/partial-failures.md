@@ -83,3 +83,5 @@ cache and the store changed in between too, and the search began to vary the sto
 
 With one of four 8-core hosts away at 45,000 requests/s, a 10 s partition lost 0 requests, a 10 s pause 100 and a power
 loss 0. None lost a booking. One run each.
+
+amplification-bound.md, deferred-resends.md and latency-on-a-busy-host.md have what came later.

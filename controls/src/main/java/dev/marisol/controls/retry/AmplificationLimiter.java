@@ -10,17 +10,22 @@ import java.util.Arrays;
  * retry. Not thread-safe.
  *
  * <p>A retry lies in all windows that began less than one length ago, and must fit each. The part
- * of a window that is still to come is taken to earn 3% of the recent rate of credit, so failover
- * can borrow a burst, which later requests repay before the next retry. No window exceeds the bound
- * unless credit falls below that share for the rest of it, or it earns fewer than two retries.
- * First attempts are never refused. See journal/amplification-bound.md.
+ * of a window that is still to come is taken to have 3% of the recent request rate. So failover can
+ * borrow a burst, which later requests repay. No retry takes a window past the bound, unless the
+ * rate falls below that share for the rest of it, or it earns fewer than eight retries. First
+ * attempts are never refused. See journal/amplification-bound.md.
  */
 public final class AmplificationLimiter {
   private static final int BUCKET_COUNT = 100;
   private static final int BORROWED_BUCKET_COUNT = 3;
 
-  /** Lets a process with a few requests per second retry at all. */
-  private static final double MIN_BORROWED_CREDIT = 2;
+  /**
+   * A process with few requests may borrow what it saved in the last tenth of a window, within this
+   * range.
+   */
+  private static final double MIN_SPARSE_CREDIT = 2;
+
+  private static final double MAX_SPARSE_CREDIT = 8;
 
   /** The windows that began in one hundredth of their length. */
   private static final class Bucket {
@@ -30,6 +35,7 @@ public final class AmplificationLimiter {
     /** The mean credit that they got from requests which began before them. */
     double delayedCredit;
 
+    /** The credit that its requests would have earned if each had needed an attempt. */
     double earnedCredit;
   }
 
@@ -77,7 +83,7 @@ public final class AmplificationLimiter {
     // The backlog of a pause says nothing about the rate of requests to come.
     long borrowedNanos = BORROWED_BUCKET_COUNT * bucketNanos;
     getBucket(0).earnedCredit +=
-        credit * (double) borrowedNanos / (double) Math.max(borrowedNanos, ageNanos);
+        retryRatio * (double) borrowedNanos / (double) Math.max(borrowedNanos, ageNanos);
     long remainingNanos = ageNanos;
     for (int age = 0; age <= BUCKET_COUNT && remainingNanos > 0; age++) {
       long overlapNanos = Math.min(remainingNanos, age == 0 ? newestElapsedNanos : bucketNanos);
@@ -95,7 +101,9 @@ public final class AmplificationLimiter {
     for (int age = 1; age < BORROWED_BUCKET_COUNT; age++) {
       recentCredit += getBucket(age).earnedCredit;
     }
-    double borrowedCredit = Math.max(MIN_BORROWED_CREDIT, recentCredit);
+    double savedCredit = balance - getBucket(BUCKET_COUNT / 10).maxBalance;
+    double sparseCredit = Math.max(MIN_SPARSE_CREDIT, Math.min(MAX_SPARSE_CREDIT, savedCredit));
+    double borrowedCredit = Math.max(sparseCredit, recentCredit);
     for (int age = 0; age <= BUCKET_COUNT; age++) {
       Bucket bucket = getBucket(age);
       double elapsedShare = (double) age / BUCKET_COUNT;

@@ -60,8 +60,10 @@ class AmplificationLimiterTest {
   void requestWithoutAttemptPaysForOneRetry() {
     AmplificationLimiter limiter = createLimiter();
     assertThat(limiter.tryAcquireRetry()).isFalse();
-    recordRequests(limiter, 10, false, Duration.ZERO);
-    assertThat(acquireAllRetries(limiter)).isEqualTo(10);
+    for (int count = 0; count < 10; count++) {
+      limiter.recordRequest(/* wasAttempted= */ false, 0);
+      assertThat(acquireAllRetries(limiter)).isEqualTo(1);
+    }
 
     limiter.refundRetry();
 

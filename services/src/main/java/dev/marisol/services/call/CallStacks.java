@@ -94,7 +94,9 @@ public final class CallStacks {
       executor.refundOnSuccess();
       this.retryCharge = null;
       this.amplification = null;
-      this.account = new RetryAccount.Gateway(callBudget, createBudget(FUTILE_RETRY_RATIO), loop);
+      this.account =
+          new RetryAccount.Gateway(
+              callBudget, createBudget(FUTILE_RETRY_RATIO), createBudget(FUTILE_RETRY_RATIO), loop);
       this.cacheHedges = null;
     } else {
       RetryBudget cacheBudget = createBudget(FUTILE_RETRY_RATIO);

@@ -16,7 +16,10 @@ import java.time.Duration;
  */
 public record FailoverTimes(long riderTimeoutNanos) {
 
-  /** A read that takes much longer is stale on arrival, however long its rider waits. */
+  /**
+   * Prompt refusals are promised from this long after a fault, however long riders wait. So no wait
+   * for a silent node may outlast it.
+   */
   private static final long MAX_LATENCY_NANOS = SECONDS.toNanos(1);
 
   /**
@@ -30,7 +33,7 @@ public record FailoverTimes(long riderTimeoutNanos) {
 
   /**
    * Returns how long calls wait for a silent node or a new leader before they are refused at once.
-   * It leaves a released call a third of its time.
+   * It leaves a released call a third of its time, and outlasts three elections.
    */
   public Duration getHoldTime() {
     return getLatencyShare(2.0 / 3);

@@ -22,16 +22,14 @@ interface RetryAccount {
     return new StagedHandler(stage, handler);
   }
 
-  /**
-   * A gateway, which also refuses riders' resends once too many have been futile, unless they are
-   * critical.
-   */
+  /** A gateway, which also refuses riders' resends once too many have been futile. */
   final class Gateway implements RetryAccount {
     /** Half a percent of the window of the bound on store attempts. */
     private static final Duration UNFORWARDED_CREDIT_LIFETIME = Duration.ofMillis(50);
 
     private final RetryBudget callBudget;
     private final RetryBudget resendBudget;
+    private final RetryBudget criticalResendBudget;
 
     /** One credit for each original request that has just ended at this gateway. */
     private final RetryBudget unforwardedOriginals;
@@ -44,10 +42,16 @@ interface RetryAccount {
      *
      * @param callBudget pays for the gateway's own retries
      * @param resendBudget pays for riders' marked resends that get no answer
+     * @param criticalResendBudget does so for critical resends, which the others must not starve
      */
-    Gateway(RetryBudget callBudget, RetryBudget resendBudget, NanoClock clock) {
+    Gateway(
+        RetryBudget callBudget,
+        RetryBudget resendBudget,
+        RetryBudget criticalResendBudget,
+        NanoClock clock) {
       this.callBudget = callBudget;
       this.resendBudget = resendBudget;
+      this.criticalResendBudget = criticalResendBudget;
       this.unforwardedOriginals = new RetryBudget(1, UNFORWARDED_CREDIT_LIFETIME, clock);
     }
 
@@ -69,10 +73,14 @@ interface RetryAccount {
                   responder),
           context -> {
             if (context.isRetry()) {
-              resendBudget.refundRetries(1);
+              getResendBudget(context).refundRetries(1);
             }
             recordUnforwardedRequest(context);
           });
+    }
+
+    private RetryBudget getResendBudget(RequestContext context) {
+      return context.priority().isCritical() ? criticalResendBudget : resendBudget;
     }
 
     @Override
@@ -85,11 +93,12 @@ interface RetryAccount {
     @Override
     public RequestHandler wrapHandler(RequestHandler handler) {
       return (request, context, responder) -> {
-        boolean isCharged = context.isRetry() && resendBudget.tryAcquireRetry();
+        RetryBudget budget = getResendBudget(context);
         if (!context.isRetry()) {
           callBudget.recordRequest();
           resendBudget.recordRequest();
-        } else if (!isCharged && !context.priority().isCritical()) {
+          criticalResendBudget.recordRequest();
+        } else if (!budget.tryAcquireRetry()) {
           responder.reply(resendRefusal);
           return;
         }
@@ -99,8 +108,8 @@ interface RetryAccount {
             reply -> {
               if (reply instanceof Refusal) {
                 resendRefusal = reply == Refusal.SHED ? Refusal.SHED : Refusal.NOT_FORWARDED;
-              } else if (isCharged) {
-                resendBudget.refundRetries(1);
+              } else if (context.isRetry()) {
+                budget.refundRetries(1);
               }
               responder.reply(reply);
             });

@@ -148,6 +148,7 @@ record RetryFilter(
     private final class AttemptHandler implements ReplyHandler {
       private final CallAttempt<Message> attempt;
       private final long sentNanos = loop.nanoTime();
+      private final boolean followsRefusal = refusalCount > 0;
       private boolean hasFailed;
 
       AttemptHandler(CallAttempt<Message> attempt) {
@@ -180,15 +181,18 @@ record RetryFilter(
         mayBeLost = true;
         attempt.requestHedge();
         handler.onEndpointSilent();
+        if (mayBeLost && followsRefusal && next.getHealth() == Health.HEALTHY) {
+          onFailure(CallFailure.TIMEOUT); // No hedge was granted, and a refusal is still prompt.
+        }
       }
 
       /**
        * Waiting for an attempt that is probably lost would make its hedge's refusal late. A booking
-       * does wait, to learn its outcome.
+       * does wait, to learn its outcome, unless it had been refused before.
        */
       private void abandonSuspectAttempt() {
-        if (call.request() instanceof ReadAvailability
-            && suspectAttempt != null
+        if (suspectAttempt != null
+            && (call.request() instanceof ReadAvailability || suspectAttempt.followsRefusal)
             && suspectAttempt.attempt.getIndex() < attempt.getIndex()) {
           suspectAttempt.onFailure(CallFailure.TIMEOUT);
         }

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * node would shed is shed here, where that is cheapest.
  */
 final class BookingTierClient implements Destination {
+  private static final long MAX_PROMPT_NANOS = QueueDelayLimit.DEFAULT.promptShedTime().toNanos();
 
   private record BookingNode(Endpoint endpoint, @Nullable SendWindow window)
       implements EndpointSelector.Candidate {
@@ -117,7 +118,7 @@ final class BookingTierClient implements Destination {
 
   @Override
   public boolean hasOnlySlowLinks() {
-    return areAllLinksSlowerThan(QueueDelayLimit.DEFAULT.promptShedTime().toNanos());
+    return areAllLinksSlowerThan(MAX_PROMPT_NANOS);
   }
 
   private boolean areAllLinksSlowerThan(long roundTripNanos) {
@@ -198,7 +199,10 @@ final class BookingTierClient implements Destination {
                 if (!(reply instanceof Refusal)) {
                   selector.recordAnswer(index, call.route());
                   shedRates.recordSuccess(index);
-                } else if (reply == Refusal.NOT_FORWARDED && !calls.hasRetries()) {
+                } else if (reply == Refusal.NOT_FORWARDED
+                    && (!calls.hasRetries()
+                        || call.context().deadline().getElapsedNanos() > MAX_PROMPT_NANOS)) {
+                  // No retry may follow to show that a sibling does better.
                   selector.recordFailure(index);
                 }
                 boolean isOverloadedAlone =

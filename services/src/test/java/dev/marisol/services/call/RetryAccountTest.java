@@ -2,6 +2,7 @@ package dev.marisol.services.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.runtime.Message;
@@ -12,11 +13,13 @@ import dev.marisol.services.tier.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryAccountTest {
   private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), () -> 0);
+  private final RetryBudget criticalBudget = new RetryBudget(1, Duration.ofSeconds(1), () -> 0);
   private final RetryBudget otherBudget = new RetryBudget(1, Duration.ofSeconds(1), () -> 0);
 
   @ParameterizedTest
@@ -24,7 +27,9 @@ class RetryAccountTest {
   void gatewayEarnsNoCreditFromResends(boolean isRetry, double expectedCredit) {
     otherBudget.recordRequest();
     sendRequest(
-        new RetryAccount.Gateway(budget, otherBudget, () -> 0), isRetry, Refusal.UNAVAILABLE);
+        new RetryAccount.Gateway(budget, otherBudget, criticalBudget, () -> 0),
+        isRetry,
+        Refusal.UNAVAILABLE);
 
     assertThat(budget.getCredit()).isEqualTo(expectedCredit);
   }
@@ -50,7 +55,7 @@ class RetryAccountTest {
   @CsvSource({"SHED, SHED", "UNAVAILABLE, NOT_FORWARDED"})
   void gatewayWithoutCreditShedsResendsOnlyDuringOverload(
       Refusal latestReply, Refusal expectedReply) {
-    RetryAccount account = new RetryAccount.Gateway(budget, otherBudget, () -> 0);
+    RetryAccount account = new RetryAccount.Gateway(budget, otherBudget, criticalBudget, () -> 0);
     sendRequest(account, false, latestReply);
     sendRequest(account, true, latestReply);
     List<Message> replies = new ArrayList<>();
@@ -60,6 +65,25 @@ class RetryAccountTest {
         .handle(new ReadAvailability(0), RequestContext.DEFAULT.asRetry(), replies::add);
 
     assertThat(replies).containsExactly(expectedReply);
+  }
+
+  @Test
+  void gatewayBoundsCriticalResendsSeparately() {
+    RetryAccount account = new RetryAccount.Gateway(budget, otherBudget, criticalBudget, () -> 0);
+    sendRequest(account, false, Refusal.SHED);
+    sendRequest(account, true, Refusal.SHED);
+    List<Message> forwarded = new ArrayList<>();
+
+    for (int count = 0; count < 3; count++) {
+      account
+          .wrapHandler((request, context, responder) -> forwarded.add(request))
+          .handle(
+              new ReadAvailability(0),
+              RequestContext.DEFAULT.withPriority(Priority.CRITICAL).asRetry(),
+              reply -> {});
+    }
+
+    assertThat(forwarded).hasSize(1);
   }
 
   private static void sendRequest(RetryAccount account, boolean isRetry, Refusal reply) {

@@ -59,6 +59,20 @@ class RetryIncidentsTest {
   }
 
   @Test
+  void ejectsFailingBookingNodeThatSlowLinksLeaveNoTimeToRetry() throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            """
+        scale: 0.04
+        faults:
+          - {at: 4s, type: delay, target: gateway, from: booking, latency: 25ms, duration: 5s}
+          - {at: 5s, type: error, target: booking-1, share: 1, duration: 4s}
+        """);
+
+    assertThat(result.loss().lostRequests()).isZero();
+  }
+
+  @Test
   void outageOfEveryRequestLittleMoreThanDoublesTheAttempts() throws Exception {
     RunResult result =
         runAndAssertPromises(

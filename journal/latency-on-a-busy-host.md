@@ -1,0 +1,39 @@
+# Uniform latency on a busy host
+
+## Problem
+
+`uniform-latency` loses nothing in simulation. On real processes on one busy host it lost up to 350,000 requests, nearly all
+by timeout. A single good run without `failover` had suggested that hedges were the cause.
+
+## Causes
+
+1. **Replies that were on time were discarded.** With `failover` a rider sends a deadline that is one round trip shorter
+   than its timeout. The HTTP/2 client reset the stream at that deadline. As the host slowed, the round trip grew and the reset
+   came sooner. The sign was a median latency that stayed near 680 ms while three quarters of all requests timed out at
+   1 s. The simulation has no streams, so it could not show this.
+2. **Gateways copied every open request.** A young generation of 16 MiB filled in less time than a delayed request lives.
+   A flight recording showed 1.34 s of pauses in 7 s, the longest 172 ms. Busy gateways now get 192 MiB.
+3. **Ejections moved load onto saturated siblings.** Each gateway ejected the first four booking nodes whose pings showed the
+   delay, and one gateway got almost no requests for a second. Latency must now stand out for 50 ms, and sheds do not count.
+4. **Adding a pending call searched a list.** Shortened deadlines are out of order, and the search was a gateway's hottest
+   method, with 9% of its samples. It now takes at most eight steps.
+
+## Result
+
+Lost requests at full scale, without a profiler. The hosts are AMD EPYC virtual machines, and the builds ran alternately. Most runs
+that lost thousands are invalid, because a generator fell behind.
+
+| build | 8 cores, about 80% busy | 5 faster cores, about 92% busy |
+|---|---|---|
+| Before | 13,718; 123,120; 141,151; 233,767 | 2,380; 187,918; 242,406 |
+| Before, without `failover` | 314,972 | |
+| Cause 3 removed | 4,294; 105,828 | |
+| Causes 3 and 4 removed | 168,966 | 53,344 |
+| Cause 2 too | 12,574; 13,162; 48,180 | 201,544; 210,804; 369,334 |
+| Cause 1 too | 56; 333; 72,606 | 7,298; 202,032; 217,618 |
+| The last two builds, without `failover` | 0; 7,570; 16,765 | 0; 2,967; 11,716 |
+
+It is not solved. In the remaining bad runs the generator falls 0.6 to 1.1 s behind. In the one that was traced, that began
+in the first second, before any resend, and most of the loss is late answers. Rider failover probably costs the generator
+CPU that it no longer has; one profile showed no single hot method. At scale 0.2 on three cores the hosts were out of CPU
+and lost 0 and 1,559, so the collapse did not reproduce there.
