@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
             + " cluster removes it after its duration.",
     footerHeading = "%nExamples:%n",
     footer = {
-      "  marisol fault demo restart store-1-leader --duration 5s --disk empty --wait",
+      "  marisol fault demo restart store-0-leader --duration 5s --disk empty --wait",
       "  marisol fault demo slowdown store --duration 5s --factor 5",
       "  marisol fault demo partition cache-0,cache-1 --duration 5s --from store"
     })
@@ -47,7 +47,7 @@ final class FaultCommand implements Callable<Integer> {
   @Parameters(
       index = "2",
       paramLabel = "TARGET",
-      description = "Comma-separated tiers, nodes, shards or roles, such as store-1-leader.")
+      description = "Comma-separated tiers, nodes, shards or roles, such as store-0-leader.")
   void setTarget(String names) {
     keys.put("target", formatList(names));
   }

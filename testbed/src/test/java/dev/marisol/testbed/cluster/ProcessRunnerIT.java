@@ -68,6 +68,8 @@ class ProcessRunnerIT {
             });
     assertOutcome(result, Verdict.COLLAPSED);
     assertThat(result.periods().last().get(Figure.GOODPUT)).isLessThan(0.5);
+    // The cause is the store's queue, not the host.
+    assertThat(result.periods().last().get(Figure.STORE_UTILIZATION)).isGreaterThan(0.8);
   }
 
   @Test
@@ -109,13 +111,13 @@ class ProcessRunnerIT {
   private static RunResult runAndCheck(Callable<List<Path>> run) throws Exception {
     for (int runCount = 1; ; runCount++) {
       List<Path> directories = run.call();
-      HostNoise.removeHostSamples(directories);
+      boolean hasHostNoise = HostNoise.removeHostSamples(directories);
       RunResult result = RunChecker.checkRun(directories);
       assertThat(result.safety().acknowledgedBookings()).isPositive();
       assertThat(List.of(Promise.DURABILITY, Promise.NO_DOUBLE_SALE, Promise.STALENESS))
           .map(promise -> result.getPromise(promise).status())
           .containsOnly(PromiseStatus.PASS);
-      if (!HostNoise.needsRepeat(result.invalidReasons(), runCount)) {
+      if (!hasHostNoise || !HostNoise.needsRepeat(result.invalidReasons(), runCount)) {
         return result;
       }
     }

@@ -133,15 +133,16 @@ class OwnServiceIT {
   @Test
   void judgesTheServiceAndWritesNoSecret() throws Exception {
     int runCount = 0;
+    boolean hasHostNoise;
     do {
       orderPaths.clear();
       startRun("--allow-commands", "--set=expect={verdict: recovered, max_lost_bookings: 0}");
       assertThat(waitForOutput()).contains("Report: ").doesNotContain("s3cr3t");
       assertExit(readInvalidReasons().isEmpty() ? 1 : 3, "max_lost_bookings");
-      HostNoise.removeHostSamples(List.of(directory.resolve("out/service")));
+      hasHostNoise = HostNoise.removeHostSamples(List.of(directory.resolve("out/service")));
       startCommand(List.of("check", "out", "--output=out"));
       assertThat(waitForOutput()).contains("Report: ");
-    } while (HostNoise.needsRepeat(readInvalidReasons(), ++runCount));
+    } while (hasHostNoise && HostNoise.needsRepeat(readInvalidReasons(), ++runCount));
 
     assertExit(1, "The service recovered");
     JsonNode run = readRun();
