@@ -61,7 +61,7 @@ the queue was kept, but an increase also ends the queue by moving it into the se
 | change | gain |
 |---|---|
 | Keep such an increase only if throughput rose or latency is under 100 ms (replaced below) | Mean limit of the pool at 1.05: 128 to 29. Mixed routes: 394 to 370 |
-| Never shed for queue delay while a worker is free. The controller predicted a wait at any concurrency that it had not seen | A service at 600 ms of a 1 s timeout reaches the limit of 312 that it needs; it had stayed near 20 |
+| Never shed for queue delay while a worker is free. The controller predicted a wait at any concurrency that it had not seen | A service at 600 ms of a 1 s timeout needs a limit of 240 and reaches 312; it had stayed near 20 |
 | Above 100 ms of latency, take longer downward steps and accept an undecided one that shows no loss | Mixed routes from a limit of 120: median 833 to 1,008/s, worst of 100 runs 115 to 511 |
 | Start no increase unless a request was shed or the last second's mean demand reached the limit | With the row above: runs in which bursts took the limit past 50 fell from 6 of 1,000 to 0, and the worst goodput rose from 153 to 901/s |
 | Do not halve below the concurrency that preceded the saturation | Heavy-tailed runs that shed over 14 requests at 70% load: 15 of 400 to 4 |
@@ -83,7 +83,7 @@ It answered 324/s against Vegas's 368. About half of that gap was the benchmark'
 | Adaptive | 341 | 1.8 |
 | With an empty 429 | 343 | 1.9 |
 | Without route matching | 338 | 2.0 |
-| Without the server queue timer | 340 | 1.9 |
+| Without the server queue timer | 340 | 1.8 |
 | Without all three | 333 | 1.8 |
 | The same, with a fixed limit of 4 | 345 | 1.5 |
 
@@ -102,7 +102,7 @@ The benchmark's warm-up was not extended to sheds, since a real service's first 
 - 30 routes on two 80 ms connections reach about 0.4 in the first 20 s. Each route sees one completion a second, too few
   for its controller to predict a wait. One route on the same pool reaches 1.0.
 - The retrograde service must collapse once before the limit learns its peak. The queue usually absorbs that.
-- Mixed routes with deadlines, started in an overload at a limit of 120, stay above 100 in 13 of 20 runs: 794/s, not 1,340.
+- Mixed routes with deadlines, started in an overload at a limit of 120, stay above 100 in 12 of 20 runs: 794/s, not 1,340.
 - Under a heavy tail, a trial can still take the limit into the hundreds: the worst of 200 runs has 0.91 of the capacity. After
   an overload, the worst simulated runs shed 2 to 3% for the next 10 s.
 - In observe-only mode no trial has an effect, so the limit cannot find the capacity.

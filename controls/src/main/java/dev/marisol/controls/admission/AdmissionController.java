@@ -65,6 +65,11 @@ public final class AdmissionController implements AdmissionStatistics {
     return queue.grantPermit(priority, isProbe && currentMode == Mode.ENFORCE);
   }
 
+  /** Grants a permit without a decision, for a gate that overrides a refusal. */
+  Permit grantPermit(Priority priority) {
+    return queue.grantPermit(priority, /* isProbe= */ false);
+  }
+
   /** Counts one shed and returns its refusal. */
   private Permit recordShed(ShedReason reason) {
     getShedCounter(reason).increment();

@@ -70,7 +70,7 @@ final class GateQueue {
     // added.
     if (controllerPermit.getShedReason() == ShedReason.QUEUE_DELAY
         && (canStart || isBurst(partition, context, nowNanos))) {
-      controllerPermit = partition.grantPermit(context);
+      controllerPermit = partition.controller.grantPermit(context.priority());
     }
     ShedReason reason = controllerPermit.getShedReason();
     if (reason != null) {

@@ -1,8 +1,6 @@
 package dev.marisol.controls.admission;
 
-import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
-import dev.marisol.controls.RequestContext;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -37,14 +35,6 @@ final class Partition {
         priority.isCritical()
             ? CRITICAL_WEIGHT
             : priority.equals(Priority.BACKGROUND) ? BACKGROUND_WEIGHT : RANKED_WEIGHT;
-  }
-
-  /** Returns a permit of {@link #controller} for a request that it has refused. */
-  Permit grantPermit(RequestContext context) {
-    controller.setMode(Mode.OFF);
-    Permit permit = controller.acquire(context.priority(), context.deadline());
-    controller.setMode(Mode.ENFORCE);
-    return permit;
   }
 
   /** Returns its weighted share of {@code limit}, rounded up. */
