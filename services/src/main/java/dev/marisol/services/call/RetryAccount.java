@@ -27,7 +27,10 @@ interface RetryAccount {
     /** Half a percent of the window of the bound on store attempts. */
     private static final Duration UNFORWARDED_CREDIT_LIFETIME = Duration.ofMillis(50);
 
-    private final RetryBudget callBudget;
+    /** More would let the credit of a surge be spent in a window with far fewer requests. */
+private static final int MAX_UNFORWARDED_CREDIT = 4;
+
+private final RetryBudget callBudget;
     private final RetryBudget resendBudget;
     private final RetryBudget criticalResendBudget;
 
@@ -85,8 +88,7 @@ interface RetryAccount {
 
     @Override
     public void recordUnforwardedRequest(RequestContext context) {
-      if (!context.isRetry()) {
-        unforwardedOriginals.recordRequest();
+      if (!context.isRetry() && unforwardedOriginals.getCredit() < MAX_UNFORWARDED_CREDIT) { unforwardedOriginals.recordRequest();
       }
     }
 

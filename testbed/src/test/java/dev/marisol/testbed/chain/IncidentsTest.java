@@ -1,5 +1,6 @@
 package dev.marisol.testbed.chain;
 
+import dev.marisol.checker.result.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Promise;
@@ -74,7 +75,8 @@ class IncidentsTest {
     RunResult result =
         CheckedSimulation.runAndCheck(yaml, "on", SimulationHooks.NONE, outputDirectory);
 
-    for (Promise promise : Promise.values()) {
+    assertThat(result.verdict()).as(name).isEqualTo(Verdict.RECOVERED);
+for (Promise promise : Promise.values()) {
       assertThat(result.getPromise(promise).status())
           .as("%s: %s", name, result.getPromise(promise))
           .isIn(PromiseStatus.PASS, PromiseStatus.NOT_APPLICABLE);

@@ -55,7 +55,37 @@ class OverloadPatternsTest {
     assertThat(result.loss().lostRequests()).isLessThan(1120);
   }
 
-  private RunResult runAndAssertPromises(String yaml) throws IOException, InterruptedException {
+  @Test
+void resendsAtTheEndOfASurgeStayWithinTheBoundOnStoreAttempts() throws Exception {
+RunResult result = CheckedSimulation.runAndCheck(
+            """
+            scale: 1
+            duration: 1s
+            recovery_window: 5s
+            inventory: {trains: 100}
+            workload: {rate: 500, train_skew: 0, day_skew: 0}
+            cache: {max_entries: 1}
+            rider: {timeout: 8s}
+            gateway: {capacity: 2000}
+            faults: [{at: 3s, type: surge, factor: 12, duration: 8s}]
+            """, "on", SimulationHooks.NONE, outputDirectory);
+
+assertThat(result.amplification().perRequest()).isBetween(1.0, 1.1);
+}
+
+@Test void shedsOfOneSlowBookingNodeAreRerouted() throws Exception {
+RunResult result = runAndAssertPromises(
+            """
+            rider: {timeout: 200ms}
+            booking: {capacity: 200000}
+            store: {capacity: 20000}
+            faults: [{at: 3s, type: slowdown, target: booking-0, factor: 25, duration: 4s}]
+            """);
+
+assertThat(result.loss().lostRequests()).isZero();
+}
+
+private RunResult runAndAssertPromises(String yaml) throws IOException, InterruptedException {
     RunResult result =
         CheckedSimulation.runAndCheck(
             SMALL_CHAIN + yaml, "on", SimulationHooks.NONE, outputDirectory);
