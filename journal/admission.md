@@ -156,6 +156,8 @@ With a 200 ms timeout and uniform service times, bookings shed fall from 1,208 t
 single queries that take longer than the timeout by themselves. Letting bookings overtake fills was considered and not
 built: when bookings alone exceed the capacity, the fills behind them would starve and time out.
 
+Later changes to these limits are in [avoidable loss](avoidable-loss.md).
+
 ## Why the stage does not use `WorkerGate`
 
 A stage's workers are the modelled resource, not a control. A gate of that size would be told the worker count, which no

@@ -28,9 +28,9 @@ interface RetryAccount {
     private static final Duration UNFORWARDED_CREDIT_LIFETIME = Duration.ofMillis(50);
 
     /** More would let the credit of a surge be spent in a window with far fewer requests. */
-private static final int MAX_UNFORWARDED_CREDIT = 4;
+    private static final int MAX_UNFORWARDED_CREDIT = 4;
 
-private final RetryBudget callBudget;
+    private final RetryBudget callBudget;
     private final RetryBudget resendBudget;
     private final RetryBudget criticalResendBudget;
 
@@ -88,7 +88,8 @@ private final RetryBudget callBudget;
 
     @Override
     public void recordUnforwardedRequest(RequestContext context) {
-      if (!context.isRetry() && unforwardedOriginals.getCredit() < MAX_UNFORWARDED_CREDIT) { unforwardedOriginals.recordRequest();
+      if (!context.isRetry() && unforwardedOriginals.getCredit() < MAX_UNFORWARDED_CREDIT) {
+        unforwardedOriginals.recordRequest();
       }
     }
 

@@ -1,6 +1,5 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.runtime.rpc.Responder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -269,33 +269,40 @@ class WorkerStageTest {
   }
 
   @ParameterizedTest
-@CsvSource({"60, false", "1, true"})
-void shedsBurstOnlyIfDownstreamLatencyHasRisen(int earlierLatencyMillis, boolean isShed) {
-WorkerStage stage = createStage(1000, 5, createAdmission(Tier.GATEWAY));
-offerLoad(stage, 500, 4 * SECOND, Priority.NORMAL);
-for (int step = 0; step < 40; step++) {
-Responder responder = stage.trackDownstream(reply -> {});
-loop.schedule(MILLISECONDS.toNanos(step < 20 ? earlierLatencyMillis : 60), () -> responder.reply(READ));
-if (step == 20) { offerLoad(stage, 1500, SECOND / 4, Priority.NORMAL); }
-world.runFor(SECOND / 10);
-}
+  @CsvSource({"60, false", "1, true"})
+  void shedsBurstOnlyIfDownstreamLatencyHasRisen(int earlierLatencyMillis, boolean isShed) {
+    WorkerStage stage = createStage(1000, 5, createAdmission(Tier.GATEWAY));
+    offerLoad(stage, 500, 4 * SECOND, Priority.NORMAL);
+    for (int step = 0; step < 40; step++) {
+      Responder responder = stage.trackDownstream(reply -> {});
+      loop.schedule(
+          MILLISECONDS.toNanos(step < 20 ? earlierLatencyMillis : 60), () -> responder.reply(READ));
+      if (step == 20) {
+        offerLoad(stage, 1500, SECOND / 4, Priority.NORMAL);
+      }
+      world.runFor(SECOND / 10);
+    }
 
-assertThat(refusedCounts.containsKey(Priority.NORMAL)).isEqualTo(isShed);
-}
+    assertThat(refusedCounts.containsKey(Priority.NORMAL)).isEqualTo(isShed);
+  }
 
-@ParameterizedTest
-@CsvSource({"GATEWAY, true", "BOOKING, true", "STORE, false"})
-void upperTiersQueueNoResentBookingBehindOtherBookings(Tier tier, boolean isShed) {
-AdmissionPolicy admission = createAdmission(tier);
-offerLoad(createStage(1000, 5, admission), 1200, SECOND, Priority.CRITICAL);
-world.runFor(SECOND / 2);
-RequestContext original = RequestContext.DEFAULT.withPriority(Priority.CRITICAL).withDeadline(Deadline.of(loop, loop.nanoTime(), SECOND));
+  @ParameterizedTest
+  @CsvSource({"GATEWAY, true", "BOOKING, true", "STORE, false"})
+  void upperTiersQueueNoResentBookingBehindOtherBookings(Tier tier, boolean isShed) {
+    AdmissionPolicy admission = createAdmission(tier);
+    offerLoad(createStage(1000, 5, admission), 1200, SECOND, Priority.CRITICAL);
+    world.runFor(SECOND / 2);
+    RequestContext original =
+        RequestContext.DEFAULT
+            .withPriority(Priority.CRITICAL)
+            .withDeadline(Deadline.of(loop, loop.nanoTime(), SECOND));
 
-assertThat(admission.tryAdmit(BOOKING, original)).isNotNull();
-assertThat(admission.tryAdmit(BOOKING, original.asRetry()) == null).isEqualTo(isShed);
-}
+    assertThat(admission.tryAdmit(BOOKING, original)).isNotNull();
+    assertThat(admission.tryAdmit(BOOKING, original.asRetry()) == null).isEqualTo(isShed);
+  }
 
-@Test void leavesRoomForBookingsWhenTheDeadlineBoundsTheQueue() {
+  @Test
+  void leavesRoomForBookingsWhenTheDeadlineBoundsTheQueue() {
     timeoutNanos = SECOND / 10;
     WorkerStage stage = createStage(200, 25, createAdmission());
     offerLoad(stage, 90, 21 * SECOND, Priority.CRITICAL);
@@ -365,9 +372,13 @@ assertThat(admission.tryAdmit(BOOKING, original.asRetry()) == null).isEqualTo(is
         : createAdmission();
   }
 
-  private AdmissionPolicy createAdmission() { return createAdmission(Tier.STORE); }
+  private AdmissionPolicy createAdmission() {
+    return createAdmission(Tier.STORE);
+  }
 
-private AdmissionPolicy createAdmission(Tier tier) { return new MeasuredAdmission(clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE, tier, 2 * SECOND, queueTimeoutNanos);
+  private AdmissionPolicy createAdmission(Tier tier) {
+    return new MeasuredAdmission(
+        clock, QueueDelayLimit.DEFAULT, Mode.ENFORCE, tier, 2 * SECOND, queueTimeoutNanos);
   }
 
   private WorkerStage createStage(double capacity, int serviceMillis, AdmissionPolicy admission) {

@@ -1,11 +1,11 @@
 package dev.marisol.testbed.chain;
 
-import dev.marisol.checker.result.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,7 +76,7 @@ class IncidentsTest {
         CheckedSimulation.runAndCheck(yaml, "on", SimulationHooks.NONE, outputDirectory);
 
     assertThat(result.verdict()).as(name).isEqualTo(Verdict.RECOVERED);
-for (Promise promise : Promise.values()) {
+    for (Promise promise : Promise.values()) {
       assertThat(result.getPromise(promise).status())
           .as("%s: %s", name, result.getPromise(promise))
           .isIn(PromiseStatus.PASS, PromiseStatus.NOT_APPLICABLE);

@@ -56,8 +56,9 @@ class OverloadPatternsTest {
   }
 
   @Test
-void resendsAtTheEndOfASurgeStayWithinTheBoundOnStoreAttempts() throws Exception {
-RunResult result = CheckedSimulation.runAndCheck(
+  void resendsAtTheEndOfASurgeStayWithinTheBoundOnStoreAttempts() throws Exception {
+    RunResult result =
+        CheckedSimulation.runAndCheck(
             """
             scale: 1
             duration: 1s
@@ -68,13 +69,18 @@ RunResult result = CheckedSimulation.runAndCheck(
             rider: {timeout: 8s}
             gateway: {capacity: 2000}
             faults: [{at: 3s, type: surge, factor: 12, duration: 8s}]
-            """, "on", SimulationHooks.NONE, outputDirectory);
+            """,
+            "on",
+            SimulationHooks.NONE,
+            outputDirectory);
 
-assertThat(result.amplification().perRequest()).isBetween(1.0, 1.1);
-}
+    assertThat(result.amplification().perRequest()).isBetween(1.0, 1.1);
+  }
 
-@Test void shedsOfOneSlowBookingNodeAreRerouted() throws Exception {
-RunResult result = runAndAssertPromises(
+  @Test
+  void shedsOfOneSlowBookingNodeAreRerouted() throws Exception {
+    RunResult result =
+        runAndAssertPromises(
             """
             rider: {timeout: 200ms}
             booking: {capacity: 200000}
@@ -82,10 +88,10 @@ RunResult result = runAndAssertPromises(
             faults: [{at: 3s, type: slowdown, target: booking-0, factor: 25, duration: 4s}]
             """);
 
-assertThat(result.loss().lostRequests()).isZero();
-}
+    assertThat(result.loss().lostRequests()).isZero();
+  }
 
-private RunResult runAndAssertPromises(String yaml) throws IOException, InterruptedException {
+  private RunResult runAndAssertPromises(String yaml) throws IOException, InterruptedException {
     RunResult result =
         CheckedSimulation.runAndCheck(
             SMALL_CHAIN + yaml, "on", SimulationHooks.NONE, outputDirectory);

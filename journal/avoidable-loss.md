@@ -1,0 +1,74 @@
+# Which loss in random incidents is avoidable
+
+## Problem
+
+The 2,004 incidents of `marisol search --vary all --seed 7000000` lost 4.63 million requests and 77,682 bookings. Sixty
+incidents had 90% of that. Their timelines show which resource was full while requests were lost. These seeds were
+then used to choose the changes below, so they no longer measure untuned incidents. All figures are simulated, one run each.
+
+## Each change's own gain
+
+Each was switched on alone or added to the one before, on the 317 incidents with loss and an overload or on the seeds named. The
+changes of [partial failures](partial-failures.md) arrived meanwhile, so rows do not add up exactly.
+
+| change | requests saved | other effects |
+|---|--:|---|
+| [Gateway fallback cache](gateway-fallback-cache.md) | 208,000 | |
+| Backlog reported against the limit that staleness sets | 70,000 | 430 fewer bookings lost |
+| Resends first at an overloaded gateway | 303,000 | See below |
+| Miss streaks | 45,000 | From the third miss instead of the fourth it saves about 2,000 more, and costs `cold-start` 0.3% |
+| Separate cost of bookings | 0 | Ends the late failures of 7000123, 7000268, 7000277, 7001474 and 7001876 |
+| Two standard deviations of the wait | 0 | Ends those of 7000457. With the row above, about 1% more bookings are shed |
+| No refresh after a shed booking | 0 | 7001237: 1,439 to 1,345 bookings; 7001451: 234 to 139; 7001078: 194 to 221 |
+| The queue wait in the commit prediction | 0 | 7001378: from 64 late failures to 19 |
+| Only a rise of downstream latency counts eightfold, and a slow drain | 600 | 7000686: 639 to 5; 7001175: 311 to 79 |
+| A shed is rerouted if the next booking node has no backlog | 133 | 7000779 loses nothing |
+| Resent bookings wait at most 20 ms behind bookings | 0 | A fortyfold surge of bookings: from 8,408 late refusals to 2 |
+
+## Resends first
+
+With a timeout of several seconds, the riders are the queue. A gateway that prefers originals serves that queue newest
+first, and loses the oldest. Over 24 incidents with an overloaded upper tier:
+
+| design | lost | late failures |
+|---|--:|--:|
+| Resends last | 830,041 | 3 |
+| Resends first | 715,440 | 735 |
+| And a shed resend is refunded | 635,777 | 748 |
+| And a resend takes over the query of a shed original | 519,691 | 1,004 |
+| **And a 20 ms queue once a resend is shed** | 526,601 | 4 |
+| The same, but resends carry their remaining time and are ranked by it | 481,053 | 130 |
+
+Without the third step, booking nodes saw only marked requests, earned no credit and stopped filling. The last row was
+rejected for its late failures and because it changes what riders send. Credit for 50 ms of shed originals lifted store attempts
+to 1.107 when a twelvefold surge of misses ended. Four credits a gateway give 1.069, for 0.6% more loss there.
+
+## Rejected
+
+| idea | result |
+|---|---|
+| Only a shed downstream shortens the queue, not any refusal | 86,305 late failures instead of under 700: an outage below also makes a wait pointless |
+| No downstream margin and no reserve for overdue work (with the row above) | 78,000 saved, 118,596 late failures |
+| Downstream latency counted once, risen or not | A late refusal in `two-overloaded-tiers` |
+| A burst allowance once a sudden overload is confirmed | 13,000 saved, two more incidents with late failures |
+| No burst allowance until a worker has been idle | Bounds a cold start's queue to 143 ms, but 7001877 loses 360 instead of 53 |
+| Resent bookings get the overdue limit at the store | In 7001474, 260 bookings saved for 1,900 reads |
+| The commit time taken off the stage's deadline | It also shrinks the base limit. `store-latency` lost 1,504 bookings instead of 83 with whole batches |
+| A booking's reply fills its key, or a very popular fill outranks a booking | Not built: the first is a free fill, and the second sheds a booking for a read |
+
+## What is left
+
+3.70 million requests and 70,766 bookings, by the first row that an incident's faults match:
+
+| kind | incidents | requests | bookings | why |
+|---|--:|--:|--:|---|
+| One replica killed and another restarted | 3 | 595,324 | 2,491 | The restarted one cannot prove that its disk is current, so the [gate](store-start-up-gate.md) waits |
+| A whole tier or shard stopped or cut off | 112 | 1,235,248 | 30,856 | Nothing can answer until it returns |
+| All gateways slowed | 22 | 320,296 | 25 | Every answer costs a gateway's service time |
+| The cache tier flushed | 182 | 603,509 | 3,454 | The store, or in the worst ones the gateways, are fully busy |
+| Other surges and releases | 584 | 672,146 | 21,237 | Gateways are full, or bookings alone fill a shard |
+| Other slowdowns and slow disks | 454 | 88,737 | 8,989 | Bookings exceed the capacity, or one sync exceeds the timeout |
+| The rest | 647 | 189,420 | 3,714 | Not examined here |
+
+In the largest incidents of the capacity rows, the loss in each second is close to the demand less the full resource's
+capacity. Only a longer queue at the end of the overload would lower it, at the price of the late failures above.
