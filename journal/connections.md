@@ -28,8 +28,20 @@ per 5,000 requests/s instead of 25,000, and short-lived connections during the w
 With the store overloaded as well, an independent client still saw 36 to 59 requests, sent 50 to 170 ms after the resume,
 refused after 60 to 136 ms. They wait behind the backlog, which also uses up the allowance that the store has for overdue
 requests. Two changes followed, each tried once on a busy machine. With streams that were reset during the pause dropped,
-105 failures were late. With fresh requests also served ahead of the backlog, 71 were. So this is not solved: a new
-connection still waits in the accept queue behind the abandoned ones.
+105 failures were late. With fresh requests also served ahead of the backlog, 71 were. A new
+connection still waits in the accept queue behind the abandoned ones. The next steps, with the same client on a busy machine:
+
+| step | late refusals in each run |
+|---|---|
+| No recompilation at the first backlog ([rescue.md](rescue.md)) | 8 |
+| Abandoned connections are closed before they get a pipeline; 32 accepts in a poll; all overdue requests wait until the input is read, then run newest first | 11, 13 |
+| Only requests that began before the resume wait, and are released oldest first over 100 ms | 4, 5, 2 |
+| The same, newest first | 0, 0, 0 |
+
+Holding every overdue request also held the new ones that had waited 20 ms. Oldest first failed for requests without a
+send time, whose age after a stall is a guess. Newest first would let the oldest expire, so `StallBacklog` runs a
+request at once when it has under 200 ms left. Simulated, 15 pauses of a sole gateway and 300 searched incidents lose
+exactly as much with it as without. Its first version polled the clock in each iteration, which never ends in virtual time.
 
 Also, the kernel drops a SYN while the accept queue is full, and the client repeats it after 1 s. With 3,750
 uncooperative requests/s per gateway, 27 attempts sent just after the resume timed out, most likely for that reason.

@@ -39,9 +39,34 @@ that copied them. Only runs that switch get ZGC, so that `off` and `on` keep one
 A wrong guess: the rest of the delay in `surge` was the JIT compiling the controls for the first time. Compiling them in
 the warm-up gained about half a second in one run, doubled the warm-up, and is nothing that an operator has. It was not kept.
 
-`surge` misses the goal, at 4.8 s. Its gateways stay at 100% for three seconds while riders resend every 503 at once, and
-the store is not full. A gateway's profile is flat, with the completion of old calls on top (10%). Not tried: dropping
-expired requests without a reply, which the HTTP layer's stream accounting does not allow for.
+## Three causes of a slow switch
+
+At that point `surge` took 4.8 s. On one machine with 32 cores, one run of `cache-restart` was invalid, and the other had 2,676
+late refusals after its recovery. Steps of 100 ms in the history, and the JIT's log, showed why. Each figure is one run on a busy
+machine at scale 0.4 or 0.5, unless it says otherwise.
+
+**Refusing the queue at once.** Each booking node held 920,000 requests, nearly all abandoned, and sent their refusals in one
+iteration. A gateway with 400,000 of its own did not poll for 1.5 s. The pool now refuses 32 every 2 ms, newest first. Pacing the
+queue alone took the switch from 1.35 to 0.65 s, and the recovery from 2.2 to 1.4 s. Pacing the old service's retries as well
+spread the riders' resends over their timeout, and `shed_latency` passed in the next two runs.
+
+**Recompilation.** Only a backlog made a socket use Netty's pooled allocator. Loading its buffer class invalidated the whole
+compiled reply path, and C2 needed 300 ms for each of four large methods. So did each lambda that ran for the first time. The
+wrong guess above was therefore half right: the controls' own compilation was not the cost, the loss of the rest was.
+
+| attempt | result |
+|---|---|
+| Warm the new controls up just before the switch | The switch took 0.8 s instead of 0.25, and refusals were still late. Not kept |
+| Warm them up at start | The reply path was still discarded |
+| One unpooled allocator, and a warm-up at start that includes a stall, a backlog and sheds | No method is invalidated by class loading. Kept |
+| Nine lambdas that end an unsent call become two shared methods, which the warm-up runs | A gateway at 202,000 requests/s had no deoptimization and no late refusal, against about 225,000 before. A fix to the riders' stream resets landed in between |
+
+**Abandoned requests in socket buffers.** In `surge` the gateways are out of CPU, and Linux grows each connection's buffers to
+megabytes. After the switch a gateway read a million expired requests, at 220,000 a second: 5.3 s at full scale on six hosts,
+with both fixes above. Each end now has a fixed buffer of 128 KiB, and a rider's client does not write a call that has timed out.
+
+Generators were also at 97% of a core in the first second, so a run that switches gets one for each 12,500 requests/s.
+With all of this, at full scale on one machine, three seeds of `surge` recovered within 0.7 s and three of `cache-restart` within 0.1 s.
 
 ## The runbook
 

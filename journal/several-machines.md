@@ -26,3 +26,14 @@ batches and the hosts' network costs CPU per packet. One run each.
 In `bookings-overload` a static bulkhead loses 3.6% less than `admission`: sized in requests, its queue lasts five times
 as long during the slowdown. `admission` could copy that by remembering the fastest service time. It would then have a
 baseline that can drift, and no margin for a second slowdown, so this was not built.
+
+## A partition outlived itself
+
+Behind a real partition of 120 s, goodput stayed at 0 for another 94 s, which breaks the recovery promise. After one of 15 s
+it took 12.5 s. TCP doubles its retransmission timeout, and nothing closed a silent connection. The `partition` fault drops
+frames above TCP, so no scenario showed it; the [audit](audit.md) did.
+
+`TCP_USER_TIMEOUT` was not used. It also ends a connection to a paused process once its receive buffer is full, which would
+turn a `pause` into a disconnect. `TCP_RTO_MAX_MS` needs Linux 6.15. Instead a connection that writes reads `TCP_INFO` twice a
+second, and is reset after three retransmissions or window probes with no acknowledgement. Goodput then returned 0.5 s after
+partitions of 15 s and 73 s. No test in the build covers this, since it needs dropped packets.

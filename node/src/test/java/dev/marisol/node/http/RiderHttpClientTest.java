@@ -159,6 +159,28 @@ class RiderHttpClientTest implements ReplyHandler {
   }
 
   @Test
+  void neverWritesCallsThatTimedOutWhileTheSocketWasFull() throws Exception {
+    int callCount = 50_000;
+    sendsAPingAsAHealthCheck();
+    sendCalls(READ, callCount, /* timeoutNanos= */ 1);
+    sendCalls(BOOKING, 1, TIMEOUT_NANOS);
+    int receivedCount = 0;
+    while (!gateway.calls.take().request().equals(BOOKING)) {
+      receivedCount++;
+    }
+    assertThat(receivedCount).isLessThan(callCount / 2);
+  }
+
+  @Test
+  void writesMoreOpenCallsThanTheSocketTakesAtOnce() throws Exception {
+    int callCount = 20_000;
+    sendCalls(READ, callCount, TIMEOUT_NANOS);
+    for (int index = 0; index < callCount; index++) {
+      assertThat(gateway.calls.take().request()).isEqualTo(READ);
+    }
+  }
+
+  @Test
   void failsOpenCallsWhenTheGatewayStops() throws Exception {
     try (TestGateway stopping = new TestGateway()) {
       client = new RiderHttpClient(gateway.loop, stopping.address, INVENTORY);
