@@ -31,6 +31,7 @@ import java.util.function.BiConsumer;
  */
 public final class NetworkHostGroup implements HostGroup {
   private static final long RESEND_INTERVAL_NANOS = 250_000_000L;
+  private static final String JOIN_KEY = "join";
 
   private final NettyEventLoop loop;
   private final HostList hosts;
@@ -90,19 +91,19 @@ public final class NetworkHostGroup implements HostGroup {
         remotes.add(new RemoteHost(index));
       }
     }
-    return waitForHosts("join")
+    return waitForHosts(JOIN_KEY)
         .thenCompose(
             value -> {
-              hasJoined = true;
               List<String> missingNames =
                   remotes.stream()
                       .filter(remote -> remote.isLost)
                       .map(RemoteHost::getName)
                       .toList();
+              hasJoined = missingNames.isEmpty();
               String message =
                   "%s did not join within %d s; every host needs the same command, scenario and token"
                       .formatted(String.join(", ", missingNames), timeouts.join().toSeconds());
-              return missingNames.isEmpty()
+              return hasJoined
                   ? Futures.getCompleted()
                   : CompletableFuture.failedFuture(new IOException(message));
             });
@@ -124,7 +125,8 @@ public final class NetworkHostGroup implements HostGroup {
 
   private void receiveAnnouncement(Message message, RequestContext context, Responder responder) {
     Announcement announcement = (Announcement) message;
-    responder.reply(announcement);
+    // Until it has joined, a runner acknowledges only joins, so a restarted one counts as silent.
+    responder.reply(hasJoined ? announcement : new Announcement(hosts.localIndex(), JOIN_KEY, 0));
     getAgreement(announcement.key()).addValue(announcement);
   }
 
@@ -211,8 +213,12 @@ public final class NetworkHostGroup implements HostGroup {
 
     @Override
     public void onReply(Message reply) {
-      isAcknowledged = true;
-      lastReplyNanos = loop.nanoTime();
+      if (((Announcement) reply).key().equals(announcement.key())) {
+        isAcknowledged = true;
+        if (hasJoined) {
+          lastReplyNanos = loop.nanoTime();
+        }
+      }
       loop.schedule(RESEND_INTERVAL_NANOS, this::sendAnnouncement);
     }
 

@@ -80,6 +80,19 @@ class NetworkHostGroupTest {
   }
 
   @Test
+  void continuesWithoutHostWhoseCommandWasRestarted() throws Exception {
+    joinHosts(Duration.ofSeconds(30), TOKEN, TOKEN);
+    Thread.sleep(SILENCE_TIMEOUT.toMillis()); // Until no join is being resent.
+    hosts.remove(1).loop().close();
+    addHost(2, Duration.ofSeconds(1), TOKEN);
+    CompletableFuture<Void> secondJoin = hosts.get(1).runOnLoop(NetworkHostGroup::joinHosts);
+
+    assertThat(hosts.get(0).agreeOnMaximum(5).get(20, SECONDS)).isEqualTo(5);
+    assertThat(lostNames).contains("host 1 (127.0.0.1)");
+    assertThatThrownBy(() -> secondJoin.get(20, SECONDS)).hasMessageContaining("did not join");
+  }
+
+  @Test
   void refusesToStartWithHostThatHasAnotherToken() {
     assertThatThrownBy(() -> joinHosts(Duration.ofSeconds(1), TOKEN, TOKEN + "0"))
         .hasMessageContaining("did not join");
@@ -102,17 +115,21 @@ class NetworkHostGroupTest {
   }
 
   private void createHosts(Duration joinTimeout, String... tokens) {
-    List<String> names = Collections.nCopies(tokens.length, LOOPBACK);
-    var timeouts = new NetworkHostGroup.Timeouts(joinTimeout, SILENCE_TIMEOUT);
     for (String token : tokens) {
-      NettyEventLoop loop = NettyEventLoop.start("host-" + hosts.size(), PollSchedule.IMMEDIATE);
-      HostList list = new HostList(names, hosts.size(), 1, basePort, LOOPBACK, token);
-      hosts.add(
-          new Host(
-              loop,
-              new NetworkHostGroup(
-                  loop, list, token, (name, reason) -> lostNames.add(name), timeouts)));
+      addHost(tokens.length, joinTimeout, token);
     }
+  }
+
+  private void addHost(int hostCount, Duration joinTimeout, String token) {
+    List<String> names = Collections.nCopies(hostCount, LOOPBACK);
+    var timeouts = new NetworkHostGroup.Timeouts(joinTimeout, SILENCE_TIMEOUT);
+    NettyEventLoop loop = NettyEventLoop.start("host-" + hosts.size(), PollSchedule.IMMEDIATE);
+    HostList list = new HostList(names, hosts.size(), 1, basePort, LOOPBACK, token);
+    hosts.add(
+        new Host(
+            loop,
+            new NetworkHostGroup(
+                loop, list, token, (name, reason) -> lostNames.add(name), timeouts)));
   }
 
   private void joinHosts(Duration joinTimeout, String... tokens) throws Exception {
