@@ -256,3 +256,81 @@ in the two `huang` ones. They now have one cache entry, and it loses 3,750 and 1
 All 22 schedules ran again with a new seed on an idle 32-core machine, in 268 s. No safety promise was broken, all 16
 planted errors were detected, and the run recorded by 0.1.0 opened. `overload` still fails: 45 requests sent just after a
 paused gateway resumed, with the store overloaded too, were refused late.
+
+## Fourth audit
+
+The earlier audits used only the product's own faults and signals. This one adds real partitions and power losses, and
+schedules derived from the changes after `8c49ff9`. It uses the third audit's client and checker with unchanged rules.
+
+### Real partitions and power losses
+
+Four virtual machines of three cores. The network drops packets below TCP, and a power loss drops unsynced writes. In
+the first three rows, three hosts each run one node of every tier and one replica of every shard, and the fourth runs only
+the client. It sends over h2c and HTTP/1.1 to all gateways, also to one that is cut off from the other hosts.
+
+| code | faults | attempts | 201s | result |
+|---|---|---|---|---|
+| `ebb2ce9` | Nine partitions: one host, each direction alone, one link, all three hosts, and a moving one | 134,488 | 9,367 | Safety holds. Recovery is slow; see below |
+| `508327a` | All three hosts partitioned, for 15 s and for 73 s | 208,509 | 10,546 | Pass. Goodput is back within 1 s of each end |
+| `d9e15bd` | Eight power losses: a return with the disk, inside a partition, and with an empty disk; two hosts down; all three within about 2 s | 151,364 | 11,124 | Pass |
+| `fe37986` | `run --hosts` on all four: a partition of 15 s, two one-way ones, and a power loss with no return | 83,709 | 7,530 | Pass. The product's riders lose 11 of 299,627 requests, and its checker agrees on safety |
+
+Shed latency has no verdict in these runs. In the first, a reachable gateway failed late only in the first second of each
+partition. A gateway that starts beside five other JVMs refuses late for about 2 s.
+
+`run --hosts` cannot take a lost host back. Runners meet at the `join` barrier only once, a node exits with its runner,
+and a new runner moves the old data to `previous` and starts empty. So the returns above use a small launcher that
+starts one host's unmodified nodes on their data directory.
+
+One power-loss run reported violations from its first request on. The client had reused the keys and ids of the previous
+run on the same store. It now refuses such a store, and the row above is a repeat on a new one. The 120 s partition below
+had the same error, so only its timing is used.
+
+### Findings
+
+| finding | state |
+|---|---|
+| After a real partition of 15 s ended, the chain stayed down for 12.5 s more. After 120 s it was 94 s, which breaks `recovery`. Nothing closed a silent connection, so each waited for TCP's doubling retransmission. The `partition` fault drops frames above TCP, and hid this | Fixed in `508327a` |
+| A false pass of `shed_latency`, from `18ccca0` on. Riders stopped sending to a gateway that was silent for one timeout, and recorded a connection error after 0 ms. Gateways frozen for 5 s at the start of another fault gave no late failure | Fixed in `d76cc66`: 2,040 late failures |
+| Restarting a lost host's command left the other runners waiting, since each acknowledged the other. They failed after 204 s with no read-back | Fixed in `6a362ac`; retested on loopback only |
+| Resent bookings bypassed the gateway's budget and displaced the originals that earn credit. With an 8 s timeout, recovery took 22 s at 67% load, with 35,032 late refusals | It now recovers before the trigger ends. 5,503 late refusals of up to 6 s remain |
+| A release with 50% bookings, a 5 s timeout and limited upper tiers had 32,024 late refusals of up to 2.7 s | 1,460 remain, of up to 230 ms |
+| With 25 ms between the tiers, a failing booking node was neither retried nor ejected: 3,941 lost | Fixed in `dcca2ef`: 20 |
+| Queued first attempts of a booking surge reach the store after the rate has fallen. Amplification is 1.64 with a 1 s timeout and 5.96 with 10 s. Release 0.1.0, which sheds more, has 1.18 and 1.96 | Open, and a stated limit |
+| Borrowed retry credit gave amplifications of 1.10 to 1.11 in three scenarios | Two fixed. The one with 2.5 bookings/s a node is a stated limit |
+| Lost replies while errors have used up the retry credit: 47 late failures | Open, and a stated limit |
+| `overload`: 46 reads sent within 0.2 s of a gateway's resumption are shed after up to 178 ms | Open, in one run on 8 cores |
+| With the booking tier at 96% of its capacity, a gateway's fallback cache fills before the trigger. At 90% it stays empty | Such a comparison is not fair |
+
+The rows from resent bookings to lost replies come from 29 simulated scenarios, one seed each, judged by the product's
+checker. Eight of them still fail at `b226ae4`.
+
+### New schedules
+
+| schedule | aimed at | planted bug | violations |
+|---|---|---|---|
+| switch-backlog | A pool that is enabled again before it has refused its queue | A refused retry forgets that an attempt may have executed | 2 refused bookings exist |
+| gateway-stalls | Backlogs with requests split over two segments, and a second stall | The shared receive buffer is reused while a decoder holds it | 23,925 wrong replies |
+| silent-booking | Calls that a gateway abandons and a booking node then executes | They count as not sent | 194 refused bookings exist |
+| gateway-fallback | The fallback cache with its feed cut or delayed | Its ages are capped at 300 ms | 8,790 understated ages |
+| limited-tiers | Sheds and ranked resends in the upper tiers | None | |
+| ignored-entries | A leader that regains its quorum during an election | None | |
+
+The first version of `silent-booking` missed its bug. It now has longer faults, and one retry instead of three.
+
+At `fe37986`, 27 of all 28 schedules pass, with 1,438,808 attempts, 142,800 created bookings and no safety violation. All 16
+planted errors are detected. The store of 0.1.0 opens, and at `6a362ac` its recorded run gives the same results.
+
+### Changed tests
+
+| test | against release 0.1.0 |
+|---|---|
+| `WorkerStageTest.keepsItsCapacityWhen...` | Still looser for 2.4 s: 500 ms and then 318 ms, not 143 ms. The original 4 s follow unchanged |
+| `ExemptionTest` | The old window, slowdown and gateway cases are back. A mild slowdown still exempts refusals briefly, and a slowdown or slow disk that no attempt has met is not yet detectable. Otherwise stricter |
+| `LoadGeneratorTest` | Exact again. Under `failover` it pins new behaviour: up to four attempts after a 503 `stale`, not one |
+| `PlantedBugsTest`, `ControlSwitchesTest` | As strict. Explicit schedules replace the three pinned store seeds, with the same limit for the election |
+| `ProcessRunnerIT` | Stricter: it used to accept an invalid run. It repeats one at most twice, only if a generator fell behind and the host stalled or was busy. It checks safety in each, and never repeats a verdict |
+| `IncidentsTest`, `RandomIncidentsTest` | New, and no longer lax |
+
+Two checks are looser than at `8c49ff9`. CI only warns if three runs of the seat example in a row are invalid through host
+overload or a late generator. `ConnectionLimitsTest` times out after 60 s instead of 10 s.
