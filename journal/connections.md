@@ -40,8 +40,10 @@ connection still waits in the accept queue behind the abandoned ones. The next s
 
 Holding every overdue request also held the new ones that had waited 20 ms. Oldest first failed for requests without a
 send time, whose age after a stall is a guess. Newest first would let the oldest expire, so `StallBacklog` runs a
-request at once when it has under 200 ms left. Simulated, 15 pauses of a sole gateway and 300 searched incidents lose
-exactly as much with it as without. Its first version polled the clock in each iteration, which never ends in virtual time.
+request at once when it has under 75 ms left. With 200 ms, those requests joined the overloaded store's queue, and 21 and 46
+refusals were late again, and 2 and 4 with 75 ms. Starting the release 40 ms after the last read gained nothing alone (8, 9, 3).
+Holding the stall's bookings too gave 0, 0 and 39. In the last, the pause had begun in the middle of an iteration, whose lag
+then did not show it. Each read now checks for that. Its first version polled the clock in each iteration, which never ends in virtual time.
 
 Also, the kernel drops a SYN while the accept queue is full, and the client repeats it after 1 s. With 3,750
 uncooperative requests/s per gateway, 27 attempts sent just after the resume timed out, most likely for that reason.

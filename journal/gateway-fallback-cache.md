@@ -30,3 +30,6 @@ seed loses 5,010 instead of 69,737.
 In 7000941 the cache moved the bottleneck after an outage to the gateways, and the loss rose from 1,210 to 8,218. With the
 later resend budget it was 189 against 17. `steady` with a booking tier that is 96% busy fills the cache without a fault; at 90% it
 does not. Gateways that have started to poll the feed do not stop.
+
+A second copy before the first fault makes a comparison unfair, and busy real hosts triggered it too. So the cache is behind
+`failover.gateway_cache`, off by default.

@@ -22,7 +22,12 @@ public final class StallBacklog {
   private static final int RELEASE_SPEEDUP = 10;
 
   private static final long MAX_RELEASE_NANOS = MILLISECONDS.toNanos(100);
-  private static final long MIN_REMAINING_NANOS = MILLISECONDS.toNanos(200);
+
+  /**
+   * Enough for a healthy chain to answer, and too little to join the queue of an overloaded one.
+   */
+  private static final long MIN_REMAINING_NANOS = MILLISECONDS.toNanos(75);
+
   private static final int MAX_TASKS_PER_TICK = 512;
 
   private final Scheduler scheduler;
@@ -75,8 +80,13 @@ public final class StallBacklog {
     entries.add(new Entry(deadline, entryCount++, task));
     long spanNanos = resumeNanos - entries.first().deadline().getStartNanos();
     intervalNanos = Math.min(MAX_RELEASE_NANOS, spanNanos / RELEASE_SPEEDUP) / entries.size();
-    releaseNanos = scheduler.nanoTime();
+    postponeRelease();
     return true;
+  }
+
+  /** Leaves the newer requests that were read last the time to reach the last tier. */
+  private void postponeRelease() {
+    releaseNanos = scheduler.nanoTime() + 2 * promptShedNanos;
   }
 
   private void scheduleTick() {
@@ -87,7 +97,7 @@ public final class StallBacklog {
   private void runDueTasks() {
     long nowNanos = scheduler.nanoTime();
     if (isReading()) {
-      releaseNanos = nowNanos;
+      postponeRelease();
     }
     for (int count = 0; count < MAX_TASKS_PER_TICK && !entries.isEmpty(); count++) {
       if (isUrgent(entries.first().deadline())) {

@@ -68,22 +68,6 @@ public final class RetryBudget {
     requestCounts[newestIndex]++;
   }
 
-  /**
-   * Takes back the credit of a first attempt that caused no work, and will be recorded again
-   * elsewhere.
-   */
-  public synchronized void revokeRequest() {
-    expireCredit();
-    for (int age = 0; age < LIFETIME_BUCKET_COUNT; age++) {
-      int index = getBucketIndex(age);
-      if (requestCounts[index] > 0) {
-        requestCounts[index]--;
-        credits[index] = Math.max(0, credits[index] - retryRatio);
-        return;
-      }
-    }
-  }
-
   /** Returns the credit of {@code retryCount} retries that are not to count against the ratio. */
   public synchronized void refundRetries(int retryCount) {
     if (mode != Mode.OFF) {

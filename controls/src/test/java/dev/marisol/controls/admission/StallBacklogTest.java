@@ -25,7 +25,9 @@ class StallBacklogTest {
     advanceClock(50);
     assertThat(servedAgesMillis).isEmpty();
     lagNanos = 0;
-    advanceClock(10);
+    advanceClock(30);
+    assertThat(servedAgesMillis).isEmpty();
+    advanceClock(20);
     assertThat(servedAgesMillis).containsExactly(200);
     advanceClock(40);
     assertThat(servedAgesMillis).containsExactly(200, 400, 600);
@@ -33,22 +35,22 @@ class StallBacklogTest {
 
   @Test
   void takesNoRequestThatIsPromptOrUrgentOrBeganAfterTheStall() {
-    assertThat(List.of(10, 850)).noneMatch(this::addRequest);
+    assertThat(List.of(10, 950)).noneMatch(this::addRequest);
     advanceClock(50);
     assertThat(addRequest(40)).isFalse();
   }
 
   @Test
   void runsARequestThatNearsItsDeadlineWhileInputIsUnread() {
-    assertThat(List.of(780, 100)).allMatch(this::addRequest);
+    assertThat(List.of(900, 100)).allMatch(this::addRequest);
     advanceClock(30);
-    assertThat(servedAgesMillis).containsExactly(780);
+    assertThat(servedAgesMillis).containsExactly(900);
   }
 
   @Test
   void stopsHoldingIfTheLagNeverEnds() {
     assertThat(addRequest(100)).isTrue();
-    advanceClock(210);
+    advanceClock(250);
     assertThat(servedAgesMillis).containsExactly(100);
     assertThat(addRequest(500)).isFalse();
   }

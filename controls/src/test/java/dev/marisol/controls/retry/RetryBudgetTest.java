@@ -91,16 +91,13 @@ class RetryBudgetTest {
   }
 
   @Test
-  void refundsNoMoreThanRequestsEarnedAndRevokesTheirCredit() {
+  void refundsNoMoreThanRequestsEarned() {
     for (int count = 0; count < 16; count++) {
       budget.recordRequest();
     }
     budget.tryAcquireRetry();
     budget.refundRetries(5);
     assertThat(budget.getCredit()).isEqualTo(2);
-
-    budget.revokeRequest();
-    assertThat(budget.getCredit()).isEqualTo(1.875);
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.settings.PeerLimiter;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -13,6 +14,9 @@ public final class ControlParameters {
    * Multiplies the service time that an admitted request can survive; see {@link QueueDelayLimit}.
    */
   static final String SLOWDOWN_TOLERANCE = "admission.slowdown_tolerance";
+
+  private static final List<String> KEYS =
+      List.of(SLOWDOWN_TOLERANCE, CacheLayout.GATEWAY_SHARE, CacheLayout.GATEWAY_FALLBACK);
 
   private ControlParameters() {}
 
@@ -25,18 +29,16 @@ public final class ControlParameters {
     PeerPresets.validateParameters(parameters);
     getSlowdownTolerance(parameters);
     CacheLayout.parseGatewayShare(parameters);
+    CacheLayout.parseGatewayFallback(parameters);
     for (String key : parameters.keySet()) {
-      if (!key.equals(SLOWDOWN_TOLERANCE)
-          && !key.equals(CacheLayout.GATEWAY_SHARE)
+      if (!KEYS.contains(key)
           && Stream.of(PeerLimiter.values())
               .noneMatch(peer -> key.startsWith(peer.getName() + "."))) {
         throw new IllegalArgumentException(
             "unknown parameter '"
                 + key
                 + "'; expected "
-                + SLOWDOWN_TOLERANCE
-                + ", "
-                + CacheLayout.GATEWAY_SHARE
+                + String.join(", ", KEYS)
                 + " or a parameter of a peer preset");
       }
     }

@@ -29,6 +29,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Session session;
   private boolean hasInput;
   private long inputAgeNanos;
+
+  /** When the connection was accepted, or a read last emptied its socket. */
+  private long drainedNanos;
+
   private int executingCount;
   private long bufferedBytes;
 
@@ -46,6 +50,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.batcher = batcher;
     this.table = table;
+    drainedNanos = loop.nanoTime();
     channel.closeFuture().addListener(closed -> table.remove(this));
   }
 
@@ -89,6 +94,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     loop.recordInput();
+    long nowNanos = loop.nanoTime();
+    loop.detectStall(nowNanos);
     long lagNanos = loop.getLagNanos();
     InputState state =
         hasInput && lagNanos <= MAX_NORMAL_LAG_NANOS
@@ -100,8 +107,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     // Input that arrived after a pause is read in the same iteration as input from its start.
-    inputAgeNanos =
-        Math.max(state.ageNanos(), hasInput ? Math.min(lagNanos, MAX_NORMAL_LAG_NANOS) : 0);
+    long maxAgeNanos = Math.min(MAX_NORMAL_LAG_NANOS, nowNanos - drainedNanos);
+    inputAgeNanos = Math.max(state.ageNanos(), Math.min(lagNanos, maxAgeNanos));
+    if (input.isWritable()) {
+      drainedNanos = nowNanos;
+    }
     hasInput = true;
     context.fireChannelRead(input);
     reportBufferedBytes();

@@ -33,6 +33,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Keeps an iteration short when hundreds of connections have a backlog. */
   private static final int REQUEST_BYTES_PER_POLL = 256 << 10;
 
+  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
+
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private final PollSchedule pollSchedule;
@@ -122,6 +124,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public void recordInput() {
     traffic.recordEvents(1);
     endWait();
+  }
+
+  /** Adds a stall within the current iteration to its lag, which is otherwise set at the poll. */
+  public void detectStall(long nowNanos) {
+    if (!waiting && nowNanos - wakeNanos > MIN_STALL_NANOS) {
+      lagNanos = Math.max(lagNanos, nowNanos - wakeNanos);
+    }
   }
 
   /** Ends the loop with {@code cause}. For callbacks whose exceptions Netty would only log. */

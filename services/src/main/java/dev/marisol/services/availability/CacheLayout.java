@@ -15,6 +15,14 @@ public record CacheLayout(ChainSettings settings) {
    */
   public static final String GATEWAY_SHARE = "near_cache.gateway_share";
 
+  /**
+   * Whether {@code failover} gives gateways a fallback cache, which saves 4% of the requests that
+   * searched incidents lose. It is off by default, since a booking tier that is over 90% busy fills
+   * it before any fault, and control sets then differ in cache size. Turn it on to study a booking
+   * tier that saturates. See journal/gateway-fallback-cache.md.
+   */
+  public static final String GATEWAY_FALLBACK = "failover.gateway_cache";
+
   /** All near caches together hold at most this share of the cache tier's entries. */
   static final double NEAR_SHARE = 0.25;
 
@@ -36,6 +44,20 @@ public record CacheLayout(ChainSettings settings) {
           GATEWAY_SHARE + " must be a number in [0, 1], got '" + value + "'");
     }
     return Double.parseDouble(value);
+  }
+
+  /**
+   * Returns the {@link #GATEWAY_FALLBACK} in {@code controlParameters}.
+   *
+   * @throws IllegalArgumentException naming the key and value
+   */
+  public static boolean parseGatewayFallback(Map<String, String> controlParameters) {
+    String value = controlParameters.getOrDefault(GATEWAY_FALLBACK, "false");
+    if (!value.matches("true|false")) {
+      throw new IllegalArgumentException(
+          GATEWAY_FALLBACK + " must be true or false, got '" + value + "'");
+    }
+    return Boolean.parseBoolean(value);
   }
 
   /** Returns whether all reads of a key go to one booking node. */

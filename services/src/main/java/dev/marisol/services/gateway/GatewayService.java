@@ -69,6 +69,7 @@ public final class GatewayService implements Service, CacheHolder {
             : new GatewayNearCache(settings, nodeIndex, environment, filteredBookingTier, metrics);
     this.fallbackCache =
         settings.controls().has(Control.FAILOVER)
+                && CacheLayout.parseGatewayFallback(settings.controlParameters())
             ? new GatewayFallbackCache(
                 settings, nodeIndex, environment, filteredBookingTier, saturation, controls.calls())
             : null;

@@ -31,6 +31,7 @@ class OverloadPatternsTest {
         runAndAssertPromises(
             """
             booking: {capacity: 80000}
+            control_parameters: {failover.gateway_cache: true}
             cache: {change_feed: %s}
             store: {capacity: 100000}
             faults: [{at: 3s, type: surge, factor: 2.3, duration: 4s}]
