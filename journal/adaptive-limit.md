@@ -95,6 +95,9 @@ request; those were not measured apart. Vegas already sheds at 70% load, so it c
 In an overload of 80 s, two pairs of runs gave 354 against 364 and 324 against 333, or 97%. The second pair ran while the
 host was slow, and lost 2.4% and 13% at 70% load.
 
+The published runs, on noisier machines, gave 326 against 356, and 347 for a fixed limit of 16. That last gap is not
+explained; the estimator's trials and its own compilation are the candidates.
+
 The benchmark's warm-up was not extended to sheds, since a real service's first overload is cold too.
 
 ## What still fails

@@ -54,3 +54,7 @@ alone reached 2.0 cores, half of it in the C2 compilers of JVMs that live for a 
 cores, and 0.7 at `POOL_SIZE=1`. On two cores beside one spinning process, or two that spin half of the time, all eight runs
 of both sizes were then valid. Dropping the rule for a user's service was rejected: a local service on an exhausted host
 can collapse for that reason alone.
+
+The unprotected surge is still invalid on a 4-core virtual machine, in three runs of three: the generator fell 0.3 to 1.6 s
+behind. Its one event loop took 0.34 of a core for the table lock's 1,800 connections a second, or 0.29 with C2, and the surge
+has three times as many. So C1 probably makes that case worse. A second generator and `POOL_SIZE=1` were not tried on it.
