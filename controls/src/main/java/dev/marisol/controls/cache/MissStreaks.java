@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MissStreaks {
   private static final int INDEX_BITS = 14;
-  private static final int MIN_MISS_COUNT = 4;
+
+  /** The unmarked retries of one or two refused requests must not make a streak. */
+  private static final int MIN_MISS_COUNT = 16;
 
   /** Chance rarely makes a streak this many times faster than its key's long-term rate. */
   private static final double MIN_RATE_RATIO = 8;

@@ -18,8 +18,8 @@ class MissStreaksTest {
   }
 
   @Test
-  void raisesTheCountOfANewKeyFromItsFourthMiss() {
-    assertThat(recordMisses(3, 1000)).isEqualTo(3);
+  void raisesTheCountOfANewKeyFromItsSixteenthMiss() {
+    assertThat(recordMisses(15, 1000)).isEqualTo(15);
     assertThat(recordMisses(1, 1000)).isBetween(300, 600);
   }
 
@@ -27,15 +27,15 @@ class MissStreaksTest {
   void keepsTheCountOfAKeyThatMissesAtItsUsualRate() {
     popularity.restoreCount(KEY_HASH, 600);
 
-    assertThat(recordMisses(10, 1000)).isEqualTo(610);
+    assertThat(recordMisses(20, 1000)).isEqualTo(620);
   }
 
   @Test
   void restartsAStreakAfterALoad() {
-    recordMisses(10, 1000);
+    recordMisses(20, 1000);
     streaks.endStreak(KEY_HASH);
 
-    assertThat(recordMisses(1, 1000)).isEqualTo(11);
+    assertThat(recordMisses(1, 1000)).isEqualTo(21);
   }
 
   private int recordMisses(int missCount, int requestsBetweenMisses) {

@@ -1,7 +1,5 @@
 package dev.marisol.services.tier;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.protocol.Refusal;
@@ -10,11 +8,6 @@ import java.util.ArrayDeque;
 
 /** The fixed pool and FIFO queue of a tier without admission control. */
 public final class StaticPool implements ConcurrencyPool {
-  /** Refusing a million waiters at once would stall the loop; see journal/rescue.md. */
-  private static final int REFUSALS_PER_BATCH = 32;
-
-  private static final long REFUSAL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
-
   private abstract static class Waiter {
     final long arrivalNanos;
 
@@ -31,9 +24,7 @@ public final class StaticPool implements ConcurrencyPool {
   private final EventLoop loop;
   private final Metrics metrics;
   private final ArrayDeque<Waiter> queue = new ArrayDeque<>();
-  private final ArrayDeque<Waiter> refusedWaiters = new ArrayDeque<>();
-  private final Runnable refusalTask = this::refuseBatch;
-  private boolean isRefusalScheduled;
+  private final RefusalQueue<Waiter> refusedWaiters;
   private int activeCount;
   private boolean isDraining;
   private boolean isEnabled = true;
@@ -42,6 +33,7 @@ public final class StaticPool implements ConcurrencyPool {
     this.settings = settings;
     this.loop = loop;
     this.metrics = metrics;
+    refusedWaiters = new RefusalQueue<>(loop, Waiter::expire);
   }
 
   /** A pool that admission control has replaced refuses its queue and every later retry. */
@@ -50,9 +42,8 @@ public final class StaticPool implements ConcurrencyPool {
     if (!enabled) {
       metrics.add(Metric.QUEUE_LENGTH, -queue.size());
       metrics.add(Metric.EXPIRED, queue.size());
-      refusedWaiters.addAll(queue);
+      queue.forEach(refusedWaiters::add);
       queue.clear();
-      scheduleRefusals();
     }
   }
 
@@ -98,27 +89,10 @@ public final class StaticPool implements ConcurrencyPool {
         });
   }
 
-  private void scheduleRefusals() {
-    if (!isRefusalScheduled && !refusedWaiters.isEmpty()) {
-      isRefusalScheduled = true;
-      loop.schedule(REFUSAL_INTERVAL_NANOS, refusalTask);
-    }
-  }
-
-  /** Starts with the newest waiters, whose callers are the last to time out. */
-  private void refuseBatch() {
-    for (int count = Math.min(REFUSALS_PER_BATCH, refusedWaiters.size()); count > 0; count--) {
-      refusedWaiters.removeLast().expire();
-    }
-    isRefusalScheduled = false;
-    scheduleRefusals();
-  }
-
   private void enqueueWaiter(Waiter waiter) {
     if (!isEnabled) {
       metrics.increment(Metric.EXPIRED);
       refusedWaiters.add(waiter);
-      scheduleRefusals();
       return;
     }
     queue.add(waiter);

@@ -120,6 +120,11 @@ public final class WorkerStage implements NodeStage {
   public void setPolicies(AdmissionPolicy newAdmission, DeadlinePolicy newDeadlines) {
     admission = newAdmission;
     deadlines = newDeadlines;
+    RefusalQueue<Job> expiredJobs = new RefusalQueue<>(loop, this::expireJob);
+    long nowNanos = loop.nanoTime();
+    while (!queue.isEmpty() && deadlines.isExpired(queue.element().context(), nowNanos)) {
+      expiredJobs.add(dequeueJob());
+    }
   }
 
   @Override
