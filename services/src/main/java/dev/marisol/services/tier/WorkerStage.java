@@ -120,10 +120,12 @@ public final class WorkerStage implements NodeStage {
   public void setPolicies(AdmissionPolicy newAdmission, DeadlinePolicy newDeadlines) {
     admission = newAdmission;
     deadlines = newDeadlines;
-    RefusalQueue<Job> expiredJobs = new RefusalQueue<>(loop, this::expireJob);
+    RefusalQueue<Work> expiredWork = new RefusalQueue<>(loop, work -> work.onRefused(Refusal.SHED));
     long nowNanos = loop.nanoTime();
     while (!queue.isEmpty() && deadlines.isExpired(queue.element().context(), nowNanos)) {
-      expiredJobs.add(dequeueJob());
+      Job job = dequeueJob();
+      recordExpiry(job);
+      expiredWork.add(job.work());
     }
   }
 
@@ -244,9 +246,13 @@ public final class WorkerStage implements NodeStage {
     return queue.remove();
   }
 
-  private void expireJob(Job job) {
+  private void recordExpiry(Job job) {
     metrics.increment(Metric.EXPIRED);
     job.ticket().onDrop();
+  }
+
+  private void expireJob(Job job) {
+    recordExpiry(job);
     job.work().onRefused(Refusal.SHED);
   }
 
