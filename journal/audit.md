@@ -299,8 +299,8 @@ had the same error, so only its timing is used.
 | Queued first attempts of a booking surge reach the store after the rate has fallen. Amplification is 1.64 with a 1 s timeout and 5.96 with 10 s. Release 0.1.0, which sheds more, has 1.18 and 1.96 | Open, and a stated limit |
 | Borrowed retry credit gave amplifications of 1.10 to 1.11 in three scenarios | Two fixed. The one with 2.5 bookings/s a node is a stated limit |
 | Lost replies while errors have used up the retry credit: 47 late failures | Open, and a stated limit |
-| `overload`: 46 reads sent within 0.2 s of a gateway's resumption are shed after up to 178 ms | Open, in one run on 8 cores |
-| With the booking tier at 96% of its capacity, a gateway's fallback cache fills before the trigger. At 90% it stays empty | Such a comparison is not fair |
+| `overload`: 46 reads sent within 0.2 s of a gateway's resumption are shed after up to 178 ms | Reduced in `22f8b8b`. Two full repeats had 0 and 4 late refusals, of up to 57 ms in the three examples printed |
+| With the booking tier at 96% of its capacity, a gateway's fallback cache fills before the trigger. At 90% it stays empty | The cache is off by default since `22f8b8b`. Without it, delaying half of a limited booking tier loses 4,747 requests |
 
 The rows from resent bookings to lost replies come from 29 simulated scenarios, one seed each, judged by the product's
 checker. Eight of them still fail at `b226ae4`.

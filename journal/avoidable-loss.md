@@ -72,3 +72,15 @@ to 1.107 when a twelvefold surge of misses ended. Four credits a gateway give 1.
 
 In the largest incidents of the capacity rows, the loss in each second is close to the demand less the full resource's
 capacity. Only a longer queue at the end of the overload would lower it, at the price of the late failures above.
+
+## Held-out result
+
+On 2,004 incidents from seed 9000000, which nothing was tuned on, with the gateway fallback cache off. Each build was judged by
+its own checker, and the later one is stricter.
+
+| build | requests per incident | bookings per incident | break `shed_latency` | exempt late failures |
+|---|--:|--:|--:|--:|
+| f5d5d46, before these changes and those to retries | 2,074 | 48.8 | 27 | 664,785 |
+| 4648bcd | 1,879 | 47.2 | 20 | 594,163 |
+
+That is 9% fewer requests, against 20% on the seeds that were tuned on, with that cache on.

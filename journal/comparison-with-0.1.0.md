@@ -25,3 +25,16 @@ long delays therefore cannot be compared across the two versions.
 
 `store-slowdown` at 630,000 requests/s passed once on reserved cores. On 32 shared cores it was invalid, with 49% goodput
 before the trigger, so the manual does not publish that rate.
+
+## Repeat before the release
+
+The same method, with `cold-cache` at 22f8b8b and `machine-loss` at 7efac0e.
+
+| | 0.1.0 | 0.2.0 |
+|---|---|---|
+| `cold-cache`, lost | 98,399; 97,752; 97,574 | 4,990; 4,967; 4,955 |
+| Its median latency, ms | 6.9; 7.2; 7.0 | 2.9; 2.9; 2.9 |
+| Its CPU per request, µs | 50; 53; 51 | 58; 61; 62 |
+| `machine-loss`, lost | 106,896; 107,602; 106,930 | 0; 0; 0 |
+| Its lost bookings | 1,090; 1,098; 1,094 | 0; 0; 0 |
+| Its CPU per request, µs | 70; 65; 72 | 70; 80; 68 |

@@ -68,6 +68,20 @@ with both fixes above. Each end now has a fixed buffer of 128 KiB, and a rider's
 Generators were also at 97% of a core in the first second, so a run that switches gets one for each 12,500 requests/s.
 With all of this, at full scale on one machine, three seeds of `surge` recovered within 0.7 s and three of `cache-restart` within 0.1 s.
 
+## Two more, found at full scale
+
+On hosts with 8 cores, `cold-cache` had gone from 8.1 to 12.2 s. Four misses in a row now made a key rank as
+newly popular, and one uncooperative rider sends exactly four attempts. Simulated at scale 0.4, the refill took over 14 s with
+a streak of 4, and 7.8 s with 16 or with no streaks. The longer streak costs 0.15% of the loss in searched incidents.
+
+In `retry-storm`, a store leader refused its million expired queries in one iteration of 2.3 s, lost its leadership, and left
+`amplification` unknown. It now uses the pool's batches. A first version also deferred the release of their permits, and
+`cold-cache` took 10.6 s.
+
+Before that change, after five minutes of `retry-storm` on six such hosts, the recovery took 5.0 s, and `shed_latency` and
+`amplification` failed. The booking nodes were out of CPU, and still busy with old calls 7 s after the switch, probably from their
+sockets. Dropping unsent calls that have expired, as the riders' client now does, would change the chain without controls. Not tried.
+
 ## The runbook
 
 A throttle alone was expected to work, and did not. Admitting 2% of attempts is still eleven times the store's capacity
