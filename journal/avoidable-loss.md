@@ -16,7 +16,7 @@ changes of [partial failures](partial-failures.md) arrived meanwhile, so rows do
 | [Gateway fallback cache](gateway-fallback-cache.md) | 208,000 | |
 | Backlog reported against the limit that staleness sets | 70,000 | 430 fewer bookings lost |
 | Resends first at an overloaded gateway | 303,000 | See below |
-| Miss streaks | 45,000 | From the third miss instead of the fourth it saves about 2,000 more, and costs `cold-start` 0.3% |
+| Miss streaks | 45,000 | From the third miss instead of the fourth it saves about 2,000 more, and costs `cold-start` 0.3%. It now starts at the sixteenth; see [rescue.md](rescue.md) |
 | Separate cost of bookings | 0 | Ends the late failures of 7000123, 7000268, 7000277, 7001474 and 7001876 |
 | Two standard deviations of the wait | 0 | Ends those of 7000457. With the row above, about 1% more bookings are shed |
 | No refresh after a shed booking | 0 | 7001237: 1,439 to 1,345 bookings; 7001451: 234 to 139; 7001078: 194 to 221 |

@@ -43,7 +43,8 @@ send time, whose age after a stall is a guess. Newest first would let the oldest
 request at once when it has under 75 ms left. With 200 ms, those requests joined the overloaded store's queue, and 21 and 46
 refusals were late again, and 2 and 4 with 75 ms. Starting the release 40 ms after the last read gained nothing alone (8, 9, 3).
 Holding the stall's bookings too gave 0, 0 and 39. In the last, the pause had begun in the middle of an iteration, whose lag
-then did not show it. Each read now checks for that. Six runs then had 0, 0, 0, 1, 0 and 4, of about 55 ms. Its first version polled the clock in each iteration, which never ends in virtual time.
+then did not show it. Each read now checks for that. Six runs then had 0, 0, 0, 1, 0 and 4, of about 55 ms.
+Those counts start at the resume. Two of the last nine runs also had one refusal of 52 or 54 ms before the pause, and failed for it. Its first version polled the clock in each iteration, which never ends in virtual time.
 
 Also, the kernel drops a SYN while the accept queue is full, and the client repeats it after 1 s. With 3,750
 uncooperative requests/s per gateway, 27 attempts sent just after the resume timed out, most likely for that reason.
