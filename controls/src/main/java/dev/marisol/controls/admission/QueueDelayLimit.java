@@ -47,6 +47,11 @@ public record QueueDelayLimit(
     }
   }
 
+  /** Returns the longest predicted wait that {@code priority} may join with {@code deadline}. */
+  public long getMaxWaitNanos(Priority priority, Deadline deadline) {
+    return (long) getLimitNanos(priority, deadline, 0);
+  }
+
   /** Returns the limit for a request, on a server that finishes one every {@code intervalNanos}. */
   public double getLimitNanos(Priority priority, Deadline deadline, double intervalNanos) {
     return getShare(priority)
