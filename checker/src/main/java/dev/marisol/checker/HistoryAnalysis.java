@@ -138,20 +138,23 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
       lossTimeline.addFailure(attempt, booking);
     }
     if (attempt.last()) {
-      addRequest(earlyAnswer == null ? attempt : earlyAnswers.remove(attempt.requestId()), booking);
+      addRequest(
+          earlyAnswer == null ? attempt : earlyAnswers.remove(attempt.requestId()),
+          attempt,
+          booking);
     } else if (earlyAnswer == null && attempt.outcome().isAnswer()) {
       earlyAnswers.put(attempt.requestId(), attempt);
     }
   }
 
-  /** Counts a request by {@code deciding}: its first answer, or else its last attempt. */
-  private void addRequest(Attempt deciding, boolean booking) {
+  /** Counts a request by {@code deciding}: its first answer, or else its {@code last} attempt. */
+  private void addRequest(Attempt deciding, Attempt last, boolean booking) {
     boolean answered = isAnswerInTime(deciding);
     traffic.addRequest(deciding, booking, answered);
     shards.addRequest(deciding, booking, answered);
-    loss.addRequest(deciding, booking, answered);
     keys.addRequest(deciding, answered);
     if (!answered) {
+      loss.addLoss(deciding, last, booking);
       lossTimeline.addLoss(deciding);
     }
   }

@@ -120,7 +120,15 @@ class DecoderFuzzTest extends RunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "null", "[]", "{\"format_version\":3}", "\0\0\0\1{"})
+  @ValueSource(
+      strings = {
+        "",
+        "null",
+        "[]",
+        "{\"format_version\":3}",
+        "{\"format_version\":99}",
+        "\0\0\0\1{"
+      })
   void refusesEventLogWithoutSupportedHeader(String content) throws IOException {
     Files.writeString(directory.resolve("events-0.jsonl"), content);
     assertThatThrownBy(() -> RunChecker.checkRun(List.of(directory)))

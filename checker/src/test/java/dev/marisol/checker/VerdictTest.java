@@ -195,6 +195,30 @@ class VerdictTest extends RunTest {
     assertThat(before.get(Figure.P99_LATENCY_MS)).isCloseTo(2, within(0.02));
   }
 
+  @Test
+  void countsSlowLossFromArrivalToLastAttemptWithoutExemptions() {
+    run.addFault(FaultType.PAUSE, 15_000, 17_000, 0);
+    run.addFailedRead(12_000, 50, Outcome.SHED);
+    run.addFailedRead(12_000, 51, Outcome.SHED);
+    run.addRequest(13_000)
+        .addRead(13_000, 13_001, Outcome.SHED, 0)
+        .addRead(13_800, 13_801, Outcome.SHED, 0);
+    run.addRequest(14_000)
+        .addRead(14_000, 14_001, Outcome.SHED, 0)
+        .addRead(14_800, 14_801, Outcome.AVAILABILITY, 0);
+    run.addFailedRead(15_500, 1000, Outcome.TIMED_OUT);
+    RunResult result = run.checkRun();
+    assertThat(result.refusals().exemptLateFailures()).isOne();
+    assertThat(result.loss().lostRequests()).isEqualTo(4);
+    assertThat(result.loss().slowLostRequests()).isEqualTo(3);
+  }
+
+  @Test
+  void reportsP99LatencyOfWorstSecond() {
+    run.backgroundLatencies = time -> time >= 20_000 && time < 20_050 ? 700L : 2L;
+    assertThat(run.checkRun().getMaxP99LatencyMs()).isCloseTo(700, within(7.0));
+  }
+
   private void shedReads(long startMillis, long endMillis) {
     run.readOutcomes =
         time -> time >= startMillis && time < endMillis ? Outcome.SHED : Outcome.AVAILABILITY;

@@ -40,13 +40,12 @@ public record EventLog(Path file, int formatVersion, int hostIndex, RunDescripti
     try (JsonParser parser = EventLogFormat.createParser(file)) {
       JsonNode tree = EventLogFormat.MAPPER.readValue(parser, JsonNode.class);
       int version = tree.path("format_version").asInt();
-      if (version == 1) {
-        EventLogFormat.upgradeHeader(tree);
-      } else if (version != EventLogFormat.VERSION) {
+      if (version < 1 || version > EventLogFormat.VERSION) {
         throw new HistoryFormatException(
             "%s: format_version must be from 1 to %d, got '%s'"
                 .formatted(file, EventLogFormat.VERSION, tree.path("format_version")));
       }
+      EventLogFormat.upgradeHeader(tree, version);
       var header = EventLogFormat.MAPPER.treeToValue(tree, EventLogFormat.Header.class);
       return new EventLog(file, version, header.hostIndex(), header.run());
     } catch (JacksonException e) {

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 
 /** The layout of an event log: JSON Lines, with a {@link Header} and then one event a line. */
 final class EventLogFormat {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   static final String FILE_GLOB = "events-*.jsonl";
   static final ObjectMapper MAPPER =
       JsonMapper.builder(
@@ -31,13 +31,19 @@ final class EventLogFormat {
 
   private EventLogFormat() {}
 
-  /** Gives a header of version 1 the fields that were added since. */
-  static void upgradeHeader(JsonNode header) {
-    if (header.path("run") instanceof ObjectNode run) {
+  /** Gives a header of {@code version} the fields that were added since. */
+  static void upgradeHeader(JsonNode header, int version) {
+    if (!(header.path("run") instanceof ObjectNode run)) {
+      return;
+    }
+    if (version < 2) {
       run.set("limits", MAPPER.valueToTree(RunDescription.Limits.NONE));
       run.putNull("scheduled_trigger");
       run.put("action_count", 0);
       run.put("final_query_ratio", 1);
+    }
+    if (version < 3 && run.path("limits") instanceof ObjectNode limits) {
+      limits.putNull("max_p99_latency_ms");
     }
   }
 

@@ -108,8 +108,9 @@ public record RunDescription(
   public record Limits(
       @Nullable Long maxLostRequests,
       @Nullable Long maxLostBookings,
-      @Nullable Double maxRecoverySeconds) {
-    public static final Limits NONE = new Limits(null, null, null);
+      @Nullable Double maxRecoverySeconds,
+      @Nullable Double maxP99LatencyMs) {
+    public static final Limits NONE = new Limits(null, null, null, null);
   }
 
   /**

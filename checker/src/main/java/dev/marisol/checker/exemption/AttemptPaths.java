@@ -1,6 +1,6 @@
 package dev.marisol.checker.exemption;
 
-import static dev.marisol.checker.exemption.ExemptionRule.BOUND_NANOS;
+import static dev.marisol.checker.exemption.ShedExemptions.BOUND_NANOS;
 
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;

@@ -1,11 +1,12 @@
 package dev.marisol.checker.exemption;
 
+import static dev.marisol.checker.exemption.ShedExemptions.BOUND_NANOS;
+
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.exemption.ShedExemptions.Timeliness;
 import dev.marisol.checker.history.Attempt;
-import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.samples.ClusterSamples;
 import java.util.ArrayDeque;
@@ -21,9 +22,6 @@ import java.util.function.Predicate;
  * explain the attempt's duration. Takes the attempts of one history, in order.
  */
 final class ExemptionRule {
-  /** The longest time that a refusal may take. */
-  static final long BOUND_NANOS = 50 * Nanos.MILLISECOND;
-
   private final RunDescription run;
   private final ChainLayout layout;
   private final List<Integer> gateways;

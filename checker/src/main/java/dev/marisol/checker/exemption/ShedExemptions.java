@@ -3,6 +3,7 @@ package dev.marisol.checker.exemption;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.samples.ClusterSamples;
 import java.util.List;
 
@@ -13,6 +14,9 @@ import java.util.List;
  * result holds. So no report of a node can excuse a failure that the fault schedule alone does not.
  */
 public final class ShedExemptions {
+  /** The longest time that a refusal may take. */
+  public static final long BOUND_NANOS = 50 * Nanos.MILLISECOND;
+
   /** How a failed attempt is judged, from best to worst. */
   public enum Timeliness {
     PROMPT,

@@ -45,6 +45,15 @@ public record RunResult(
     return Objects.requireNonNull(promises.get(promise));
   }
 
+  /** Returns the highest p99 latency of the answers of one second, or NaN if none was answered. */
+  public double getMaxP99LatencyMs() {
+    return timeline.stream()
+        .mapToDouble(second -> second.get(Figure.P99_LATENCY_MS))
+        .filter(Double::isFinite)
+        .max()
+        .orElse(Double.NaN);
+  }
+
   public boolean violatesSafety() {
     return promises.entrySet().stream()
         .anyMatch(
@@ -66,6 +75,8 @@ public record RunResult(
    *
    * @param complete false if a history is missing, damaged or of another run, so that no count
    *     holds
+   * @param slowLostRequests lost requests whose last attempt ended over 50 ms after their arrival;
+   *     no exemption applies
    * @param leastPopularKeys the least requested keys that together have a tenth of the requests
    */
   public record Loss(
@@ -75,6 +86,7 @@ public record RunResult(
       long attemptCount,
       long lostRequests,
       long lostBookings,
+      long slowLostRequests,
       Map<LossCause, Long> requestsByCause,
       Map<LossCause, Long> bookingsByCause,
       List<LossShare> shards,

@@ -1,5 +1,6 @@
 package dev.marisol.checker.traffic;
 
+import dev.marisol.checker.exemption.ShedExemptions;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.LossCause;
@@ -14,19 +15,22 @@ public final class LossCounts {
 
   private final long[] lostRequestsByOutcome = new long[OUTCOMES.length];
   private final long[] lostBookingsByOutcome = new long[OUTCOMES.length];
+  private long slowLossCount;
 
-  /** Counts the request that {@code deciding} decided. */
+  /**
+   * Counts the lost request that {@code deciding} decided, and whose last attempt is {@code last}.
+   */
   @SuppressWarnings("EnumOrdinal") // An EnumMap would box each count.
-  public void addRequest(Attempt deciding, boolean booking, boolean answered) {
-    if (!answered) {
-      lostRequestsByOutcome[deciding.outcome().ordinal()]++;
-      lostBookingsByOutcome[deciding.outcome().ordinal()] += booking ? 1 : 0;
-    }
+  public void addLoss(Attempt deciding, Attempt last, boolean booking) {
+    lostRequestsByOutcome[deciding.outcome().ordinal()]++;
+    lostBookingsByOutcome[deciding.outcome().ordinal()] += booking ? 1 : 0;
+    slowLossCount += last.endNanos() - last.arrivalNanos() > ShedExemptions.BOUND_NANOS ? 1 : 0;
   }
 
   public void addAll(LossCounts other) {
     addCounts(lostRequestsByOutcome, other.lostRequestsByOutcome);
     addCounts(lostBookingsByOutcome, other.lostBookingsByOutcome);
+    slowLossCount += other.slowLossCount;
   }
 
   public RunResult.Loss createFigures(
@@ -41,6 +45,7 @@ public final class LossCounts {
         traffic.getAttempts().sumAll(),
         Arrays.stream(lostRequestsByOutcome).sum(),
         Arrays.stream(lostBookingsByOutcome).sum(),
+        slowLossCount,
         groupByCause(lostRequestsByOutcome),
         groupByCause(lostBookingsByOutcome),
         shards.listLossShares(),

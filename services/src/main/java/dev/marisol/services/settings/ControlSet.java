@@ -30,6 +30,7 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
               Control.RETRY_BUDGET,
               Control.COALESCING,
               Control.FAILOVER,
+              Control.NEAR_CACHE,
               Control.STALE_WHILE_REVALIDATE),
           PeerLimiter.RESILIENCE4J);
 
@@ -137,6 +138,13 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
                 NAMED_SETS,
                 Arrays.stream(PeerLimiter.values()).map(PeerLimiter::getName).toList(),
                 Arrays.stream(Control.values()).map(Control::getName).toList()));
+  }
+
+  /** Returns whether {@code other} selects the same run, however its name is written. */
+  public boolean isEquivalentTo(ControlSet other) {
+    return controls.equals(other.controls)
+        && peer == other.peer
+        && equals(RESCUE) == other.equals(RESCUE);
   }
 
   public boolean has(Control control) {

@@ -75,6 +75,8 @@ record Assertion(String name, Status status, String message, List<String> exampl
             limits.maxRecoverySeconds(),
             getLimitedRecoverySeconds(result))
         .ifPresent(assertions::add);
+    assessLimit(result, "max_p99_latency_ms", limits.maxP99LatencyMs(), result.getMaxP99LatencyMs())
+        .ifPresent(assertions::add);
     Arrays.stream(Promise.values())
         .map(promise -> assessPromise(result, promise))
         .forEach(assertions::add);
@@ -88,7 +90,7 @@ record Assertion(String name, Status status, String message, List<String> exampl
         : Math.min(result.recoverySeconds(), result.actionRecoverySeconds());
   }
 
-  /** Compares {@code value}, which is NaN for a recovery that never came, with {@code limit}. */
+  /** Compares {@code value}, which is NaN without a recovery or an answer, with {@code limit}. */
   private static Optional<Assertion> assessLimit(
       RunResult result, String name, @Nullable Number limit, double value) {
     if (limit == null) {

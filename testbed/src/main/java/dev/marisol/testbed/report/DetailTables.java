@@ -139,7 +139,7 @@ final class DetailTables {
     table.addRow("Rider attempts", result -> formatCount(result.loss().attemptCount()));
     table.addRow("Refusal latency, median", result -> formatMillis(result.refusals().medianMs()));
     table.addRow("Refusal latency, p99", result -> formatMillis(result.refusals().p99Ms()));
-    table.addRow("Refusal latency, maximum", Formats::formatSlowestRefusal);
+    table.addRow("Refusal latency, maximum not exempt", Formats::formatSlowestRefusal);
     table.addRow("Late failures", result -> formatCount(result.refusals().lateFailures()));
     table.addRow(
         "Exempt late failures", result -> formatCount(result.refusals().exemptLateFailures()));

@@ -47,6 +47,10 @@ final class Formats {
     return Double.isNaN(refusals.medianMs()) ? NO_DATA : formatMillis(refusals.maxMs());
   }
 
+  static String formatMaxP99Latency(RunResult result) {
+    return result.loss().complete() ? formatMillis(result.getMaxP99LatencyMs()) : NO_DATA;
+  }
+
   /** Returns a finite value with at most six decimals, and never with an exponent. */
   static BigDecimal roundValue(double value) {
     BigDecimal rounded =

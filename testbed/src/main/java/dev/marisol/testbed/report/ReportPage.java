@@ -81,6 +81,10 @@ final class ReportPage {
                 "lost requests", Formats.formatLoss(result, result.loss().lostRequests())),
             new Page.KeyFigure(
                 "lost bookings", Formats.formatLoss(result, result.loss().lostBookings())),
+            new Page.KeyFigure(
+                "lost after over 50 ms",
+                Formats.formatLoss(result, result.loss().slowLostRequests())),
+            new Page.KeyFigure("p99 of the worst second", Formats.formatMaxP99Latency(result)),
             new Page.KeyFigure("recovery time", formatRecoveryTime(result)),
             new Page.KeyFigure(
                 "final goodput",

@@ -58,6 +58,8 @@ final class ResultFile {
     entry.put("request_count", complete ? result.loss().requestCount() : null);
     entry.put("lost_requests", complete ? result.loss().lostRequests() : null);
     entry.put("lost_bookings", complete ? result.loss().lostBookings() : null);
+    entry.put("slow_lost_requests", complete ? result.loss().slowLostRequests() : null);
+    entry.put("max_p99_latency_ms", complete ? result.getMaxP99LatencyMs() : null);
     entry.put("late_failures", complete ? result.refusals().lateFailures() : null);
     entry.put("exempt_late_failures", complete ? result.refusals().exemptLateFailures() : null);
     entry.put("max_shed_latency_ms", result.refusals().maxMs());

@@ -91,6 +91,10 @@ final class TerminalSummary {
     table.addRow("requests", result -> formatLoss(result, result.loss().requestCount()));
     table.addRow("lost requests", result -> formatLoss(result, result.loss().lostRequests()));
     table.addRow("lost bookings", result -> formatLoss(result, result.loss().lostBookings()));
+    table.addRow(
+        "requests lost after over 50 ms",
+        result -> formatLoss(result, result.loss().slowLostRequests()));
+    table.addRow("p99 latency, worst second", Formats::formatMaxP99Latency);
     table.addRow("late failures", result -> formatLoss(result, result.refusals().lateFailures()));
     table.addRow(
         "exempt late failures",
@@ -100,7 +104,7 @@ final class TerminalSummary {
           "superseded attempts",
           result -> formatLoss(result, result.refusals().supersededAttempts()));
     }
-    table.addRow("slowest refusal", Formats::formatSlowestRefusal);
+    table.addRow("slowest refusal, not exempt", Formats::formatSlowestRefusal);
     table.addRow(
         "store attempts per request, worst 10 s",
         result -> formatNumber(result.amplification().perRequest(), 2, ""));

@@ -18,7 +18,12 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
       return new Expectation(readVerdict(entry), RunDescription.Limits.NONE);
     }
     entry.rejectUnknownKeys(
-        List.of("verdict", "max_lost_requests", "max_lost_bookings", "max_recovery_seconds"));
+        List.of(
+            "verdict",
+            "max_lost_requests",
+            "max_lost_bookings",
+            "max_recovery_seconds",
+            "max_p99_latency_ms"));
     Verdict verdict = readVerdict(entry.get("verdict"));
     Field seconds = entry.get("max_recovery_seconds");
     if (!seconds.isAbsent() && verdict != null && verdict != Verdict.RECOVERED) {
@@ -29,9 +34,8 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
         new RunDescription.Limits(
             readCount(entry.get("max_lost_requests")),
             readCount(entry.get("max_lost_bookings")),
-            seconds.isAbsent()
-                ? null
-                : seconds.readDouble(0, (double) Field.MAX_DURATION.toSeconds())));
+            readLimit(seconds, Field.MAX_DURATION.toSeconds()),
+            readLimit(entry.get("max_p99_latency_ms"), Field.MAX_DURATION.toMillis())));
   }
 
   private static @Nullable Verdict readVerdict(Field field) {
@@ -42,5 +46,9 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
 
   private static @Nullable Long readCount(Field field) {
     return field.isAbsent() ? null : field.readLong(0, Long.MAX_VALUE);
+  }
+
+  private static @Nullable Double readLimit(Field field, long maximum) {
+    return field.isAbsent() ? null : field.readDouble(0, (double) maximum);
   }
 }

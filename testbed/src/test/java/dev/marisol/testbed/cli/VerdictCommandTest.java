@@ -2,6 +2,8 @@ package dev.marisol.testbed.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -112,6 +114,35 @@ class VerdictCommandTest {
         .contains(
             "tests=\"10\" failures=\"" + expectedFailures, "max_lost_requests", "the limit is 2.5.")
         .contains("\"max_lost_bookings\"><" + (expectedFailures == 0 ? "system-out" : "failure"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "300, 1"})
+  void reportsSlowLossesAndLimitsLatency(int maxP99LatencyMs, int expectedFailures)
+      throws IOException {
+    String yaml =
+        SMALL_CHAIN
+            + """
+        faults:
+          - {at: 2s, type: error, target: booking, share: 1, duration: 3s}
+          - {at: 6s, type: delay, target: gateway, latency: 200ms, duration: 2s}
+        expect: {controls_on: {max_p99_latency_ms: %d}}
+        """
+                .formatted(maxP99LatencyMs);
+    runScenario(yaml, "0.04", "on");
+    JsonNode run = readFirstRun();
+    assertThat(run.required("slow_lost_requests").asLong())
+        .isLessThanOrEqualTo(run.get("lost_requests").asLong());
+    assertThat(run.get("max_p99_latency_ms").asDouble()).isBetween(300.0, 1000.0);
+    assertThat(terminal.toString()).contains("requests lost after over 50 ms");
+    assertThat(Files.readString(directory.resolve("output/junit.xml")))
+        .contains("\"max_p99_latency_ms\"><" + (expectedFailures == 0 ? "system-out" : "failure"));
+  }
+
+  private JsonNode readFirstRun() throws IOException {
+    return new ObjectMapper()
+        .readTree(directory.resolve("output/result.json").toFile())
+        .at("/runs/0");
   }
 
   private int runScenario(String yaml, String scale, String controls) throws IOException {
