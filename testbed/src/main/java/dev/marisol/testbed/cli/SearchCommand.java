@@ -5,6 +5,7 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.search.FaultPattern;
 import dev.marisol.testbed.search.IncidentGenerator;
 import dev.marisol.testbed.search.IncidentRunner;
 import dev.marisol.testbed.search.Search;
@@ -57,7 +58,7 @@ final class SearchCommand implements Callable<Integer> {
       split = ",",
       hideParamSyntax = true,
       description =
-          "Also draws these for each incident: rate, topology, timeouts, service-times, skews, store-costs, capacities, or all.")
+          "Also draws these for each incident: rate, topology, timeouts, service-times, skews, store-costs, capacities, bottleneck, riders, or all.")
   private List<String> variationNames = List.of();
 
   @Option(
@@ -67,6 +68,15 @@ final class SearchCommand implements Callable<Integer> {
       hideParamSyntax = true,
       description = "The fault types to draw. Default: all.")
   private List<String> faultTypeNames = List.of(ALL);
+
+  @Option(
+      names = "--patterns",
+      paramLabel = "LIST",
+      split = ",",
+      hideParamSyntax = true,
+      description =
+          "How an incident's faults relate: independent, mild, siblings, rolling or recurring. Default: all.")
+  private List<String> patternNames = List.of(ALL);
 
   @Option(
       names = "--controls",
@@ -104,10 +114,8 @@ final class SearchCommand implements Callable<Integer> {
           spec.commandLine(),
           "--baseline must differ from --controls, got " + baseline + " for both");
     }
-    if (faultTypeNames.isEmpty()) {
-      throw new ParameterException(
-          spec.commandLine(), "--faults must list one or more types, got none");
-    }
+    requireNames("--faults", faultTypeNames);
+    requireNames("--patterns", patternNames);
     ControlLists.validateSets(spec.commandLine(), List.of(baseline, controls), scenario, true);
     IncidentGenerator generator =
         new IncidentGenerator(
@@ -118,7 +126,12 @@ final class SearchCommand implements Callable<Integer> {
                 "--faults",
                 faultTypeNames,
                 EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)),
-                Fault::formatType));
+                Fault::formatType),
+            parseNames(
+                "--patterns",
+                patternNames,
+                EnumSet.allOf(FaultPattern.class),
+                FaultPattern::getName));
     Search.Options options =
         new Search.Options(
             scenario.seed(),
@@ -141,6 +154,13 @@ final class SearchCommand implements Callable<Integer> {
       return ExitStatus.VIOLATED;
     }
     return worst == Severity.INCONCLUSIVE ? ExitStatus.INVALID : ExitStatus.EXPECTED;
+  }
+
+  private void requireNames(String option, List<String> names) {
+    if (names.isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(), option + " must list one or more names, got none");
+    }
   }
 
   private int requireCount(String option, int count, int min) {

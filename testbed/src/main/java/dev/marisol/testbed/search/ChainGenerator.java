@@ -28,6 +28,7 @@ final class ChainGenerator {
 
   private static final double MIN_UTILIZATION = 0.3;
   private static final double MAX_UTILIZATION = 0.75;
+  private static final double MAX_BOTTLENECK_UTILIZATION = 0.9;
 
   private final Scenario base;
   private ScenarioDocument document;
@@ -55,6 +56,8 @@ final class ChainGenerator {
             case SKEWS -> this::varySkews;
             case STORE_COSTS -> this::varyStoreCosts;
             case CAPACITIES -> this::varyCapacities;
+            case BOTTLENECK -> this::varyBottleneck;
+            case RIDERS -> this::varyRiders;
           };
       step.accept(new RandomStream(seed, variation.getName()));
     }
@@ -130,15 +133,9 @@ final class ChainGenerator {
   private void varyCapacities(RandomStream random) {
     Scenario chain = document.resolve();
     busiestShardUtilization = random.drawUniform(MIN_UTILIZATION, MAX_UTILIZATION);
-    double rate = chain.workload().rateProfile().getMaxRate();
-    double busiestKeyShare = chain.createKeyDistribution().getProbability(0);
     for (Tier tier : List.of(Tier.GATEWAY, Tier.BOOKING, Tier.CACHE)) {
       if (random.drawBoolean(0.2)) {
-        int nodeCount = chain.topology().countNodes(tier);
-        double busiestNodeRate =
-            rate * (1.0 / nodeCount + (tier == Tier.GATEWAY ? 0 : busiestKeyShare));
-        double utilization = random.drawUniform(MIN_UTILIZATION, MAX_UTILIZATION);
-        setCapacity(tier, nodeCount, busiestNodeRate / utilization, Scenario.TIER_SERVICE_TIME);
+        setUtilization(tier, random.drawUniform(MIN_UTILIZATION, MAX_UTILIZATION));
       }
     }
     if (random.drawBoolean(0.25)) {
@@ -147,6 +144,34 @@ final class ChainGenerator {
       setValue("cache.ttl", "1h");
       setScaledValue("cache.max_entries", tierEntries / chain.topology().cacheNodes());
     }
+  }
+
+  private void varyBottleneck(RandomStream random) {
+    if (random.drawBoolean(0.4)) {
+      setUtilization(
+          random.drawElement(List.of(Tier.values())),
+          random.drawUniform(MAX_UTILIZATION, MAX_BOTTLENECK_UTILIZATION));
+    }
+  }
+
+  private void varyRiders(RandomStream random) {
+    setValue("rider.cooperative", random.drawBoolean(0.5));
+    setValue("rider.protocol", random.drawElement(List.of("h2c", "http1")));
+  }
+
+  /** Sizes {@code tier} so that its busiest node or shard has {@code utilization}. */
+  private void setUtilization(Tier tier, double utilization) {
+    if (tier == Tier.STORE) {
+      busiestShardUtilization = utilization;
+      return;
+    }
+    Scenario chain = document.resolve();
+    int nodeCount = chain.topology().countNodes(tier);
+    double busiestKeyShare =
+        tier == Tier.GATEWAY ? 0 : chain.createKeyDistribution().getProbability(0);
+    double busiestNodeRate =
+        chain.workload().rateProfile().getMaxRate() * (1.0 / nodeCount + busiestKeyShare);
+    setCapacity(tier, nodeCount, busiestNodeRate / utilization, Scenario.TIER_SERVICE_TIME);
   }
 
   private void sizeStore() {

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.search;
 
+import dev.marisol.checker.events.FaultType;
+import dev.marisol.testbed.scenario.Fault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +21,16 @@ record FaultEntry(Map<String, Object> values) {
 
   FaultEntry {
     values = Collections.unmodifiableMap(new LinkedHashMap<>(values));
+  }
+
+  static FaultEntry of(FaultType type, Duration at) {
+    return new FaultEntry(Map.of("at", at)).withValue("type", Fault.formatType(type));
+  }
+
+  /** Sets {@code duration}, unless the fault is instantaneous. */
+  FaultEntry withPeriod(Duration at, Duration duration) {
+    FaultEntry moved = withValue("at", at);
+    return values.containsKey("duration") ? moved.withValue("duration", duration) : moved;
   }
 
   FaultEntry withValue(String key, Object value) {

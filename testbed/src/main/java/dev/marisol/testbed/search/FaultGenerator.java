@@ -2,51 +2,41 @@ package dev.marisol.testbed.search;
 
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.Tier;
-import dev.marisol.services.settings.Topology;
-import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Draws the one to three faults of an incident. They may overlap, and may take a whole tier away.
- * At most one kills a node or damages a disk, so no incident destroys a shard's majority.
+ * Draws unrelated faults. They may overlap, and may take a whole tier away. At most one kills a
+ * node or damages a disk, so no incident destroys a shard's majority.
  */
 final class FaultGenerator {
-  private static final Duration FIRST_START = Duration.ofSeconds(5);
-  private static final int MAX_FAULT_COUNT = 3;
-  private static final int MACHINE_COUNT = 4;
+  static final Duration FIRST_START = Duration.ofSeconds(5);
 
   private final Scenario chain;
-  private final Topology topology;
+  private final TargetGenerator targets;
   private final RandomStream random;
   private boolean hasDestructiveFault;
 
-  FaultGenerator(Scenario chain, long seed) {
+  FaultGenerator(Scenario chain, RandomStream random) {
     this.chain = chain;
-    topology = chain.topology();
-    random = new RandomStream(seed, "faults");
+    this.random = random;
+    targets = new TargetGenerator(chain.topology(), random);
   }
 
-  List<FaultEntry> drawFaults(Set<FaultType> types) {
+  List<FaultEntry> drawFaults(Set<FaultType> types, int maxCount) {
     List<FaultEntry> faults = new ArrayList<>();
     List<FaultType> candidates = new ArrayList<>(EnumSet.copyOf(types));
     candidates.removeIf(type -> !isPossible(type));
     Duration at = FIRST_START;
-    for (int count = random.drawInteger(1, MAX_FAULT_COUNT);
-        count > 0 && !candidates.isEmpty();
-        count--) {
+    for (int count = random.drawInteger(1, maxCount); count > 0 && !candidates.isEmpty(); count--) {
       FaultType type = random.drawElement(candidates);
-      faults.add(
-          drawKeys(
-              type, new FaultEntry(Map.of("at", at)).withValue("type", Fault.formatType(type))));
+      faults.add(drawKeys(type, FaultEntry.of(type, at)));
       candidates.removeIf(
           other -> !isPossible(other) || (other == type && type == FaultType.RELEASE));
       at = random.drawBoolean(0.4) ? at : at.plus(random.drawDuration(100, 4_000));
@@ -56,7 +46,7 @@ final class FaultGenerator {
 
   private boolean isPossible(FaultType type) {
     if (type == FaultType.KILL) {
-      return !hasDestructiveFault && !listRedundantTiers().isEmpty();
+      return !hasDestructiveFault && !listTiers(targets::hasSiblings).isEmpty();
     }
     return type != FaultType.RELEASE || chain.inventory().days() > 1;
   }
@@ -71,11 +61,12 @@ final class FaultGenerator {
     return switch (type) {
       case KILL -> {
         hasDestructiveFault = true;
-        yield instant.withValue("target", drawNode(random.drawElement(listRedundantTiers())));
+        yield instant.withValue(
+            "target", targets.drawNode(random.drawElement(listTiers(targets::hasSiblings))));
       }
-      case FLUSH -> instant.withValue("target", drawNodeOrGroup(Tier.CACHE, 0.5));
+      case FLUSH -> instant.withValue("target", targets.drawNodeOrGroup(Tier.CACHE, 0.5));
       case RESTART -> drawRestart(fault);
-      case PAUSE -> fault.withValue("target", drawTarget());
+      case PAUSE -> fault.withValue("target", targets.drawTarget());
       case PARTITION ->
           drawLinks(fault)
               .withValue(
@@ -84,16 +75,16 @@ final class FaultGenerator {
       case SLOWDOWN -> {
         Tier tier = random.drawElement(listTiers(candidate -> chain.getCapacity(candidate) > 0));
         yield fault
-            .withValue("target", drawNodeOrGroup(tier, 0.7))
+            .withValue("target", targets.drawNodeOrGroup(tier, 0.7))
             .withValue("factor", random.drawLogUniform(1.5, 30));
       }
       case ERROR ->
           fault
-              .withValue("target", drawTarget())
+              .withValue("target", targets.drawTarget())
               .withValue("share", random.drawBoolean(0.3) ? 1.0 : random.drawLogUniform(0.02, 1));
       case SLOW_DISK ->
           fault
-              .withValue("target", drawNodeOrGroup(Tier.STORE, 0.3))
+              .withValue("target", targets.drawNodeOrGroup(Tier.STORE, 0.3))
               .withValue("latency", random.drawDuration(5, 1_000));
       case COMMAND -> throw new IllegalArgumentException("a command cannot be simulated");
       case SURGE -> drawSurge(fault);
@@ -107,12 +98,12 @@ final class FaultGenerator {
   }
 
   private FaultEntry drawRestart(FaultEntry fault) {
-    if (hasDestructiveFault || topology.replicas() == 1 || random.drawBoolean(0.8)) {
-      return fault.withValue("target", drawTarget());
+    if (hasDestructiveFault || chain.topology().replicas() == 1 || random.drawBoolean(0.8)) {
+      return fault.withValue("target", targets.drawTarget());
     }
     hasDestructiveFault = true;
     return fault
-        .withValue("target", drawNode(Tier.STORE))
+        .withValue("target", targets.drawNode(Tier.STORE))
         .withValue("disk", random.drawElement(List.of("empty", "old")));
   }
 
@@ -131,7 +122,7 @@ final class FaultGenerator {
   /** Draws all links of a target, or only those to one of the tiers that it talks to. */
   private FaultEntry drawLinks(FaultEntry fault) {
     if (random.drawBoolean(0.5)) {
-      return fault.withValue("target", drawTarget());
+      return fault.withValue("target", targets.drawTarget());
     }
     Tier tier = random.drawElement(List.of(Tier.values()));
     List<Tier> adjacentTiers =
@@ -143,47 +134,11 @@ final class FaultGenerator {
         };
     Tier otherTier = random.drawElement(adjacentTiers);
     return fault
-        .withValue("target", drawNodeOrGroup(tier, 0.2))
-        .withValue("from", drawNodeOrGroup(otherTier, otherTier == tier ? 1 : 0.6));
+        .withValue("target", targets.drawNodeOrGroup(tier, 0.2))
+        .withValue("from", targets.drawNodeOrGroup(otherTier, otherTier == tier ? 1 : 0.6));
   }
 
-  /** Returns one name, or the list of the nodes of one machine. */
-  private Object drawTarget() {
-    if (random.drawBoolean(0.85)) {
-      return drawNodeOrGroup(random.drawElement(List.of(Tier.values())), 0.15);
-    }
-    int machine = random.drawInteger(0, MACHINE_COUNT - 1);
-    return IntStream.range(0, topology.countNodes())
-        .filter(node -> node % MACHINE_COUNT == machine)
-        .mapToObj(topology::getNodeName)
-        .toList();
-  }
-
-  private String drawNodeOrGroup(Tier tier, double groupProbability) {
-    if (!random.drawBoolean(groupProbability)) {
-      return drawNode(tier);
-    }
-    return tier == Tier.STORE && random.drawBoolean(0.5) ? drawShard() : tier.getName();
-  }
-
-  private String drawNode(Tier tier) {
-    if (tier != Tier.STORE) {
-      return tier.getName() + "-" + random.drawInteger(0, topology.countNodes(tier) - 1);
-    }
-    return drawShard()
-        + (topology.replicas() > 1 && random.drawBoolean(0.25) ? "-follower" : "-leader");
-  }
-
-  private String drawShard() {
-    return "store-" + random.drawInteger(0, topology.storeShards() - 1);
-  }
-
-  private List<Tier> listRedundantTiers() {
-    return listTiers(
-        tier -> (tier == Tier.STORE ? topology.replicas() : topology.countNodes(tier)) > 1);
-  }
-
-  private static List<Tier> listTiers(Predicate<Tier> filter) {
+  static List<Tier> listTiers(Predicate<Tier> filter) {
     return Stream.of(Tier.values()).filter(filter).toList();
   }
 }

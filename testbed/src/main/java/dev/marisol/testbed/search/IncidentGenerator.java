@@ -17,12 +17,17 @@ public final class IncidentGenerator {
   private final ScenarioDocument base;
   private final Set<Variation> variations;
   private final Set<FaultType> faultTypes;
+  private final Set<FaultPattern> patterns;
 
   /** Takes the chain of {@code scenario}, at the constant peak rate of its profile. */
   public IncidentGenerator(
-      Scenario scenario, Set<Variation> variations, Set<FaultType> faultTypes) {
+      Scenario scenario,
+      Set<Variation> variations,
+      Set<FaultType> faultTypes,
+      Set<FaultPattern> patterns) {
     this.variations = Set.copyOf(variations);
     this.faultTypes = Set.copyOf(faultTypes);
+    this.patterns = Set.copyOf(patterns);
     ScenarioDocument chain =
         ScenarioDocument.parse(
             MinimalYaml.formatScenario(scenario, INCIDENT_KEYS), scenario.name());
@@ -39,7 +44,8 @@ public final class IncidentGenerator {
 
   Incident drawIncident(long seed) {
     Scenario chain = ChainGenerator.drawChain(base, seed, variations).resolve();
-    return new Incident(seed, variations, new FaultGenerator(chain, seed).drawFaults(faultTypes));
+    return new Incident(
+        seed, variations, new ScheduleGenerator(chain, seed, faultTypes).drawSchedule(patterns));
   }
 
   ScenarioDocument createDocument(Incident incident) {

@@ -10,7 +10,9 @@ public enum Variation {
   SERVICE_TIMES,
   SKEWS,
   STORE_COSTS,
-  CAPACITIES;
+  CAPACITIES,
+  BOTTLENECK,
+  RIDERS;
 
   /** Returns the name on the command line, such as {@code service-times}. */
   public String getName() {

@@ -122,7 +122,8 @@ class ExplanationCounterfactualTest {
                 FaultType.PAUSE,
                 FaultType.PARTITION,
                 FaultType.SLOWDOWN,
-                FaultType.SURGE));
+                FaultType.SURGE),
+            EnumSet.of(FaultPattern.INDEPENDENT));
     List<String> failures = new ArrayList<>();
     int collapseCount = 0;
     for (long seed = FIRST_SEED;

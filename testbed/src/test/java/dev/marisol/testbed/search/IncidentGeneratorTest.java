@@ -10,12 +10,15 @@ import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class IncidentGeneratorTest {
   private static final Set<FaultType> TYPES = EnumSet.complementOf(EnumSet.of(FaultType.COMMAND));
@@ -26,11 +29,11 @@ class IncidentGeneratorTest {
 
     Scenario scenario = generator.createDocument(generator.drawIncident(seed)).resolve();
 
-    assertThat(scenario.faults()).hasSizeBetween(1, 3);
+    assertThat(scenario.faults()).hasSizeBetween(1, 7);
     assertThat(scenario.rider().calls().timeout())
         .isBetween(Duration.ofMillis(100), Duration.ofSeconds(30));
     assertThat(scenario.workload().rateProfile().getMaxRate()).isBetween(100.0, 2300.0);
-    assertThat(Prediction.of(scenario).maxShardUtilization()).isLessThan(0.8);
+    assertThat(Prediction.of(scenario).maxShardUtilization()).isLessThan(0.92);
     assertThat(generator.createDocument(generator.drawIncident(seed)).resolve())
         .isEqualTo(scenario);
     assertThat(
@@ -60,7 +63,40 @@ class IncidentGeneratorTest {
         .containsOnly(FaultType.KILL, FaultType.RELEASE, FaultType.COMMAND);
   }
 
+  @ParameterizedTest
+  @EnumSource(FaultPattern.class)
+  void drawsOnlyTheRequestedTypeInEveryPattern(FaultPattern pattern) {
+    Scenario chain = ScenarioDocument.parse("scale: 0.01", "test").resolve();
+    for (FaultType type : TYPES) {
+      IncidentGenerator generator =
+          new IncidentGenerator(chain, Set.of(), Set.of(type), Set.of(pattern));
+      for (long seed = 0; seed < 5; seed++) {
+        assertThat(generator.createDocument(generator.drawIncident(seed)).resolve().faults())
+            .extracting(Fault::type)
+            .containsOnly(type);
+      }
+    }
+  }
+
+  @Test
+  void drawsEveryKindOfRiderAndBusyTiers() {
+    IncidentGenerator generator =
+        createGenerator("scale: 0.01", EnumSet.of(Variation.BOTTLENECK, Variation.RIDERS));
+
+    List<Scenario> scenarios =
+        LongStream.range(0, 40)
+            .mapToObj(seed -> generator.createDocument(generator.drawIncident(seed)).resolve())
+            .toList();
+
+    assertThat(scenarios.stream().map(Scenario::rider).distinct()).hasSize(4);
+    assertThat(scenarios).anyMatch(scenario -> scenario.gateway().capacity() > 0);
+  }
+
   private static IncidentGenerator createGenerator(String yaml, Set<Variation> variations) {
-    return new IncidentGenerator(ScenarioDocument.parse(yaml, "test").resolve(), variations, TYPES);
+    return new IncidentGenerator(
+        ScenarioDocument.parse(yaml, "test").resolve(),
+        variations,
+        TYPES,
+        EnumSet.allOf(FaultPattern.class));
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The first incidents of {@code marisol search --vary all --scale 0.02}. */
+/** The first incidents of a search with independent faults, on chains up to 75% busy. */
 class RandomIncidentsTest {
   private static final int INCIDENT_COUNT = 30;
 
@@ -23,8 +23,9 @@ class RandomIncidentsTest {
     IncidentGenerator generator =
         new IncidentGenerator(
             ScenarioDocument.parse("scale: 0.02", "slice").resolve(),
-            EnumSet.allOf(Variation.class),
-            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)));
+            EnumSet.range(Variation.RATE, Variation.CAPACITIES),
+            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)),
+            EnumSet.of(FaultPattern.INDEPENDENT));
     IncidentRunner runner =
         new IncidentRunner(
             generator, new SimulatedRunner(), ControlSet.ON, ControlSet.OFF, directory);

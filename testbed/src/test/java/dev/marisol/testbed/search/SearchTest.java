@@ -55,6 +55,8 @@ class SearchTest {
             "on",
             "--faults",
             "slowdown",
+            "--patterns",
+            "independent",
             "--incidents",
             "6",
             "--shrink",
@@ -142,6 +144,7 @@ class SearchTest {
     "--incidents, 0",
     "--shrink, -1",
     "--baseline, on",
+    "--patterns, random",
     "--faults, ','"
   })
   void refusesABadOptionByName(String option, String value) throws Exception {
@@ -166,7 +169,10 @@ class SearchTest {
   private IncidentRunner createRunner(ChainRunner chainRunner) {
     IncidentGenerator generator =
         new IncidentGenerator(
-            ScenarioDocument.parse(CHAIN, "chain").resolve(), Set.of(), Set.of(FaultType.PAUSE));
+            ScenarioDocument.parse(CHAIN, "chain").resolve(),
+            Set.of(),
+            Set.of(FaultType.PAUSE),
+            Set.of(FaultPattern.INDEPENDENT));
     return new IncidentRunner(generator, chainRunner, ControlSet.ON, ControlSet.OFF, directory);
   }
 
