@@ -12,6 +12,7 @@ public enum FaultType {
   SURGE,
   ERROR,
   SLOW_DISK,
+  CPU_LIMIT,
   RELEASE,
   COMMAND;
 

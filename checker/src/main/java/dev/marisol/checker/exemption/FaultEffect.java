@@ -88,7 +88,7 @@ final class FaultEffect {
   static boolean addsLatency(FaultType type) {
     return switch (type) {
       case KILL, RESTART, PAUSE, PARTITION, DELAY, SLOWDOWN, SLOW_DISK, COMMAND -> true;
-      case FLUSH, SURGE, RELEASE, ERROR -> false;
+      case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT -> false;
     };
   }
 
@@ -127,7 +127,7 @@ final class FaultEffect {
           fault.endNanos()
               + repairNanos
               + (long) Math.min((double) timeoutNanos, fault.factor() * serviceNanos);
-      case FLUSH, SURGE, RELEASE, ERROR -> fault.endNanos();
+      case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT -> fault.endNanos();
     };
   }
 
@@ -176,7 +176,7 @@ final class FaultEffect {
           (long)
               (Math.max(0, fault.factor() - 1)
                   * Math.min((double) findSlowedNanos(attempt), exposedNanos / fault.factor()));
-      case FLUSH, SURGE, RELEASE, ERROR -> 0;
+      case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT -> 0;
     };
   }
 
@@ -232,7 +232,7 @@ final class FaultEffect {
     return switch (fault.type()) {
       case KILL, RESTART -> true;
       case PAUSE, PARTITION, COMMAND -> fault.endNanos() - fault.startNanos() > minOutageNanos;
-      case DELAY, SLOWDOWN, SLOW_DISK, FLUSH, SURGE, RELEASE, ERROR -> false;
+      case DELAY, SLOWDOWN, SLOW_DISK, FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT -> false;
     };
   }
 }

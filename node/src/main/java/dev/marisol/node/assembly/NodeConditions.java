@@ -1,5 +1,7 @@
 package dev.marisol.node.assembly;
 
+import static java.lang.Double.POSITIVE_INFINITY;
+
 import dev.marisol.runtime.fault.LinkConditions;
 
 /**
@@ -9,6 +11,7 @@ import dev.marisol.runtime.fault.LinkConditions;
  * @param errorShare the share of requests that fail at once
  * @param admittedShare the share of rider requests that an operator's throttle admits
  * @param diskLatencyNanos added to each sync of a store replica
+ * @param cpuLimit the cores that the process may use, or infinity; its runner enforces it
  * @param expiresAfterNanos the time after which a process drops {@code links} by itself, in case
  *     their removal never arrives
  */
@@ -17,33 +20,38 @@ public record NodeConditions(
     double errorShare,
     double admittedShare,
     long diskLatencyNanos,
+    double cpuLimit,
     LinkConditions links,
     long expiresAfterNanos) {
   public static final NodeConditions HEALTHY = ofSlowdown(1);
 
   public static NodeConditions ofSlowdown(double factor) {
-    return new NodeConditions(factor, 0, 1, 0, LinkConditions.HEALTHY, 0);
+    return new NodeConditions(factor, 0, 1, 0, POSITIVE_INFINITY, LinkConditions.HEALTHY, 0);
   }
 
   public static NodeConditions ofErrors(double share) {
-    return new NodeConditions(1, share, 1, 0, LinkConditions.HEALTHY, 0);
+    return new NodeConditions(1, share, 1, 0, POSITIVE_INFINITY, LinkConditions.HEALTHY, 0);
   }
 
   public static NodeConditions ofThrottle(double admittedShare) {
-    return new NodeConditions(1, 0, admittedShare, 0, LinkConditions.HEALTHY, 0);
+    return new NodeConditions(1, 0, admittedShare, 0, POSITIVE_INFINITY, LinkConditions.HEALTHY, 0);
   }
 
   public static NodeConditions ofDiskLatency(long latencyNanos) {
-    return new NodeConditions(1, 0, 1, latencyNanos, LinkConditions.HEALTHY, 0);
+    return new NodeConditions(1, 0, 1, latencyNanos, POSITIVE_INFINITY, LinkConditions.HEALTHY, 0);
+  }
+
+  public static NodeConditions ofCpuLimit(double cores) {
+    return new NodeConditions(1, 0, 1, 0, cores, LinkConditions.HEALTHY, 0);
   }
 
   public static NodeConditions ofLinks(LinkConditions links) {
-    return new NodeConditions(1, 0, 1, 0, links, 0);
+    return new NodeConditions(1, 0, 1, 0, POSITIVE_INFINITY, links, 0);
   }
 
   public NodeConditions withExpiry(long nanos) {
     return new NodeConditions(
-        slowdownFactor, errorShare, admittedShare, diskLatencyNanos, links, nanos);
+        slowdownFactor, errorShare, admittedShare, diskLatencyNanos, cpuLimit, links, nanos);
   }
 
   /** Returns both conditions in effect at once, each independent of the other. */
@@ -53,6 +61,7 @@ public record NodeConditions(
         errorShare + other.errorShare - errorShare * other.errorShare,
         admittedShare * other.admittedShare,
         diskLatencyNanos + other.diskLatencyNanos,
+        Math.min(cpuLimit, other.cpuLimit),
         links.combineWith(other.links),
         Math.max(expiresAfterNanos, other.expiresAfterNanos));
   }

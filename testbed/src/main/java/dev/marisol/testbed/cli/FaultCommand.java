@@ -39,7 +39,8 @@ final class FaultCommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "TYPE",
-      description = "restart, kill, flush, pause, partition, delay, slowdown, error or slow_disk.")
+      description =
+          "restart, kill, flush, pause, partition, delay, slowdown, error, slow_disk or cpu_limit.")
   void setType(String type) {
     keys.put("type", type);
   }
@@ -103,6 +104,11 @@ final class FaultCommand implements Callable<Integer> {
       description = "error: the share of requests that fail.")
   void setShare(String share) {
     keys.put("share", share);
+  }
+
+  @Option(names = "--cpu", paramLabel = "CORES", description = "cpu_limit: cores for each process.")
+  void setCpu(String cores) {
+    keys.put("cpu", cores);
   }
 
   @Override

@@ -224,6 +224,11 @@ public final class FaultInjector {
               targets,
               fault.duration(),
               node -> NodeConditions.ofDiskLatency(fault.latency().toNanos()));
+      case CPU_LIMIT ->
+          impairNodes(
+              targets,
+              fault.duration(),
+              node -> NodeConditions.ofCpuLimit(((Fault.CpuLimit) fault).cores()));
       // These act on no node.
       case SURGE, RELEASE, COMMAND ->
           impairNodes(Set.of(), fault.duration(), node -> NodeConditions.HEALTHY);
@@ -275,9 +280,17 @@ public final class FaultInjector {
         Target.joinNames(fault.targets()),
         List.copyOf(targets),
         List.copyOf(fromNodes),
-        fault instanceof Fault.Errors errors ? errors.share() : fault.factor(),
+        getMagnitude(fault),
         fault.latency().toNanos(),
         fault instanceof Fault.Restart restart && restart.disk() != Fault.Disk.KEEP);
+  }
+
+  /** Returns the {@code factor} of the event: an error share, a number of cores or a multiplier. */
+  private static double getMagnitude(Fault fault) {
+    if (fault instanceof Fault.CpuLimit limit) {
+      return limit.cores();
+    }
+    return fault instanceof Fault.Errors errors ? errors.share() : fault.factor();
   }
 
   private static DiskImage getDiskImage(Fault.Disk disk) {

@@ -160,6 +160,15 @@ public sealed interface Fault {
     }
   }
 
+  /** Limits each target process to {@code cores}, unless it has a lower limit. */
+  record CpuLimit(Duration at, Duration duration, List<Target> targets, double cores)
+      implements Fault {
+    @Override
+    public FaultType type() {
+      return FaultType.CPU_LIMIT;
+    }
+  }
+
   /**
    * Puts {@code day} on sale. It has no requests before, {@code share} of all requests for {@code
    * duration}, and its usual share afterwards.

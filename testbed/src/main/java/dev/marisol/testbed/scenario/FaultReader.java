@@ -34,6 +34,7 @@ final class FaultReader {
           case SLOWDOWN -> List.of("duration", "target", "factor");
           case ERROR -> List.of("duration", "target", "share");
           case SLOW_DISK -> List.of("duration", "target", "latency");
+          case CPU_LIMIT -> List.of("duration", "target", "cpu");
           case SURGE -> List.of("duration", "factor", "train", "share", "skew");
           case COMMAND -> List.of("duration", "start", "stop");
           case RELEASE -> List.of("duration", "day", "factor", "share", "booking_share");
@@ -85,6 +86,9 @@ final class FaultReader {
               readDuration(entry),
               readTargets(target, tier -> tier == Tier.STORE, "must name store replicas"),
               readLatency(entry));
+      case CPU_LIMIT ->
+          new Fault.CpuLimit(
+              at, readDuration(entry), readTargets(target), ScenarioReader.readCores(entry));
       case SURGE -> readSurge(entry, at);
       case RELEASE -> readRelease(entry, at);
       case COMMAND -> readCommand(entry, at);

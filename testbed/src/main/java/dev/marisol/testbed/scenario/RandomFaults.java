@@ -5,6 +5,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,7 +29,9 @@ final class RandomFaults {
       FaultReader.TYPES.stream()
           .filter(
               type ->
-                  type != FaultType.KILL && type != FaultType.RELEASE && type != FaultType.COMMAND)
+                  !EnumSet.of(
+                          FaultType.KILL, FaultType.RELEASE, FaultType.COMMAND, FaultType.CPU_LIMIT)
+                      .contains(type))
           .map(Fault::formatType)
           .toList();
 
@@ -100,7 +103,7 @@ final class RandomFaults {
                   case FLUSH -> group.tier() == Tier.CACHE;
                   case SLOWDOWN -> scenario.getCapacity(group.tier()) > 0;
                   case SLOW_DISK -> group.tier() == Tier.STORE && hasSpareNode(group, start, end);
-                  case RESTART, KILL, PAUSE, PARTITION, DELAY, ERROR ->
+                  case RESTART, KILL, PAUSE, PARTITION, DELAY, ERROR, CPU_LIMIT ->
                       hasSpareNode(group, start, end);
                 })
         .toList();

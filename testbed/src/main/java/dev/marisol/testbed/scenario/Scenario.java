@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * already applied to every value. {@code ScenarioDocument} creates it.
  *
  * @param duration the configured measured period; see {@link #getMeasuredDuration}
+ * @param cpuLimits the cores of each process, for the tiers that have a limit; not scaled
  * @param trigger null if only the faults make the trigger
  * @param faults in ascending order of start time
  * @param actions in ascending order of start time
@@ -43,6 +44,7 @@ public record Scenario(
     CallingTier booking,
     Cache cache,
     Store store,
+    Map<Tier, Double> cpuLimits,
     @Nullable Trigger trigger,
     List<Fault> faults,
     List<Action> actions,
@@ -169,6 +171,11 @@ public record Scenario(
       case CACHE -> cache.capacity();
       case STORE -> store.capacity();
     };
+  }
+
+  /** Returns the cores of each process of {@code tier}: infinity if it has no limit. */
+  public double getCpuLimit(Tier tier) {
+    return cpuLimits.getOrDefault(tier, Double.POSITIVE_INFINITY);
   }
 
   /** Returns the settings of every node for a run with {@code controls}. */

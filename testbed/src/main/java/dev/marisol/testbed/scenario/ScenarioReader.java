@@ -6,9 +6,12 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a document, with its defaults filled in, to a scaled {@link Scenario}. */
@@ -24,6 +27,8 @@ final class ScenarioReader {
   private static final int MAX_KEYS = 20_000_000;
   private static final int MAX_SEATS = 8_192;
   private static final int MAX_RETRIES = 15;
+  private static final double MIN_CORES = 0.001;
+  private static final double MAX_CORES = 1_000;
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(1);
 
   private final Field root;
@@ -77,6 +82,7 @@ final class ScenarioReader {
         readCallingTier(root.get("booking")),
         readCache(root.get("cache")),
         readStore(root.get("store")),
+        readCpuLimits(),
         Trigger.readTrigger(root.get("trigger"), workload.rateProfile(), !faults.isEmpty()),
         faults,
         actions,
@@ -206,6 +212,19 @@ final class ScenarioReader {
         section.get("service_time").readDuration(Duration.ofNanos(1000)),
         section.get("queue_timeout").readDuration(MIN_TIMEOUT),
         CostModelReader.readCosts(section));
+  }
+
+  private Map<Tier, Double> readCpuLimits() {
+    return Arrays.stream(Tier.values())
+        .filter(tier -> !root.get(tier.getName()).get("cpu").isAbsent())
+        .collect(
+            Collectors.toUnmodifiableMap(
+                tier -> tier, tier -> readCores(root.get(tier.getName()))));
+  }
+
+  /** Reads the {@code cpu} key of a tier or a fault. */
+  static double readCores(Field section) {
+    return section.get("cpu").readDouble(MIN_CORES, MAX_CORES);
   }
 
   private double readOptionalCapacity(Field section) {

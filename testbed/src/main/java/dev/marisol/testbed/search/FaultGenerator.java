@@ -86,6 +86,10 @@ final class FaultGenerator {
           fault
               .withValue("target", targets.drawNodeOrGroup(Tier.STORE, 0.3))
               .withValue("latency", random.drawDuration(5, 1_000));
+      case CPU_LIMIT ->
+          fault
+              .withValue("target", drawTarget())
+              .withValue("cpu", random.drawLogUniform(0.01, 0.3));
       case COMMAND -> throw new IllegalArgumentException("a command cannot be simulated");
       case SURGE -> drawSurge(fault);
       case RELEASE ->
