@@ -2,6 +2,7 @@ package dev.marisol.node.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.marisol.services.store.disk.DataDirectoryException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -12,7 +13,7 @@ import java.io.PrintStream;
  * standard input, writes {@link NodeEvent}s to standard output, and exits at the end of its input.
  */
 public final class NodeMain {
-  /** The exit status after an uncaught exception on any thread. */
+  /** The exit status after an uncaught exception on any thread. The log ends with its cause. */
   public static final int FAILURE_STATUS = 70;
 
   private NodeMain() {}
@@ -42,6 +43,11 @@ public final class NodeMain {
     try {
       System.err.println("fatal error on thread " + thread.getName());
       failure.printStackTrace();
+      Throwable cause = failure;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      System.err.println(cause instanceof DataDirectoryException ? cause.getMessage() : cause);
     } finally {
       Runtime.getRuntime().halt(FAILURE_STATUS);
     }

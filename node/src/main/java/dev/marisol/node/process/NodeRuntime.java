@@ -1,5 +1,6 @@
 package dev.marisol.node.process;
 
+import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.MessageCodec;
@@ -43,7 +44,11 @@ final class NodeRuntime {
     networkLoops.add(requests);
     Environment.Replication replication = null;
     if (tier == Tier.STORE) {
-      storage = FileStorage.open(Path.of(launch.dataDirectory()));
+      try {
+        storage = FileStorage.open(Path.of(launch.dataDirectory()));
+      } catch (IOException failure) {
+        throw DataDirectoryException.refuseStart(launch.settings().topology(), launch.nodeIndex(), failure);
+      }
       NetworkLoop raft =
           createNetworkLoop(
               launch,

@@ -2,6 +2,7 @@ package dev.marisol.services.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
@@ -77,8 +78,7 @@ public final class StoreService implements Service {
   /**
    * Loads the replica's data directory.
    *
-   * @throws DataDirectoryException if the directory belongs to other settings or cannot be repaired
-   * @throws UncheckedIOException if it cannot be read
+   * @throws DataDirectoryException if the directory belongs to other settings, or cannot be read or repaired
    */
   public StoreService(
       ChainSettings settings,
@@ -119,14 +119,15 @@ public final class StoreService implements Service {
               snapshotInterval,
               this::getTiming,
               status -> queryLoop.execute(() -> applyStatus(status)));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+    } catch (IOException | DataDirectoryException failure) {
+      throw DataDirectoryException.refuseStart(topology, nodeIndex, failure);
     }
     this.termConfirmation = new TermConfirmation(replica, otherReplicas, identity.getMajority());
     metrics.bind(Metric.STORE_LEADER, () -> leaderQueries == null ? 0 : 1);
     metrics.bind(Metric.STORE_TERM, () -> term);
     metrics.bind(Metric.STORE_RECOVERING, () -> replica.isRecovered() ? 0 : 1);
     metrics.bind(Metric.STORE_AWAITED_REPLICAS, replica::getAwaitedReplicas);
+    metrics.bind(Metric.STORE_DIRECTORY_CONFLICT, () -> replica.getConflict().getCode());
     metrics.bind(Metric.STORE_BOOKINGS, () -> replica.getDirectory().getLedger().countBookings());
     metrics.bind(Metric.STORE_DISK_BYTES, () -> replica.getDirectory().countBytes());
   }

@@ -14,7 +14,9 @@ enum FaultSchedule {
   /** See {@link RecoveryFaults}. */
   RECOVERY,
   /** One of the others, with {@code failover}, slow disks and a transfer about every 150 ms. */
-  TRANSFER;
+  TRANSFER,
+  /** {@code MIXED} or {@code RECOVERY}, with {@link ForeignDirectories} and a migration. */
+  FOREIGN;
 
   /** Runs {@code seed} under a checked workload, and returns the number of simulated events. */
   long runSeed(long seed, int replicaCount) {
@@ -27,10 +29,14 @@ enum FaultSchedule {
     }
     CheckedWorkload workload = new CheckedWorkload(shard, random.split());
     try {
-      if (this == MIXED || (this == TRANSFER && random.nextBoolean())) {
-        new RandomShardFaults(shard, workload, random.split()).applyFaults(80);
+      ForeignDirectories foreign = new ForeignDirectories(shard, workload, new SplittableRandom(~seed));
+      if (this == FOREIGN && random.nextInt(3) == 0) {
+        new RandomShardFaults(shard, workload, foreign, random.split()).migrateAfterFaults(20);
+      }
+      if (this == MIXED || (this != RECOVERY && random.nextBoolean())) {
+        new RandomShardFaults(shard, workload, foreign, random.split()).applyFaults(80, this == FOREIGN);
       } else {
-        new RecoveryFaults(shard, random.split()).applyBursts(20);
+        new RecoveryFaults(shard, foreign, random.split()).applyBursts(20, this == FOREIGN);
       }
       haveFaultsEnded.set(true);
       workload.verifyFinalState();

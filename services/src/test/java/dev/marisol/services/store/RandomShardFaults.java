@@ -2,6 +2,7 @@ package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.services.store.disk.Version1Files;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 final class RandomShardFaults {
   private final SimulatedShard shard;
   private final CheckedWorkload workload;
+  private final ForeignDirectories foreign;
   private final SplittableRandom random;
   private final List<Map<String, byte[]>> backups = new ArrayList<>();
 
@@ -27,21 +29,58 @@ final class RandomShardFaults {
   /** For a damaged replica, a booking count that includes a booking sent after the damage. */
   private final Map<Integer, Long> repairedCounts = new HashMap<>();
 
-  RandomShardFaults(SimulatedShard shard, CheckedWorkload workload, SplittableRandom random) {
+  RandomShardFaults(SimulatedShard shard, CheckedWorkload workload, ForeignDirectories foreign, SplittableRandom random) {
+    this.foreign = foreign;
     this.shard = shard;
     this.workload = workload;
     this.random = random;
     IntStream.range(0, shard.replicaCount).forEach(replica -> backups.add(Map.of()));
   }
 
-  void applyFaults(int faultCount) {
+  void applyFaults(int faultCount, boolean hasForeignDirectories) {
     for (int index = 0; index < faultCount; index++) {
-      long maxDelayMillis = random.nextBoolean() ? 20 : 800;
-      shard.runForNanos(random.nextLong(MILLISECONDS.toNanos(maxDelayMillis)));
-      int leader = shard.findLeader();
-      applyFault(leader >= 0 && random.nextBoolean() ? leader : random.nextInt(shard.replicaCount));
+      int replica = waitForNextTarget();
+      if (hasForeignDirectories && index % 20 == 0) {
+        foreign.runOtherChain();
+      }
+      if (hasForeignDirectories && random.nextInt(4) == 0) {
+        swapDirectory(replica);
+      } else {
+        applyFault(replica);
+      }
     }
+    foreign.listInstalled().stream().sorted().forEach(this::swapDirectory);
     removeFaults();
+  }
+
+  /** Stops the shard amid faults, and starts it on the same data in format version 1. */
+  void migrateAfterFaults(int faultCount) {
+    IntStream.range(0, faultCount).forEach(index -> applyFault(waitForNextTarget()));
+    IntStream.range(0, shard.replicaCount).forEach(replica -> shard.getNode(replica).kill());
+    shard.restartAll(shard.copyDisks().stream().map(Version1Files::convertFiles).toList());
+    backups.replaceAll(Version1Files::convertFiles);
+    IntStream.range(0, faultCount).forEach(index -> applyFault(waitForNextTarget()));
+    removeFaults();
+    shard.waitUntil("repaired disks", 10_000, () -> damageTimes.keySet().stream().allMatch(this::isRepaired));
+  }
+
+  private int waitForNextTarget() {
+    long maxDelayMillis = random.nextBoolean() ? 20 : 800;
+    shard.runForNanos(random.nextLong(MILLISECONDS.toNanos(maxDelayMillis)));
+    int leader = shard.findLeader();
+    return leader >= 0 && random.nextBoolean() ? leader : random.nextInt(shard.replicaCount);
+  }
+
+  /** Empties a foreign directory, or installs one. */
+  private void swapDirectory(int replica) {
+    if (foreign.isInstalled(replica)) {
+      recordDamage(replica);
+      foreign.verifyRefusal(replica);
+      shard.restart(replica, files -> Map.of());
+    } else if (foreign.isReady() && mayDamageDisk()) {
+      recordDamage(replica);
+      foreign.installDirectory(replica);
+    }
   }
 
   private void applyFault(int replica) {
@@ -54,7 +93,7 @@ final class RandomShardFaults {
       case 4 -> shard.blockLink(random.nextInt(shard.replicaCount), replica);
       case 5 -> node.setDelay(random.nextLong(MILLISECONDS.toNanos(300)));
       case 6 -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + 200);
-      case 7 -> backups.set(replica, node.getDisk().copyFiles());
+      case 7 -> backups.set(replica, foreign.isInstalled(replica) ? Map.of() : node.getDisk().copyFiles());
       case 8 -> shard.restart(replica, files -> files);
       case 9 -> damageDisk(replica, files -> Map.of());
       case 10 -> damageDisk(replica, files -> backups.get(replica));
@@ -65,16 +104,26 @@ final class RandomShardFaults {
   }
 
   private void damageDisk(int replica, UnaryOperator<Map<String, byte[]>> damage) {
-    damageTimes.keySet().removeIf(this::isRepaired);
-    if (damageTimes.size() < shard.replicaCount / 2) {
-      damageTimes.put(replica, shard.world.nanoTime());
-      repairedCounts.remove(replica);
+    if (foreign.isInstalled(replica)) {
+      swapDirectory(replica);
+    } else if (mayDamageDisk()) {
+      recordDamage(replica);
       shard.restart(replica, damage);
     }
   }
 
+  private boolean mayDamageDisk() {
+    damageTimes.keySet().removeIf(this::isRepaired);
+    return damageTimes.size() < shard.replicaCount / 2;
+  }
+
+  private void recordDamage(int replica) {
+    damageTimes.put(replica, shard.world.nanoTime());
+    repairedCounts.remove(replica);
+  }
+
   private boolean isRepaired(int replica) {
-    if (workload.getLastCreationSentNanos() <= damageTimes.get(replica)) {
+    if (foreign.isInstalled(replica) || workload.getLastCreationSentNanos() <= damageTimes.get(replica)) {
       return false;
     }
     long maxCount =
@@ -83,7 +132,7 @@ final class RandomShardFaults {
   }
 
   private long countBookings(int replica) {
-    return shard.getMetric(replica, Metric.STORE_BOOKINGS);
+    return foreign.isInstalled(replica) ? 0 : shard.getMetric(replica, Metric.STORE_BOOKINGS);
   }
 
   private Map<String, byte[]> corruptFile(Map<String, byte[]> files) {

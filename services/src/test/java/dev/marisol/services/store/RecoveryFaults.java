@@ -19,27 +19,33 @@ import java.util.stream.IntStream;
  */
 final class RecoveryFaults {
   private final SimulatedShard shard;
+  private final ForeignDirectories foreign;
   private final SplittableRandom random;
   private final List<Map<String, byte[]>> backups = new ArrayList<>();
   private final Set<Integer> damagedReplicas = new TreeSet<>();
   private int leader;
   private int target;
 
-  RecoveryFaults(SimulatedShard shard, SplittableRandom random) {
+  RecoveryFaults(SimulatedShard shard, ForeignDirectories foreign, SplittableRandom random) {
+    this.foreign = foreign;
     this.shard = shard;
     this.random = random;
     IntStream.range(0, shard.replicaCount).forEach(replica -> backups.add(Map.of()));
   }
 
-  void applyBursts(int burstCount) {
+  void applyBursts(int burstCount, boolean hasForeignDirectories) {
     for (int burst = 0; burst < burstCount; burst++) {
       shard.waitUntil("a recovered shard", 10_000, this::isHealthy);
+      if (hasForeignDirectories && burst % 5 == 0) {
+        foreign.runOtherChain();
+      }
       shard.runForMillis(random.nextInt(150));
       beginBurst();
       for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
         applyRestart();
       }
       endBurst();
+      foreign.listInstalled().stream().sorted().forEach(this::emptyForeignDirectory);
     }
   }
 
@@ -88,7 +94,7 @@ final class RecoveryFaults {
   }
 
   private void restartReplica(int replica) {
-    damagedReplicas.removeIf(damaged -> shard.getMetric(damaged, Metric.STORE_RECOVERING) == 0);
+    damagedReplicas.removeIf(damaged -> !foreign.isInstalled(damaged) && shard.getMetric(damaged, Metric.STORE_RECOVERING) == 0);
     boolean isDamaged =
         (damagedReplicas.contains(replica) || damagedReplicas.size() < shard.replicaCount / 2)
             && random.nextInt(8) > 0;
@@ -96,7 +102,20 @@ final class RecoveryFaults {
       damagedReplicas.add(replica);
     }
     Map<String, byte[]> damagedFiles = random.nextBoolean() ? Map.of() : backups.get(replica);
-    shard.restart(replica, files -> isDamaged ? damagedFiles : files);
+    if (isDamaged && foreign.isReady() && random.nextBoolean()) {
+      foreign.installDirectory(replica);
+    } else if (isDamaged) {
+      foreign.verifyRefusal(replica);
+      shard.restart(replica, files -> damagedFiles);
+    } else {
+      shard.restart(replica, files -> files);
+    }
+  }
+
+  private void emptyForeignDirectory(int replica) {
+    waitForNextStep();
+    foreign.verifyRefusal(replica);
+    shard.restart(replica, files -> Map.of());
   }
 
   private void changeLinks() {

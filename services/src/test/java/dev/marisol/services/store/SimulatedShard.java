@@ -130,6 +130,16 @@ final class SimulatedShard {
     start(replica);
   }
 
+  List<Map<String, byte[]>> copyDisks() {
+    return IntStream.range(0, replicaCount).mapToObj(replica -> getDisk(replica).copyFiles()).toList();
+  }
+
+  /** Kills every replica, then starts each with its element of {@code disks}. */
+  void restartAll(List<Map<String, byte[]>> disks) {
+    IntStream.range(0, replicaCount).forEach(replica -> getNode(replica).kill());
+    IntStream.range(0, replicaCount).forEach(replica -> restart(replica, files -> disks.get(replica)));
+  }
+
   void enableFailover(long riderTimeoutMillis) {
     controls = ControlSet.parse("off-with-failover+admission");
     riderTimeoutNanos = MILLISECONDS.toNanos(riderTimeoutMillis);

@@ -17,7 +17,9 @@ class StoreRandomFaultsTest {
     "RECOVERY, 3",
     "RECOVERY, 5",
     "TRANSFER, 3",
-    "TRANSFER, 5"
+    "TRANSFER, 5",
+    "FOREIGN, 3",
+    "FOREIGN, 5"
   })
   void staysLinearizableAndConverges(FaultSchedule schedule, int replicaCount) {
     long firstSeed = Long.getLong("marisol.firstSeed", 0);

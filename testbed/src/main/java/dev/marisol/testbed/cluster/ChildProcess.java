@@ -2,6 +2,9 @@ package dev.marisol.testbed.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.marisol.node.process.NodeMain;
+import java.nio.file.Files;
+import java.util.Optional;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
@@ -27,6 +30,7 @@ final class ChildProcess {
   private final CompletableFuture<Void> exit = new CompletableFuture<>();
   private boolean isKilled;
   private boolean hasExited;
+  private volatile Optional<String> failure = Optional.empty();
 
   ChildProcess(ProcessGroup group, String name, Process process, Path logFile) {
     this.group = group;
@@ -38,6 +42,11 @@ final class ChildProcess {
 
   long getPid() {
     return process.pid();
+  }
+
+  /** Returns the cause that the child logged, if it has ended with an uncaught exception. */
+  Optional<String> findFailure() {
+    return failure;
   }
 
   /** Passes each decoded output line to {@code handler}, and runs {@code onExit} after the last. */
@@ -57,7 +66,9 @@ final class ChildProcess {
               }
             }
           }
-          process.waitFor();
+          if (process.waitFor() == NodeMain.FAILURE_STATUS) {
+            failure = new String(Files.readAllBytes(logFile), UTF_8).lines().reduce((previous, last) -> last);
+          }
         },
         () -> handleExit(onExit));
   }
@@ -121,7 +132,7 @@ final class ChildProcess {
   private void handleExit(Runnable onExit) {
     hasExited = true;
     if (!isKilled) {
-      group.reportDeath(name, "exit status " + process.exitValue() + "; see " + logFile);
+      group.reportDeath(name, failure.orElse("exit status " + process.exitValue()) + "; see " + logFile);
     }
     onExit.run();
     while (!confirmations.isEmpty()) {

@@ -99,6 +99,14 @@ public final class ProcessCluster implements ClusterControl {
     return pids;
   }
 
+  /** Returns a line for each node whose latest process ended with an uncaught exception. */
+  public List<String> describeFailures() {
+    List<String> lines = new ArrayList<>();
+    processesByNode.forEach(
+        (node, process) -> process.findFailure().ifPresent(cause -> lines.add(topology.getNodeName(node) + " died: " + cause)));
+    return lines;
+  }
+
   /** Writes {@code cluster.json}. Blocks, and is thread-safe. */
   public synchronized void writeClusterFile() throws IOException {
     ClusterFile contents =

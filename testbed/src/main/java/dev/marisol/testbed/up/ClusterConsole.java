@@ -115,6 +115,6 @@ final class ClusterConsole {
         .formatStatus(
             actions.getControls(),
             group.getRecorder().getLatestSamples().getSamples(),
-            cluster.getPids());
+            cluster.getPids(), cluster.describeFailures());
   }
 }

@@ -74,11 +74,12 @@ public final class InteractiveCluster {
             HostGroup.SINGLE_HOST,
             group.getRecorder().getLatestSamples(),
             group.getRecorder()::recordEvent);
+    ConflictMonitor conflicts = new ConflictMonitor(scenario.topology(), group.getLoop(), group.getRecorder().getLatestSamples());
     out.printf("Starting %d nodes with controls %s.%n", layout.addresses().size(), controls);
     group.runOnLoop(
         () ->
             Futures.limitTime(
-                group.getLoop(), STARTUP_TIMEOUT, "the start-up", startNodes(cluster, injector)));
+                group.getLoop(), STARTUP_TIMEOUT, "the start-up", startNodes(cluster, injector, conflicts)));
     List<String> gateways = layout.listGatewayUrls(scenario.topology());
     new GatewayClient(gateways).waitUntilServing(scenario);
     group.runOnLoop(
@@ -95,6 +96,7 @@ public final class InteractiveCluster {
     InetSocketAddress address = new InetSocketAddress(layout.bindHost(), ports.acquirePort());
     group.runOnLoop(
         () -> {
+          conflicts.printConflicts(out, List.of());
           group.getRecorder().startRecording(group.getLoop().nanoTime());
           return new HttpServer(group.getLoop(), new NetworkFaults(group.getLoop()), handler)
               .listen(address);
@@ -108,14 +110,14 @@ public final class InteractiveCluster {
     out.printf("  try        curl %s/v1/trains/0/days/0/availability%n", gateways.get(0));
   }
 
-  private CompletableFuture<Void> startNodes(ProcessCluster cluster, FaultInjector injector) {
+  private CompletableFuture<Void> startNodes(ProcessCluster cluster, FaultInjector injector, ConflictMonitor conflicts) {
     List<Integer> replicas =
         cluster.listLocalNodes().stream()
             .filter(node -> scenario.topology().getTier(node) == Tier.STORE)
             .toList();
     return cluster
         .startNodes(true)
-        .thenCompose(ready -> injector.waitForLeaders("election"))
+        .thenCompose(ready -> conflicts.failIfBlocked(injector.waitForLeaders("election")))
         .thenCompose(
             elected ->
                 Futures.runAll(

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.up;
 
+import dev.marisol.services.store.replication.DirectoryConflict;
+import java.util.stream.Stream;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -22,7 +24,7 @@ record StatusTable(Topology topology, FaultInjector injector) {
   private static final String ROW_FORMAT = "%-12s %8s  %-10s %12s %7s %10s %10s %10s%n";
 
   String formatStatus(
-      ControlSet controls, Collection<Sample> samples, Map<Integer, Long> pidsByNode) {
+      ControlSet controls, Collection<Sample> samples, Map<Integer, Long> pidsByNode, List<String> failures) {
     Map<Integer, Sample> samplesByNode =
         samples.stream().collect(Collectors.toMap(Sample::node, Function.identity()));
     StringBuilder table = new StringBuilder();
@@ -38,6 +40,8 @@ record StatusTable(Topology topology, FaultInjector injector) {
             .append(System.lineSeparator());
       }
     }
+    Stream.concat(ConflictMonitor.describeConflicts(topology, samples).stream(), failures.stream())
+        .forEach(line -> table.append(line).append(System.lineSeparator()));
     List<String> faults = new ArrayList<>(injector.listActiveFaults());
     injector.listKilledNodes().forEach(node -> faults.add("kill " + topology.getNodeName(node)));
     return table
@@ -68,6 +72,9 @@ record StatusTable(Topology topology, FaultInjector injector) {
     }
     if (topology.getTier(sample.node()) != Tier.STORE) {
       return "up";
+    }
+    if (ConflictMonitor.getConflict(sample) != DirectoryConflict.NONE) {
+      return "conflict";
     }
     if (sample.getValue(Metric.STORE_RECOVERING) == 1) {
       return "recovering";

@@ -3,6 +3,7 @@ package dev.marisol.testbed.up;
 import static dev.marisol.testbed.up.MarisolProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.StandardCopyOption;
 import dev.marisol.testbed.cli.MarisolCommand;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.run.JsonFiles;
@@ -55,6 +56,47 @@ class UpCommandIT {
 
       assertRefusesUp("0.2", "holds bookings for");
       assertFindsBookingAndLeavesNoProcessAfterSigkill(booking);
+    }
+  }
+
+  @Test
+  void refusesDirectoryOfOtherChainAndOfSibling() throws Exception {
+    Path replica = getDirectory().resolve("data/store-0-1");
+    Path otherChain = temporaryDirectory.resolve("other chain");
+    bookSeatAndStop("{\"rider\":7,\"seat\":3}");
+    Files.move(getDirectory(), otherChain);
+    String booking = bookSeatAndStop("{\"rider\":42,\"seat\":12}");
+    copyStoreFiles(otherChain.resolve("data/store-0-1"), replica);
+
+    try (MarisolProcess up = startUp("0.1")) {
+      up.waitForOutput("Serving");
+      String advice = "store-0-1 does not vote or serve: its data directory holds the data of another chain";
+      up.waitForOutput(advice);
+      assertThat(runCommand(0, "status")).containsPattern("store-0-1 +[0-9]+ +conflict").contains(advice);
+      assertThat(waitForReply("GET", "")).isEqualTo(booking);
+      URI second = URI.create(readClusterFile().gateways().get(0) + BOOKING_PATH + "-2");
+      assertThat(sendUntilAnswered("PUT", second, "{\"rider\":43,\"seat\":12}").statusCode()).isEqualTo(409);
+      assertThat(replica.resolve("raft.log")).hasSameBinaryContentAs(otherChain.resolve("data/store-0-1/raft.log"));
+
+      copyStoreFiles(otherChain.resolve("data/store-0-2"), replica);
+      runCommand(0, "fault", "restart", "store-0-1", "--duration=1ms", "--wait");
+      assertThat(runCommand(0, "status")).contains("store-0-1 cannot use its data directory: bookings.log belongs to store-0-2", "move DIR/data/store-0-1 away");
+    }
+  }
+
+  private String bookSeatAndStop(String body) throws Exception {
+    try (MarisolProcess up = startUp("0.1")) {
+      up.waitForOutput("Serving");
+      String booking = waitForReply("PUT", body);
+      up.getHandle().destroy();
+      assertThat(up.waitForExit()).isZero();
+      return booking;
+    }
+  }
+
+  private static void copyStoreFiles(Path source, Path target) throws IOException {
+    for (String name : List.of("bookings.log", "raft.log")) {
+      Files.copy(source.resolve(name), target.resolve(name), StandardCopyOption.REPLACE_EXISTING);
     }
   }
 
@@ -179,13 +221,18 @@ class UpCommandIT {
   /** Repeats the request while the chain refuses it, as a rider would, and returns the body. */
   private String waitForReply(String method, String body) throws Exception {
     URI uri = URI.create(readClusterFile().gateways().get(0) + BOOKING_PATH);
+    HttpResponse<String> response = sendUntilAnswered(method, uri, body);
+    assertThat(response.statusCode()).as(response.body()).isIn(200, 201);
+    return response.body();
+  }
+
+  private HttpResponse<String> sendUntilAnswered(String method, URI uri, String body) throws Exception {
     HttpResponse<String> response = sendRequest(method, uri, body);
     while (response.statusCode() >= 503) {
       Thread.sleep(100);
       response = sendRequest(method, uri, body);
     }
-    assertThat(response.statusCode()).as(response.body()).isIn(200, 201);
-    return response.body();
+    return response;
   }
 
   private HttpResponse<String> sendRequest(String method, URI uri, String body) throws Exception {

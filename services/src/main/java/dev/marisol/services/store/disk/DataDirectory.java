@@ -1,5 +1,7 @@
 package dev.marisol.services.store.disk;
 
+import java.util.List;
+import java.util.Collection;
 import dev.marisol.runtime.Storage;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.ledger.BookingLedger;
@@ -23,6 +25,7 @@ public final class DataDirectory {
   private final RecordFile logFile;
   private final BookingLedger ledger;
   private final RaftLogFile log;
+  private final HistoryReader historyReader;
   private final int replica;
   private int savedBookingCount;
 
@@ -31,6 +34,7 @@ public final class DataDirectory {
     logFile = new RecordFile(storage, RaftLogFile.NAME, identity);
     ledger = new BookingLedger(identity.inventory().seats());
     log = new RaftLogFile(logFile);
+    historyReader = new HistoryReader(log, ledger);
     replica = identity.replica();
   }
 
@@ -49,6 +53,7 @@ public final class DataDirectory {
       }
       LOGGER.warn("{}; the rest will be copied from the shard's leader", damage);
     }
+    directory.applyCommittedEntries();
     return directory;
   }
 
@@ -60,14 +65,19 @@ public final class DataDirectory {
     return log;
   }
 
+  /** Returns the history, with ledger hashes at its own checkpoints and at {@code logIndexes}. */
+  public History readHistory(Collection<Long> logIndexes) {
+    return historyReader.readHistory(logIndexes);
+  }
+
   /** Returns the size of both files. Thread-safe. */
   public long countBytes() {
     return ledgerFile.countBytes() + logFile.countBytes();
   }
 
   /**
-   * Writes both files anew, which must precede any other write. It removes damaged tails, and makes
-   * durable what an interrupted or failed sync left only in the page cache.
+   * Writes both files anew, which must precede any other write. It removes damaged tails, makes
+   * durable what an interrupted or failed sync left only in the page cache, and brings each file to the current format version in one atomic step.
    *
    * @param term the highest term of the shard, in which the replica counts as having voted
    * @param shardPosition the most advanced log position of the shard
@@ -97,10 +107,14 @@ public final class DataDirectory {
   }
 
   /** Drops the log up to {@code position}. The ledger must hold every booking up to there. */
-  public void saveSnapshot(LogPosition position) throws IOException {
+  public void saveSnapshot(LogPosition position, List<TermStart> termStarts) throws IOException {
     saveLedger();
-    log.setSnapshot(new Snapshot(position, savedBookingCount));
+    log.setSnapshot(new Snapshot(position, savedBookingCount, termStarts));
     log.compact();
+  }
+
+  private void applyCommittedEntries() {
+    log.listRequests(ledger.getLastLogIndex(), log.getCommitIndex()).forEach(ledger::bookSeat);
   }
 
   /** Returns a description of the damage, or null if there is none. */

@@ -8,14 +8,18 @@ import io.netty.buffer.ByteBuf;
 
 /** The binary form of a Raft log entry, on disk and between replicas. */
 public final class LogEntryFormat {
-  /** The operations other than {@link BookSeat}. */
+  /** An operation without an effect. */
   public enum Marker {
-    /** The first entry of a leader's term, or a probe of the commit latency. */
+    /** A probe of the commit latency, or the first entry of a term in format version 1. */
     EMPTY
   }
 
+  /** The first operation of a term. See {@link TermStart}. */
+  public record NewTerm(long id) {}
+
   private static final byte EMPTY_TAG = 0;
   private static final byte BOOK_SEAT_TAG = 1;
+  private static final byte NEW_TERM_TAG = 2;
 
   private LogEntryFormat() {}
 
@@ -23,6 +27,8 @@ public final class LogEntryFormat {
     output.writeLong(entry.getIndex()).writeInt(entry.getTerm());
     if (entry.getOperation() instanceof BookSeat request) {
       BookingFormat.writeRequest(request, output.writeByte(BOOK_SEAT_TAG));
+    } else if (entry.getOperation() instanceof NewTerm newTerm) {
+      output.writeByte(NEW_TERM_TAG).writeLong(newTerm.id());
     } else if (entry.getOperation() instanceof Marker marker) {
       output.writeByte(
           switch (marker) {
@@ -46,6 +52,7 @@ public final class LogEntryFormat {
     return switch (tag) {
       case EMPTY_TAG -> Marker.EMPTY;
       case BOOK_SEAT_TAG -> BookingFormat.readRequest(input);
+      case NEW_TERM_TAG -> new NewTerm(input.readLong());
       default -> throw new IllegalArgumentException("unknown operation tag " + tag);
     };
   }

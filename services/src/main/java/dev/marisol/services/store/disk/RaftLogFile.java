@@ -1,5 +1,9 @@
 package dev.marisol.services.store.disk;
 
+import dev.marisol.services.store.disk.LogEntryFormat.NewTerm;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -8,7 +12,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The term, the vote, the latest snapshot and the entries after it, in memory and in {@code
+ * The term, the vote, the commit index, the latest snapshot and the entries after it, in memory and in {@code
  * raft.log}. Changes are buffered until {@link #sync}. An entry record replaces all entries from
  * its index on, so truncation needs no record of its own.
  */
@@ -16,15 +20,20 @@ public final class RaftLogFile {
   static final String NAME = "raft.log";
 
   private static final byte TERM_RECORD = 1;
-  private static final byte SNAPSHOT_RECORD = 2;
+  private static final byte VERSION_1_SNAPSHOT_RECORD = 2;
   private static final byte ENTRY_RECORD = 3;
+  private static final byte SNAPSHOT_RECORD = 4;
+  private static final byte COMMIT_RECORD = 5;
 
   private final RecordFile file;
   private final List<LogEntry> entries = new ArrayList<>();
+  private final List<TermStart> termStarts = new ArrayList<>();
   private Snapshot snapshot = Snapshot.NONE;
   private boolean hasSnapshotRecord;
   private int term;
   private int vote = -1;
+  private long commitIndex;
+  private long writtenCommitIndex;
 
   RaftLogFile(RecordFile file) {
     this.file = file;
@@ -51,6 +60,39 @@ public final class RaftLogFile {
     return entries.isEmpty() ? snapshot.position() : getPosition(entries.size() - 1);
   }
 
+  /** Returns the latest terms that start at or before {@code lastIndex}. */
+  public List<TermStart> listTermStarts(long lastIndex) {
+    return TermStart.copyLatest(
+        termStarts.stream().filter(start -> start.index() <= lastIndex).toList());
+  }
+
+  /**
+   * Notes that the entries up to {@code index} are committed and applied. It counts only if that
+   * entry is of the current term, and is written with the next other change.
+   */
+  public void recordCommit(long index) {
+    TermStart last = termStarts.isEmpty() ? null : termStarts.get(termStarts.size() - 1);
+    if (last != null && last.term() == term && index >= last.index()) {
+      commitIndex = Math.max(commitIndex, index);
+    }
+  }
+
+  /** Buffers the commit index, unless the file has it. */
+  public void writeCommit() {
+    if (writtenCommitIndex != commitIndex) {
+      writtenCommitIndex = commitIndex;
+      file.appendRecord(output -> output.writeByte(COMMIT_RECORD).writeLong(commitIndex));
+    }
+  }
+
+  /** Drops the entries after {@code index}, which must not precede the snapshot, in memory. */
+  public void dropEntriesAfter(long index) {
+    if (index < getLastPosition().index()) {
+      entries.subList((int) (index - snapshot.position().index()), entries.size()).clear();
+      termStarts.removeIf(start -> start.index() > index);
+    }
+  }
+
   public void setTerm(int newTerm, int newVote) {
     term = newTerm;
     vote = newVote;
@@ -68,13 +110,64 @@ public final class RaftLogFile {
   }
 
   public void sync() throws IOException {
+    if (!isSynced()) {
+      writeCommit();
+    }
     file.sync();
   }
 
   /** Loads the valid prefix of the file, and returns false if the file is corrupt. */
   boolean load() throws IOException {
     // The snapshot record is written atomically with the header, so it cannot be torn.
-    return file.readRecords(this::replayRecord) && (hasSnapshotRecord || !file.exists());
+    boolean isIntact = file.readRecords(this::replayRecord);
+    commitIndex = findCommittedPosition().index();
+    return isIntact && (hasSnapshotRecord || !file.exists());
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  /**
+   * Returns the last entry that is known to have been committed in its own term. A leader appends a
+   * second entry only once its first is committed.
+   */
+  LogPosition findCommittedPosition() {
+    long endIndex = getLastPosition().index();
+    for (int offset = termStarts.size() - 1; offset >= 0; offset--) {
+      TermStart start = termStarts.get(offset);
+      if (commitIndex >= start.index() || endIndex > start.index()) {
+        return new LogPosition(start.term(), Math.max(commitIndex, start.index()));
+      }
+      endIndex = start.index() - 1;
+    }
+    return LogPosition.EMPTY;
+  }
+
+  /** Returns the last entry whose term has no id. */
+  LogPosition findEndWithoutId() {
+    long endIndex = getLastPosition().index();
+    for (int offset = termStarts.size() - 1; offset >= 0; offset--) {
+      TermStart start = termStarts.get(offset);
+      if (!start.hasId()) {
+        return new LogPosition(start.term(), endIndex);
+      }
+      endIndex = start.index() - 1;
+    }
+    return LogPosition.EMPTY;
+  }
+
+  /** Returns the booking requests in {@code (previousIndex, lastIndex]}, by log index. */
+  SortedMap<Long, BookSeat> listRequests(long previousIndex, long lastIndex) {
+    SortedMap<Long, BookSeat> requests = new TreeMap<>();
+    for (LogEntry entry : entries) {
+      if (entry.getIndex() > previousIndex
+          && entry.getIndex() <= lastIndex
+          && entry.getOperation() instanceof BookSeat request) {
+        requests.put(entry.getIndex(), request);
+      }
+    }
+    return requests;
   }
 
   /** Replaces the log up to {@code newSnapshot}, and the rest too unless it follows from there. */
@@ -86,6 +179,9 @@ public final class RaftLogFile {
             && getPosition((int) coveredCount - 1).equals(newSnapshot.position());
     entries.subList(0, matches ? (int) coveredCount : entries.size()).clear();
     snapshot = newSnapshot;
+    termStarts.removeIf(start -> !matches || start.index() <= newSnapshot.position().index());
+    termStarts.addAll(0, newSnapshot.termStarts());
+    commitIndex = Math.min(commitIndex, getLastPosition().index());
   }
 
   /** Replaces the file with the current state. */
@@ -94,7 +190,8 @@ public final class RaftLogFile {
     writeTerm();
     file.appendRecord(output -> snapshot.writeTo(output.writeByte(SNAPSHOT_RECORD)));
     entries.forEach(this::writeEntry);
-    file.sync();
+    writtenCommitIndex = 0;
+    sync();
   }
 
   private LogPosition getPosition(int entryOffset) {
@@ -113,7 +210,11 @@ public final class RaftLogFile {
   private void addEntry(LogEntry entry) {
     long entryOffset = entry.getIndex() - snapshot.position().index() - 1;
     Objects.checkIndex(entryOffset, entries.size() + 1L);
-    entries.subList((int) entryOffset, entries.size()).clear();
+    dropEntriesAfter(entry.getIndex() - 1);
+    if (entry.getTerm() != getLastPosition().term()) {
+      long id = entry.getOperation() instanceof NewTerm newTerm ? newTerm.id() : TermStart.NO_ID;
+      termStarts.add(new TermStart(entry.getTerm(), entry.getIndex(), id));
+    }
     entries.add(entry);
   }
 
@@ -124,6 +225,12 @@ public final class RaftLogFile {
         term = input.readInt();
         vote = input.readByte();
       }
+      case VERSION_1_SNAPSHOT_RECORD -> {
+        setSnapshot(Snapshot.readVersion1(input));
+        commitIndex = snapshot.position().index();
+        hasSnapshotRecord = true;
+      }
+      case COMMIT_RECORD -> commitIndex = Objects.checkIndex(input.readLong(), getLastPosition().index() + 1);
       case SNAPSHOT_RECORD -> {
         setSnapshot(Snapshot.readFrom(input));
         hasSnapshotRecord = true;

@@ -7,7 +7,10 @@ import io.netty.buffer.ByteBuf;
 /** The settings that a data directory is valid for. Every file begins with them. */
 public record ReplicaIdentity(
     int shard, int replica, int shardCount, int replicaCount, Inventory inventory) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Version 2 only adds record types, so one reader serves both. */
+  private static final int MIN_FORMAT_VERSION = 1;
 
   public static ReplicaIdentity of(Topology topology, Inventory inventory, int nodeIndex) {
     return new ReplicaIdentity(
@@ -22,6 +25,12 @@ public record ReplicaIdentity(
     return replicaCount / 2 + 1;
   }
 
+  @Override
+  public String toString() {
+    return "store-%d-%d (store_shards %d, replicas %d, trains %d, days %d, seats %d)"
+        .formatted(shard, replica, shardCount, replicaCount, inventory.trains(), inventory.days(), inventory.seats());
+  }
+
   void writeHeader(ByteBuf output) {
     output.writeInt(FORMAT_VERSION).writeInt(shard).writeInt(replica);
     output.writeInt(shardCount).writeInt(replicaCount);
@@ -30,10 +39,10 @@ public record ReplicaIdentity(
 
   void verifyHeader(String fileName, ByteBuf input) {
     int formatVersion = input.readInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
       throw new DataDirectoryException(
-          "%s has format version %d, expected %d"
-              .formatted(fileName, formatVersion, FORMAT_VERSION));
+          "%s has format version %d, expected %d to %d"
+              .formatted(fileName, formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
     ReplicaIdentity stored =
         new ReplicaIdentity(

@@ -1,5 +1,12 @@
 package dev.marisol.services.store.ledger;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.NavigableMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
@@ -36,6 +43,9 @@ public final class BookingLedger {
   private final Int2IntMap latestIndexesByKey = new Int2IntOpenHashMap();
   private final IntArrayList previousIndexes = new IntArrayList();
   private final IntArrayList idHashes = new IntArrayList();
+
+  /** For each ledger length from 0 on, the hash chain of the bookings. */
+  private final LongArrayList hashes = LongArrayList.of(0L);
 
   private long lastLogIndex;
 
@@ -105,7 +115,43 @@ public final class BookingLedger {
     }
     previousIndexes.add(latestIndexesByKey.put(key, bookings.size() - 1));
     idHashes.add(booking.request().bookingId().hashCode());
+    hashes.add(booking.extendHash(hashes.topLong()));
     lastLogIndex = booking.logIndex();
+  }
+
+  /** Returns the hash chain of the bookings up to {@code logIndex}. */
+  public synchronized long getHash(long logIndex) {
+    int minCount = logIndex >= lastLogIndex ? bookings.size() : 0;
+    int maxCount = bookings.size();
+    while (minCount < maxCount) {
+      int middle = (minCount + maxCount) >>> 1;
+      if (bookings.get(middle).logIndex() <= logIndex) {
+        minCount = middle + 1;
+      } else {
+        maxCount = middle;
+      }
+    }
+    return hashes.getLong(minCount);
+  }
+
+  /** Returns, by log index, the hash after each booking that {@code requests} would add. */
+  public synchronized NavigableMap<Long, Long> previewHashes(SortedMap<Long, BookSeat> requests) {
+    Set<Integer> keys = requests.values().stream().map(BookSeat::key).collect(Collectors.toSet());
+    BookingLedger copy = new BookingLedger(seatCount);
+    IntStream.range(0, bookings.size())
+        .mapToObj(bookings::get)
+        .filter(booking -> keys.contains(booking.request().key()))
+        .forEach(copy::appendBooking);
+    int copiedCount = copy.countBookings();
+    requests.forEach(copy::bookSeat);
+    NavigableMap<Long, Long> preview = new TreeMap<>();
+    long hash = hashes.topLong();
+    for (int ledgerIndex = copiedCount; ledgerIndex < copy.countBookings(); ledgerIndex++) {
+      SavedBooking booking = copy.getBooking(ledgerIndex);
+      hash = booking.extendHash(hash);
+      preview.put(booking.logIndex(), hash);
+    }
+    return preview;
   }
 
   public synchronized Availability readAvailability(int key) {
@@ -121,15 +167,15 @@ public final class BookingLedger {
 
   /** Returns the hash of each booking id of {@code key} if it is sold out, and otherwise none. */
   public synchronized List<Integer> listSoldOutIdHashes(int key) {
-    IntArrayList hashes = new IntArrayList();
+    IntArrayList soldOutHashes = new IntArrayList();
     if (findFreeSeat(getSoldSeats(key)) == seatCount) {
       for (int index = latestIndexesByKey.get(key);
           index != NO_BOOKING;
           index = previousIndexes.getInt(index)) {
-        hashes.add(idHashes.getInt(index));
+        soldOutHashes.add(idHashes.getInt(index));
       }
     }
-    return hashes;
+    return soldOutHashes;
   }
 
   /** Returns the sales after {@code version}, as {@link Changes} defines them. */

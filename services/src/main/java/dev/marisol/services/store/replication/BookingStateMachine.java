@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import java.util.function.LongSupplier;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.disk.LogEntryFormat;
 import dev.marisol.services.store.ledger.BookingLedger;
@@ -18,9 +19,11 @@ final class BookingStateMachine implements StateMachine {
   static final Object NO_OPERATION = new Object();
 
   private final BookingLedger ledger;
+  private final LongSupplier termIds;
   private @Nullable IllegalStateException failure;
 
-  BookingStateMachine(BookingLedger ledger) {
+  BookingStateMachine(BookingLedger ledger, LongSupplier termIds) {
+    this.termIds = termIds;
     this.ledger = ledger;
   }
 
@@ -58,6 +61,6 @@ final class BookingStateMachine implements StateMachine {
 
   @Override
   public Object getNewTermOperation() {
-    return LogEntryFormat.Marker.EMPTY;
+    return new LogEntryFormat.NewTerm(termIds.getAsLong());
   }
 }

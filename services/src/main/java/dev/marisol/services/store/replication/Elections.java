@@ -65,6 +65,11 @@ final class Elections {
     return !log.getLastPosition().isBehind(requiredPosition);
   }
 
+  /** Returns the last term of the log, or of the log that the start-up gate requires. */
+  int getKnownTerm() {
+    return Math.max(requiredPosition.term(), log.getLastPosition().term());
+  }
+
   /** Adopts a later result of the start-up gate if it requires less. */
   void lowerRequiredPosition(LogPosition position) {
     if (position.isBehind(requiredPosition)) {

@@ -77,7 +77,7 @@ final class RaftSession implements Leader {
     this.onFailure = onFailure;
     store = new RaftStoreAdapter(directory, context.loop());
     RestoredRaftState restoredState = store.restoreState(context.identity());
-    stateMachine = new BookingStateMachine(directory.getLedger());
+    stateMachine = new BookingStateMachine(directory.getLedger(), context::createUniqueId);
     node =
         RaftNodeFactory.createNode(
             restoredState,
@@ -86,7 +86,7 @@ final class RaftSession implements Leader {
             new OutboundTransport(),
             this::scheduleFlush,
             context.snapshotInterval());
-    restarts = new RestartDetector(gate.getDiskState().incarnation(), this::discardPromises);
+    restarts = new RestartDetector(gate.getIncarnation(), this::discardPromises);
     calls = new RaftCalls(node, context.members(), restarts, store, task -> runStep(task::run));
     campaignTimer = new CampaignTimer(context.identity(), context.random());
     elections =
@@ -141,9 +141,9 @@ final class RaftSession implements Leader {
   void onTick() {
     // The required entry may never have been committed, and its only holder may have lost it since.
     if (!elections.isRecovered()) {
-      StartupGate.Bounds bounds = gate.findBounds();
-      if (bounds != null) {
-        elections.lowerRequiredPosition(bounds.position());
+      LogPosition position = gate.findRequiredPosition();
+      if (position != null) {
+        elections.lowerRequiredPosition(position);
       }
     }
     followerExcessSyncNanos =
@@ -159,6 +159,19 @@ final class RaftSession implements Leader {
         followers.isLeading()
             ? () -> followers.onTick(extraTicks)
             : () -> elections.onTick(extraTicks));
+    if (extraTicks == 0) {
+      runStep(store::syncCommitIfIdle);
+    }
+  }
+
+  int getKnownTerm() {
+    return elections.getKnownTerm();
+  }
+
+  /** Ends the session as a failed write does. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The node terminates within the call.
+  void stop() {
+    runStep(node::terminate);
   }
 
   void receiveRequest(Message request, Responder responder) {
@@ -179,10 +192,10 @@ final class RaftSession implements Leader {
               () ->
                   responder.reply(
                       new ProbeReply(
-                          gate.getDiskState().incarnation(),
+                          gate.getIncarnation(),
                           log.getTerm(),
-                          log.getLastPosition(),
-                          isRecovered())));
+                          directory.readHistory(probe.checkpoints()),
+                          isRecovered(), getKnownTerm())));
         });
   }
 
@@ -288,6 +301,7 @@ final class RaftSession implements Leader {
       node.failNode(failure);
     }
     stateMachine.throwIfFailed();
+    directory.getLog().recordCommit(node.state().commitIndex());
     publishStatus();
   }
 

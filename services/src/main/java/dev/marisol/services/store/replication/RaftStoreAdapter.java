@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.LogPosition;
@@ -24,6 +25,8 @@ import java.util.stream.IntStream;
 
 /** Presents a {@link DataDirectory} to MicroRaft. Membership is fixed, so it is not stored. */
 final class RaftStoreAdapter implements RaftStore {
+  private static final int MAX_IDLE_TICKS = 4;
+
   private final DataDirectory directory;
   private final RaftLogFile log;
   private final EventLoop loop;
@@ -31,6 +34,7 @@ final class RaftStoreAdapter implements RaftStore {
   private volatile long expectedSyncEndNanos;
   private volatile long lastSyncNanos;
   private long previousSyncNanos;
+  private int idleTicks;
 
   RaftStoreAdapter(DataDirectory directory, EventLoop loop) {
     this.loop = loop;
@@ -65,6 +69,14 @@ final class RaftStoreAdapter implements RaftStore {
     }
   }
 
+  /** Syncs the commit index of an idle log, which otherwise is written with the next entries. */
+  void syncCommitIfIdle() throws IOException {
+    if (++idleTicks >= MAX_IDLE_TICKS) {
+      log.writeCommit();
+      flush();
+    }
+  }
+
   RestoredRaftState restoreState(ReplicaIdentity identity) {
     List<RaftEndpoint> members =
         IntStream.range(0, identity.replicaCount()).<RaftEndpoint>mapToObj(Member::new).toList();
@@ -88,17 +100,17 @@ final class RaftStoreAdapter implements RaftStore {
             .setTerm(position.term())
             .setIndex(position.index())
             .setGroupMembersView(membersView)
-            .setSnapshotChunks(List.of(createChunk(position, membersView)))
+            .setSnapshotChunks(List.of(createChunk(log.getSnapshot(), membersView)))
             .build(),
         log.getEntries());
   }
 
-  /** Returns the only chunk of the snapshot at {@code position}. */
-  static SnapshotChunk createChunk(LogPosition position, RaftGroupMembersView membersView) {
+  /** Returns the only chunk of {@code snapshot}. */
+  static SnapshotChunk createChunk(Snapshot snapshot, RaftGroupMembersView membersView) {
     return new DefaultSnapshotChunkOrBuilder()
-        .setTerm(position.term())
-        .setIndex(position.index())
-        .setOperation(BookingStateMachine.NO_OPERATION)
+        .setTerm(snapshot.position().term())
+        .setIndex(snapshot.position().index())
+        .setOperation(snapshot)
         .setSnapshotChunkCount(1)
         .setGroupMembersView(membersView)
         .build();
@@ -117,7 +129,8 @@ final class RaftStoreAdapter implements RaftStore {
 
   @Override
   public void persistSnapshotChunk(SnapshotChunk chunk) throws IOException {
-    directory.saveSnapshot(new LogPosition(chunk.getTerm(), chunk.getIndex()));
+    directory.saveSnapshot(new LogPosition(chunk.getTerm(), chunk.getIndex()),
+        chunk.getOperation() instanceof Snapshot offered ? offered.termStarts() : log.listTermStarts(chunk.getIndex()));
   }
 
   @Override
@@ -126,6 +139,7 @@ final class RaftStoreAdapter implements RaftStore {
       long startNanos = loop.nanoTime();
       expectedSyncEndNanos = startNanos + lastSyncNanos;
       log.sync();
+      idleTicks = 0;
       previousSyncNanos = lastSyncNanos;
       lastSyncNanos = loop.nanoTime() - startNanos;
       expectedSyncEndNanos = startNanos + getSyncNanos();

@@ -37,6 +37,8 @@ public final class Replica {
   private volatile DataDirectory directory;
   private volatile boolean isRecovered;
   private final AwaitedReplicas awaitedReplicas;
+  private final Topology topology;
+  private volatile DirectoryConflict conflict = DirectoryConflict.NONE;
   private long lastHealthyNanos;
 
   // Without a gate, the replica is waiting to reload its directory.
@@ -62,6 +64,7 @@ public final class Replica {
       Consumer<ReplicaStatus> statusListener)
       throws IOException {
     this.environment = environment;
+    this.topology = topology;
     this.awaitedReplicas =
         new AwaitedReplicas(topology, topology.getStoreIndex(identity.shard(), identity.replica()));
     this.statusListener = statusListener;
@@ -98,6 +101,11 @@ public final class Replica {
     return isRecovered;
   }
 
+  /** Returns why the history of this replica keeps it from starting. Thread-safe. */
+  public DirectoryConflict getConflict() {
+    return conflict;
+  }
+
   /**
    * Returns a bit for each replica that does not answer, once this one has had no leader for a
    * second. Thread-safe.
@@ -128,11 +136,12 @@ public final class Replica {
     } else if (gate == null) {
       reloadDirectory();
     } else {
-      probeWithoutLeader(gate);
+      probeUntilHealthy(gate);
       if (session != null) {
         session.onTick();
       } else {
-        StartupGate.Bounds bounds = gate.findBounds();
+        StartupGate.Bounds bounds = gate.tryOpen();
+        reportConflict(gate.getConflict());
         if (bounds != null) {
           startSession(gate, bounds);
         }
@@ -140,11 +149,20 @@ public final class Replica {
     }
   }
 
-  private void probeWithoutLeader(StartupGate currentGate) {
+  private void reportConflict(DirectoryConflict newConflict) {
+    if (newConflict != conflict && newConflict != DirectoryConflict.NONE) {
+      ReplicaIdentity identity = context.identity();
+      LOGGER.error("{}", newConflict.describeConflict(topology, topology.getStoreIndex(identity.shard(), identity.replica())));
+    }
+    conflict = newConflict;
+  }
+
+  private void probeUntilHealthy(StartupGate currentGate) {
     long nowNanos = context.loop().nanoTime();
     if (session != null && session.hasLeader()) {
       lastHealthyNanos = nowNanos;
-    } else {
+    }
+    if (session == null || !session.hasLeader() || !session.isRecovered()) {
       currentGate.probeMembers();
     }
     awaitedReplicas.setMask(
@@ -155,13 +173,25 @@ public final class Replica {
 
   private void handleMessage(Message message, RequestContext unusedContext, Responder responder) {
     if (message instanceof Probe probe) {
-      if (session != null) {
-        session.answerProbe(probe, responder);
-      } else if (gate != null) {
-        responder.reply(gate.getDiskState());
-      }
+      answerProbe(probe, responder);
     } else if (session != null) {
       session.receiveRequest(message, responder);
+    }
+  }
+
+  private void answerProbe(Probe probe, Responder responder) {
+    if (session != null && session.getKnownTerm() < probe.requiredTerm()) {
+      session.stop();
+      retryDelayTicks = 0;
+    }
+    if (gate == null) {
+      return;
+    }
+    gate.recordProbe(probe);
+    if (session != null) {
+      session.answerProbe(probe, responder);
+    } else {
+      responder.reply(gate.readDiskState(probe.checkpoints()));
     }
   }
 
@@ -172,11 +202,12 @@ public final class Replica {
   }
 
   private StartupGate createGate() {
-    return new StartupGate(context, directory.getLog());
+    return new StartupGate(context, directory);
   }
 
   private void startSession(StartupGate openGate, StartupGate.Bounds bounds) {
     try {
+      directory.getLog().dropEntriesAfter(bounds.keptIndex());
       directory.rewriteFiles(bounds.term(), bounds.position());
     } catch (IOException | DataDirectoryException failure) {
       LOGGER.error("cannot start {}: {}", context.identity(), failure.toString());

@@ -17,6 +17,11 @@ record ReplicaContext(
     RandomGenerator random,
     int snapshotInterval,
     Supplier<ReplicaTiming> timing) {
+  /** Returns a nonzero id. Every process repeats its seeded random numbers, but not its clock. */
+  long createUniqueId() {
+    return (random.nextLong() + loop.nanoTime()) | Long.MIN_VALUE;
+  }
+
   int countTicks(long durationNanos) {
     return (int) (durationNanos / timing.get().tickNanos());
   }

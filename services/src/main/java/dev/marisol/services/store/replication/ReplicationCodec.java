@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.services.store.disk.History;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.services.store.disk.LogPosition;
@@ -75,9 +76,12 @@ public final class ReplicationCodec implements MessageCodec {
       takeOver.position().writeTo(output.writeByte(TAKE_OVER).writeInt(takeOver.term()));
     } else if (message instanceof Probe probe) {
       output.writeByte(PROBE).writeByte(probe.sender()).writeLong(probe.incarnation());
+      output.writeInt(probe.requiredTerm());
+      writeBatch(probe.checkpoints(), (index, buffer) -> buffer.writeLong(index), output);
     } else if (message instanceof ProbeReply reply) {
       output.writeByte(PROBE_REPLY).writeLong(reply.incarnation()).writeInt(reply.term());
-      reply.position().writeTo(output).writeBoolean(reply.recovered());
+      reply.history().writeTo(output);
+      output.writeBoolean(reply.recovered()).writeInt(reply.knownTerm());
     } else {
       throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
     }
@@ -98,10 +102,10 @@ public final class ReplicationCodec implements MessageCodec {
               input.readByte(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
       case STEP_DOWN -> new StepDown(input.readByte(), input.readInt());
       case TAKE_OVER -> new TakeOver(input.readInt(), LogPosition.readFrom(input));
-      case PROBE -> new Probe(input.readByte(), input.readLong());
+      case PROBE -> new Probe(input.readByte(), input.readLong(), input.readInt(), readBatch(ByteBuf::readLong, input));
       case PROBE_REPLY ->
           new ProbeReply(
-              input.readLong(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
+              input.readLong(), input.readInt(), History.readFrom(input), input.readBoolean(), input.readInt());
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };
   }

@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.services.store.disk.History;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
@@ -46,15 +47,22 @@ sealed interface ReplicationMessage extends Message {
   /** The leader of {@code term}, whose log ends at {@code position}, names its successor. */
   record TakeOver(int term, LogPosition position) implements ReplicationMessage {}
 
-  /** A request of the start-up gate. {@code incarnation} is unique to one start of the sender. */
-  record Probe(int sender, long incarnation) implements ReplicationMessage {}
+  /**
+   * A request of the start-up gate.
+   *
+   * @param incarnation unique to one start of the sender
+   * @param requiredTerm a receiver whose {@link ProbeReply#knownTerm} is lower must start over
+   * @param checkpoints the log indexes at which the reply should have ledger hashes
+   */
+  record Probe(int sender, long incarnation, int requiredTerm, List<Long> checkpoints) implements ReplicationMessage {}
 
   /**
    * A replica's durable state.
    *
    * @param recovered whether it has passed its own gate and has caught up since
+   * @param knownTerm it votes for no log that ends in an earlier term. The maximum value until its gate opens, since that gate hears the asker first
    */
-  record ProbeReply(long incarnation, int term, LogPosition position, boolean recovered)
+  record ProbeReply(long incarnation, int term, History history, boolean recovered, int knownTerm)
       implements ReplicationMessage {}
 
   /**

@@ -2,16 +2,24 @@ package dev.marisol.services.store.replication;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.services.store.disk.DataDirectory;
+import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
-import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Learns what a starting replica may have promised, since an old or empty disk looks valid.
+ * Learns what a starting replica may have promised, since an old or empty disk looks valid, and
+ * whether its history is the shard's, since a foreign disk looks valid too.
  *
  * <p>A forgotten vote or acknowledgement matters only as part of a majority, whose other members
  * have at least that term and log position before they reply (see {@link RestartDetector}). The
@@ -19,10 +27,13 @@ import org.jspecify.annotations.Nullable;
  * proves:
  *
  * <ul>
- *   <li>A majority of the shard has replied as recovered.
+ *   <li>A majority of the shard has replied as recovered. The replica then keeps only the terms
+ *       that one of them has.
  *   <li>Every other member has replied twice as the same incarnation, the second time to a probe
  *       sent after all the first replies. All of them ran at one instant, when only a minority of
- *       the disks was damaged.
+ *       the disks was damaged. A foreign disk counts as an empty one. The replica may be the only
+ *       holder of its last term, so a member that runs without knowing that term must pass its own
+ *       gate again, which keeps it from committing anything that contradicts the term.
  * </ul>
  */
 final class StartupGate {
@@ -33,34 +44,62 @@ final class StartupGate {
    *
    * @param term the replica must not vote in this term or an earlier one
    * @param position the replica must not vote for a log behind this, its own included
+   * @param keptIndex the replica must drop the entries after this index
    */
-  record Bounds(int term, LogPosition position) {}
+  record Bounds(int term, LogPosition position, long keptIndex) {}
 
   private record ReceivedReply(ProbeReply reply, long round, long arrivalNanos) {}
 
+  /** An incarnation that has probed this replica, and the first round that began after that. */
+  private record Prober(long incarnation, long firstRound) {}
+
   private final ReplicaContext context;
-  private final ProbeReply diskState;
+  private final DataDirectory directory;
+  private final long incarnation;
   private final Map<Member, ReceivedReply> latestReplies = new HashMap<>();
+  private final Map<Member, Prober> probers = new HashMap<>();
   private long nextRound;
 
   /** The first round that began after every member's incarnation was known. */
   private long firstStableRound;
 
-  StartupGate(ReplicaContext context, RaftLogFile log) {
+  /** The term that running members must know before this gate opens, or 0. */
+  private int requiredTerm;
+
+  private DirectoryConflict conflict = DirectoryConflict.NONE;
+
+  StartupGate(ReplicaContext context, DataDirectory directory) {
     this.context = context;
-    // A restarted process repeats its seeded random numbers, but not its clock.
-    long incarnation = context.random().nextLong() + context.loop().nanoTime();
-    this.diskState = new ProbeReply(incarnation, log.getTerm(), log.getLastPosition(), false);
+    this.directory = directory;
+    this.incarnation = context.createUniqueId();
+  }
+
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns what the last {@link #tryOpen} found. */
+  DirectoryConflict getConflict() {
+    return conflict;
   }
 
   /** Returns the reply of this replica to other gates until its own has opened. */
-  ProbeReply getDiskState() {
-    return diskState;
+  ProbeReply readDiskState(Collection<Long> checkpoints) {
+    return new ProbeReply(
+        incarnation,
+        directory.getLog().getTerm(),
+        directory.readHistory(checkpoints),
+        false,
+        Integer.MAX_VALUE);
   }
 
   void probeMembers() {
     long round = nextRound++;
-    Probe probe = new Probe(context.identity().replica(), diskState.incarnation());
+    Set<Long> checkpoints = listCheckpointsOfOthers();
+    checkpoints.addAll(directory.readHistory(Set.of()).listCheckpoints());
+    Probe probe =
+        new Probe(
+            context.identity().replica(), incarnation, requiredTerm, List.copyOf(checkpoints));
     for (Member member : context.members().getOthers()) {
       context
           .members()
@@ -68,19 +107,54 @@ final class StartupGate {
     }
   }
 
-  /** Returns the bounds from the latest replies, or null if they prove none. */
-  @Nullable Bounds findBounds() {
-    if (!hasRecoveredMajority() && !hasSimultaneousReplies()) {
+  /** Forgets the replies of the sender's other incarnations, whose disk may have been replaced. */
+  void recordProbe(Probe probe) {
+    Member member = new Member(probe.sender());
+    Prober previous = probers.get(member);
+    if (previous == null || previous.incarnation() != probe.incarnation()) {
+      probers.put(member, new Prober(probe.incarnation(), nextRound));
+      latestReplies.computeIfPresent(
+          member, (unused, received) -> isOutdated(member, received) ? null : received);
+    }
+  }
+
+  /** Returns the bounds with which the replica may run Raft, or null if it must wait. */
+  @Nullable Bounds tryOpen() {
+    ProbeReply ownState = readDiskState(listCheckpointsOfOthers());
+    History history = ownState.history();
+    HistoryComparison comparison = compareHistories(ownState);
+    List<ProbeReply> witnesses = findWitnesses(comparison);
+    conflict = comparison.findConflict(ownState);
+    requiredTerm = 0;
+    if (conflict != DirectoryConflict.NONE || witnesses == null) {
       return null;
     }
-    int term = diskState.term();
-    LogPosition position = diskState.position();
-    for (ReceivedReply received : latestReplies.values()) {
-      ProbeReply reply = received.reply();
-      term = Math.max(term, reply.term());
-      position = position.isBehind(reply.position()) ? reply.position() : position;
+    long keptIndex = history.position().index();
+    if (hasRecoveredMajority(comparison)) {
+      // No term id covers the bookings that are ahead of the log, so their hash must be compared.
+      if (history.isLedgerAhead()
+          && witnesses.stream()
+              .allMatch(witness -> witness.history().appliedIndex() < history.appliedIndex())) {
+        return null;
+      }
+      keptIndex =
+          witnesses.stream()
+              .mapToLong(witness -> history.findEndOfSharedTerms(witness.history()))
+              .reduce(history.appliedIndex(), Math::max);
+    } else if (witnesses.stream()
+        .anyMatch(witness -> witness.knownTerm() < history.position().term())) {
+      requiredTerm = history.position().term();
+      return null;
     }
-    return new Bounds(term, position);
+    int term = witnesses.stream().mapToInt(ProbeReply::term).reduce(ownState.term(), Math::max);
+    return new Bounds(term, findLastPosition(witnesses), keptIndex);
+  }
+
+  /** Returns the position that the latest replies require, or null if they prove none. */
+  @Nullable LogPosition findRequiredPosition() {
+    List<ProbeReply> witnesses =
+        findWitnesses(compareHistories(readDiskState(listCheckpointsOfOthers())));
+    return witnesses == null ? null : findLastPosition(witnesses);
   }
 
   /** Returns a bit for each replica that has answered no probe in the last second. */
@@ -96,24 +170,60 @@ final class StartupGate {
   }
 
   private void recordReply(Member member, ProbeReply reply, long round) {
-    ReceivedReply previous =
-        latestReplies.put(member, new ReceivedReply(reply, round, context.loop().nanoTime()));
+    ReceivedReply received = new ReceivedReply(reply, round, context.loop().nanoTime());
+    if (isOutdated(member, received)) {
+      return;
+    }
+    ReceivedReply previous = latestReplies.put(member, received);
     if (previous == null || previous.reply().incarnation() != reply.incarnation()) {
       firstStableRound = nextRound;
     }
   }
 
-  private boolean hasRecoveredMajority() {
-    return latestReplies.values().stream().filter(received -> received.reply().recovered()).count()
-        >= context.identity().getMajority();
+  private boolean isOutdated(Member member, ReceivedReply received) {
+    Prober prober = probers.get(member);
+    return prober != null
+        && received.round() < prober.firstRound()
+        && received.reply().incarnation() != prober.incarnation();
+  }
+
+  private Set<Long> listCheckpointsOfOthers() {
+    Set<Long> checkpoints = new TreeSet<>();
+    latestReplies
+        .values()
+        .forEach(received -> checkpoints.addAll(received.reply().history().listCheckpoints()));
+    return checkpoints;
+  }
+
+  private HistoryComparison compareHistories(ProbeReply ownState) {
+    List<ProbeReply> states = new ArrayList<>(List.of(ownState));
+    latestReplies.values().forEach(received -> states.add(received.reply()));
+    return new HistoryComparison(states, context.identity().getMajority());
+  }
+
+  /** Returns states of which one has lost nothing, or null if the replies prove no such set. */
+  private @Nullable List<ProbeReply> findWitnesses(HistoryComparison comparison) {
+    if (hasRecoveredMajority(comparison)) {
+      return comparison.listRecovered();
+    }
+    return hasSimultaneousReplies() && comparison.isDecided() ? comparison.listAccepted() : null;
+  }
+
+  private boolean hasRecoveredMajority(HistoryComparison comparison) {
+    return comparison.listRecovered().size() >= context.identity().getMajority();
   }
 
   private boolean hasSimultaneousReplies() {
-    return latestReplies.values().stream().filter(received -> isStable(received.round())).count()
+    return latestReplies.values().stream()
+            .filter(received -> received.round() >= firstStableRound)
+            .count()
         == context.members().getOthers().size();
   }
 
-  private boolean isStable(long round) {
-    return round >= firstStableRound;
+  private static LogPosition findLastPosition(List<ProbeReply> witnesses) {
+    return witnesses.stream()
+        .map(witness -> witness.history().position())
+        .max(Comparator.naturalOrder())
+        .orElse(LogPosition.EMPTY);
   }
 }

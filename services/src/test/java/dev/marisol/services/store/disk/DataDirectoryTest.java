@@ -54,7 +54,7 @@ class DataDirectoryTest {
   @Test
   void snapshotDropsEntriesThatDoNotFollowFromIt() throws IOException {
     SimulatedDisk disk = createDisk(REPLICATED);
-    DataDirectory.load(disk, REPLICATED).saveSnapshot(new LogPosition(3, 6));
+    DataDirectory.load(disk, REPLICATED).saveSnapshot(new LogPosition(3, 6), List.of(new TermStart(3, 6, 1)));
     assertThat(loadPosition(disk, REPLICATED)).isEqualTo(new LogPosition(3, 6));
   }
 
@@ -129,18 +129,18 @@ class DataDirectoryTest {
   void refusesOtherFormatVersion() throws IOException {
     SimulatedDisk disk = createDisk(REPLICATED);
     RecordFile file = new RecordFile(disk, "other", REPLICATED);
-    file.appendRecord(output -> output.writeInt(2));
+    file.appendRecord(output -> output.writeInt(3));
     file.sync();
     disk.replaceFile(RaftLogFile.NAME, disk.readFile("other"));
     assertThatThrownBy(() -> DataDirectory.load(disk, REPLICATED))
-        .hasMessage("raft.log has format version 2, expected 1");
+        .hasMessage("raft.log has format version 3, expected 1 to 2");
   }
 
   /** The checksums are valid, so the payloads reach the decoders. */
   @Property(seed = "1", tries = 1000)
   void keepsValidPrefixBeforeArbitraryRecord(
       @ForAll boolean inLedger,
-      @ForAll @IntRange(max = 4) int type,
+      @ForAll @IntRange(max = 6) int type,
       @ForAll @Size(max = 60) byte[] payload)
       throws IOException {
     SimulatedDisk disk = createDisk(REPLICATED);
@@ -175,7 +175,7 @@ class DataDirectoryTest {
         directory.getLedger().bookSeat(index, createRequest(index));
       }
     }
-    directory.saveSnapshot(new LogPosition(2, SNAPSHOT_INDEX));
+    directory.saveSnapshot(new LogPosition(2, SNAPSHOT_INDEX), directory.getLog().listTermStarts(SNAPSHOT_INDEX));
     return disk;
   }
 

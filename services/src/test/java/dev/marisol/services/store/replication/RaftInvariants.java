@@ -1,5 +1,7 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.services.store.disk.LogEntryFormat.NewTerm;
+import dev.marisol.services.store.disk.LogEntryFormat.Marker;
 import dev.marisol.services.store.disk.LogPosition;
 import io.microraft.RaftRole;
 import io.microraft.impl.log.RaftLog;
@@ -110,7 +112,7 @@ public final class RaftInvariants {
         BaseLogEntry entry = log.getLogEntry(index);
         BaseLogEntry first = committedEntries.computeIfAbsent(index, unused -> entry);
         requireInvariant(
-            first.getTerm() == entry.getTerm() && first.getOperation().equals(entry.getOperation()),
+            first.getTerm() == entry.getTerm() && hasSameEffect(first, entry),
             "two entries are committed at one index");
       }
     }
@@ -151,6 +153,12 @@ public final class RaftInvariants {
     requireInvariant(
         incompleteVoterCount <= views.length / 2,
         "a majority has recovered without a committed entry");
+  }
+
+  /** A term's first entry loses its id in a conversion to format version 1. */
+  private static boolean hasSameEffect(BaseLogEntry first, BaseLogEntry later) {
+    return first.getOperation().equals(later.getOperation())
+        || (first.getOperation() instanceof NewTerm && later.getOperation() == Marker.EMPTY);
   }
 
   private static void requireInvariant(boolean holds, String violation) {

@@ -3,6 +3,7 @@ package dev.marisol.services.store.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.services.store.disk.TermStart;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.disk.LogPosition;
@@ -56,7 +57,7 @@ class ReplicationCodecTest {
 
   private static SnapshotOffer createOffer(int bookingCount) {
     SavedBooking booking = new SavedBooking(1, 2, new BookSeat(3, "x".repeat(64), 4, 2));
-    Snapshot snapshot = new Snapshot(new LogPosition(5, 6), 7);
+    Snapshot snapshot = new Snapshot(new LogPosition(5, 6), 7, Collections.nCopies(256, new TermStart(5, 1, 9)));
     return new SnapshotOffer(
         1, 8, true, 10, snapshot, 11, Collections.nCopies(bookingCount, booking));
   }

@@ -1,0 +1,60 @@
+package dev.marisol.services.store.disk;
+
+import dev.marisol.services.store.ledger.BookingLedger;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Builds the {@link History} of a log and its ledger. */
+final class HistoryReader {
+  private final RaftLogFile log;
+  private final BookingLedger ledger;
+
+  // The entries without an id are replayed once, and again only if a leader replaces them.
+  private LogPosition previewEnd = LogPosition.EMPTY;
+  private NavigableMap<Long, Long> previewHashes = Collections.emptyNavigableMap();
+
+  HistoryReader(RaftLogFile log, BookingLedger ledger) {
+    this.log = log;
+    this.ledger = ledger;
+  }
+
+  /** Returns the history, with ledger hashes at its own checkpoints and at {@code logIndexes}. */
+  History readHistory(Collection<Long> logIndexes) {
+    long commitIndex = Math.max(log.getSnapshot().position().index(), log.getCommitIndex());
+    long appliedIndex = Math.max(commitIndex, ledger.getLastLogIndex());
+    Map<Long, Long> hashes = new TreeMap<>();
+    History history =
+        new History(
+            log.listTermStarts(Long.MAX_VALUE),
+            log.getLastPosition(),
+            log.findCommittedPosition(),
+            appliedIndex,
+            appliedIndex > commitIndex,
+            hashes);
+    LogPosition endWithoutId = history.isLedgerAhead() ? LogPosition.EMPTY : log.findEndWithoutId();
+    List<Long> indexes =
+        Stream.concat(logIndexes.stream(), history.listCheckpoints().stream()).toList();
+    for (long index : indexes) {
+      if (index <= appliedIndex) {
+        hashes.put(index, ledger.getHash(index));
+      } else if (index <= endWithoutId.index()) {
+        hashes.put(index, previewHash(index, appliedIndex, endWithoutId));
+      }
+    }
+    return history;
+  }
+
+  private long previewHash(long index, long appliedIndex, LogPosition end) {
+    if (!end.equals(previewEnd)) {
+      previewEnd = end;
+      previewHashes = ledger.previewHashes(log.listRequests(appliedIndex, end.index()));
+    }
+    Map.Entry<Long, Long> hash = previewHashes.floorEntry(index);
+    return hash == null ? ledger.getHash(index) : hash.getValue();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.marisol.services.store.replication;
+
+import dev.marisol.services.settings.Topology;
+
+/** Why the history in a replica's data directory keeps it from starting. */
+public enum DirectoryConflict {
+  NONE(0, ""),
+  OTHER_CHAIN(1, "holds the data of another chain"),
+  DIVERGED(
+      2,
+      "holds a history that is not its shard's, such as that of a copy of the chain that ran by"
+          + " itself"),
+  /** No majority tells which side is the shard's. */
+  UNDECIDED(3, "holds a history that contradicts another replica's, and either may be the shard's");
+
+  private final int code;
+  private final String cause;
+
+  DirectoryConflict(int code, String cause) {
+    this.code = code;
+    this.cause = cause;
+  }
+
+  /** Returns the value of the {@code STORE_DIRECTORY_CONFLICT} metric. */
+  public int getCode() {
+    return code;
+  }
+
+  public static DirectoryConflict fromCode(long code) {
+    for (DirectoryConflict conflict : values()) {
+      if (conflict.code == code) {
+        return conflict;
+      }
+    }
+    throw new IllegalArgumentException("unknown directory conflict code " + code);
+  }
+
+  /** Tells an operator the replica, the cause and the repair. */
+  public String describeConflict(Topology topology, int nodeIndex) {
+    String name = topology.getNodeName(nodeIndex);
+    String repair =
+        this == UNDECIDED
+            ? "Stop the chain, move the directory that came from elsewhere out of DIR/data"
+            : "Stop the chain, put back its own directory or move DIR/data/" + name + " away";
+    return ("%s does not vote or serve: its data directory %s. Its files are unchanged. %s, and"
+            + " start again: an empty replica copies the bookings of the others")
+        .formatted(name, cause, repair);
+  }
+}

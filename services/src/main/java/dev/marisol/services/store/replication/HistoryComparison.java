@@ -1,0 +1,84 @@
+package dev.marisol.services.store.replication;
+
+import dev.marisol.services.store.disk.History;
+import dev.marisol.services.store.disk.LogPosition;
+import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
+import java.util.List;
+
+/**
+ * Decides which replicas hold a history that is not the shard's. Histories of one shard never
+ * contradict each other, so a history is foreign if it contradicts that of a recovered replica, or
+ * those of a majority, of which one is undamaged.
+ *
+ * @param states of the starting replica and of the members that have replied to it
+ */
+record HistoryComparison(List<ProbeReply> states, int majority) {
+  List<ProbeReply> listRecovered() {
+    return states.stream().filter(ProbeReply::recovered).toList();
+  }
+
+  /** Returns the states that are not proven foreign. */
+  List<ProbeReply> listAccepted() {
+    return states.stream().filter(state -> !isForeign(state)).toList();
+  }
+
+  /** Returns whether the accepted states are a majority and can all be of one shard. */
+  boolean isDecided() {
+    List<ProbeReply> accepted = listAccepted();
+    return accepted.size() >= majority && accepted.stream().noneMatch(this::isDisputed);
+  }
+
+  DirectoryConflict findConflict(ProbeReply state) {
+    if (isForeign(state)) {
+      return states.stream().anyMatch(other -> state.history().hasOtherOrigin(other.history()))
+          ? DirectoryConflict.OTHER_CHAIN
+          : DirectoryConflict.DIVERGED;
+    }
+    return isDisputed(state) ? DirectoryConflict.UNDECIDED : DirectoryConflict.NONE;
+  }
+
+  private boolean isForeign(ProbeReply state) {
+    if (state.recovered()) {
+      return false;
+    }
+    List<ProbeReply> opponents = listOpponents(state);
+    return opponents.size() >= majority
+        || opponents.stream().anyMatch(ProbeReply::recovered)
+        || hasUnknownCommit(state.history());
+  }
+
+  /** A recovered majority holds every entry that the shard has committed. */
+  private boolean hasUnknownCommit(History history) {
+    List<History> recovered = listRecovered().stream().map(ProbeReply::history).toList();
+    return recovered.size() >= majority
+        && (recovered.stream().allMatch(other -> other.lacksEntry(history.committed()))
+            || recovered.stream()
+                .allMatch(other -> other.position().index() < history.appliedIndex()));
+  }
+
+  private boolean isDisputed(ProbeReply state) {
+    return listOpponents(state).stream().anyMatch(opponent -> !isForeign(opponent))
+        || skipsEntryOfMajority(state.history());
+  }
+
+  /**
+   * An entry that a majority holds, still in its term, may have been acknowledged although no
+   * replica has recorded its commit.
+   */
+  private boolean skipsEntryOfMajority(History history) {
+    List<LogPosition> skipped =
+        states.stream()
+            .filter(state -> state.term() == state.history().position().term())
+            .map(state -> state.history().position())
+            .filter(history::skipsEntry)
+            .toList();
+    return skipped.stream()
+        .anyMatch(
+            entry ->
+                skipped.stream().filter(other -> other.term() == entry.term()).count() >= majority);
+  }
+
+  private List<ProbeReply> listOpponents(ProbeReply state) {
+    return states.stream().filter(other -> state.history().contradicts(other.history())).toList();
+  }
+}

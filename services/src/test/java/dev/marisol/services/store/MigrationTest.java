@@ -1,0 +1,116 @@
+package dev.marisol.services.store;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.RiderRequest.ReadBooking;
+import dev.marisol.services.store.disk.Version1Files;
+import dev.marisol.services.tier.Metric;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Opens directories that the released versions wrote: 70 bookings in two terms, with a snapshot,
+ * and with replica 2 of three cut off after the first 30.
+ */
+class MigrationTest {
+  private static final int BOOKING_COUNT = 70;
+  private static final int VERSION_OFFSET = 12;
+
+  @ParameterizedTest
+  @CsvSource({"0.1.0, 1", "0.1.0, 3", "0.2.0, 1", "0.2.0, 3"})
+  void keepsEveryBookingAfterPowerLossAtAnyStep(String release, int replicaCount)
+      throws IOException {
+    List<Map<String, byte[]>> disks = readDisks(release, replicaCount);
+    int mixedDirectoryCount = 0;
+    // The steps are shorter than any write, and cover the first 6 ms after the first write.
+    for (int delayMicros = 0; delayMicros < 6000; delayMicros += 250) {
+      SimulatedShard shard = new SimulatedShard(delayMicros, replicaCount);
+      shard.restartAll(disks);
+      shard.waitUntil("a write", 1000, () -> listVersions(shard, 0).contains(2));
+      shard.runForNanos(MICROSECONDS.toNanos(delayMicros));
+      IntStream.range(0, replicaCount).forEach(replica -> shard.getNode(replica).kill());
+      mixedDirectoryCount += listVersions(shard, 0).containsAll(List.of(1, 2)) ? 1 : 0;
+      IntStream.range(0, replicaCount).forEach(shard::start);
+
+      assertAllBookingsExist(shard);
+      shard.bookSeats(shard.findLeader(), BOOKING_COUNT, 1);
+      for (int replica = 0; replica < replicaCount; replica++) {
+        shard.waitForBookingCount(replica, BOOKING_COUNT + 1);
+        assertThat(listVersions(shard, replica)).containsExactly(2, 2);
+      }
+    }
+    assertThat(mixedDirectoryCount).isPositive();
+  }
+
+  @Test
+  void migratedShardAcceptsItsOwnOldBackup() throws IOException {
+    List<Map<String, byte[]>> disks = readDisks("0.2.0", 3);
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.restartAll(disks);
+    shard.bookSeats(shard.waitForLeader(), BOOKING_COUNT, 200);
+    for (int replica : List.of(0, 1, 2)) {
+      shard.restart(replica, files -> disks.get(replica));
+      shard.waitForBookingCount(replica, BOOKING_COUNT + 200);
+      shard.waitUntil("recovery", 1000, () -> shard.getMetric(replica, Metric.STORE_RECOVERING) == 0);
+    }
+    assertAllBookingsExist(shard);
+  }
+
+  /** The random fault tests rely on the conversion. */
+  @Test
+  void conversionToVersion1RestoresReleasedBytes() throws IOException {
+    List<Map<String, byte[]>> disks = readDisks("0.2.0", 1);
+    SimulatedShard shard = new SimulatedShard(1, 1);
+    shard.restartAll(disks);
+    shard.waitForLeader();
+    byte[] released = disks.get(0).get("raft.log");
+    byte[] converted = Version1Files.convertFiles(shard.copyDisks().get(0)).get("raft.log");
+    // The term record, which ends at byte 62, differs, and the new term has added records.
+    assertThat(ByteBuffer.wrap(converted, 62, released.length - 62))
+        .isEqualTo(ByteBuffer.wrap(released, 62, released.length - 62));
+  }
+
+  private static List<Integer> listVersions(SimulatedShard shard, int replica) {
+    return shard.getDisk(replica).copyFiles().values().stream()
+        .map(bytes -> ByteBuffer.wrap(bytes).getInt(VERSION_OFFSET))
+        .toList();
+  }
+
+  private static List<Map<String, byte[]>> readDisks(String release, int replicaCount)
+      throws IOException {
+    List<Map<String, byte[]>> disks = new ArrayList<>();
+    for (int replica = 0; replica < replicaCount; replica++) {
+      Map<String, byte[]> files = new TreeMap<>();
+      for (String name : List.of("bookings.log", "raft.log")) {
+        String resource = "%s/%d-of-%d-%s.bin".formatted(release, replica, replicaCount, name);
+        try (InputStream input = MigrationTest.class.getResourceAsStream(resource)) {
+          files.put(name, input.readAllBytes());
+        }
+      }
+      disks.add(files);
+    }
+    return disks;
+  }
+
+  private static void assertAllBookingsExist(SimulatedShard shard) {
+    List<ReadBooking> reads =
+        IntStream.range(0, BOOKING_COUNT).mapToObj(id -> new ReadBooking(0, "id-" + id)).toList();
+    assertThat(shard.callAll(shard.waitForLeader(), reads))
+        .isEqualTo(
+            IntStream.range(0, BOOKING_COUNT)
+                .mapToObj(rider -> new BookingResult(Status.EXISTING, rider, rider))
+                .toList());
+  }
+}

@@ -1,0 +1,70 @@
+package dev.marisol.testbed.up;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.replication.DirectoryConflict;
+import dev.marisol.services.tier.Metric;
+import dev.marisol.testbed.fault.LatestSamples;
+import dev.marisol.testbed.fault.LatestSamples.Sample;
+import java.io.PrintWriter;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Reports the replicas whose data directory contradicts their shard. Confined to the loop. */
+record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples) {
+  private static final long PRINT_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** Much longer than the election of a shard whose replicas all run. */
+  private static final long ELECTION_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  static List<String> describeConflicts(Topology topology, Collection<Sample> samples) {
+    return samples.stream()
+        .filter(sample -> getConflict(sample) != DirectoryConflict.NONE)
+        .map(sample -> getConflict(sample).describeConflict(topology, sample.node()))
+        .toList();
+  }
+
+  static DirectoryConflict getConflict(Sample sample) {
+    return DirectoryConflict.fromCode(sample.getValue(Metric.STORE_DIRECTORY_CONFLICT));
+  }
+
+  /** Returns {@code elections}, which it fails if a conflict leaves a shard without a leader. */
+  CompletableFuture<?> failIfBlocked(CompletableFuture<?> elections) {
+    loop.schedule(
+        ELECTION_TIMEOUT_NANOS,
+        () -> {
+          List<String> conflicts = describeConflicts(topology, listSamplesWithoutLeader());
+          if (!conflicts.isEmpty()) {
+            elections.completeExceptionally(
+                new BadRequestException(String.join(System.lineSeparator(), conflicts)));
+          } else if (!elections.isDone()) {
+            var unused = failIfBlocked(elections);
+          }
+        });
+    return elections;
+  }
+
+  /** Prints each conflict that is not in {@code printed}, now and whenever one appears. */
+  void printConflicts(PrintWriter out, List<String> printed) {
+    List<String> conflicts = describeConflicts(topology, samples.getSamples());
+    conflicts.stream().filter(conflict -> !printed.contains(conflict)).forEach(out::println);
+    loop.schedule(PRINT_INTERVAL_NANOS, () -> printConflicts(out, conflicts));
+  }
+
+  private List<Sample> listSamplesWithoutLeader() {
+    Set<Integer> shardsWithLeader =
+        samples.getSamples().stream()
+            .filter(sample -> sample.getValue(Metric.STORE_LEADER) == 1)
+            .map(sample -> topology.getShard(sample.node()))
+            .collect(Collectors.toSet());
+    return samples.getSamples().stream()
+        .filter(sample -> getConflict(sample) != DirectoryConflict.NONE)
+        .filter(sample -> !shardsWithLeader.contains(topology.getShard(sample.node())))
+        .toList();
+  }
+}
