@@ -1,6 +1,5 @@
 package dev.marisol.node.process;
 
-import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.MessageCodec;
@@ -12,6 +11,7 @@ import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.services.protocol.ProtocolCodec;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.replication.ReplicationCodec;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -47,7 +47,8 @@ final class NodeRuntime {
       try {
         storage = FileStorage.open(Path.of(launch.dataDirectory()));
       } catch (IOException failure) {
-        throw DataDirectoryException.refuseStart(launch.settings().topology(), launch.nodeIndex(), failure);
+        throw DataDirectoryException.refuseStart(
+            launch.settings().topology(), launch.nodeIndex(), failure);
       }
       NetworkLoop raft =
           createNetworkLoop(

@@ -2,7 +2,6 @@ package dev.marisol.services.store;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
@@ -29,6 +28,7 @@ import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Operation;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.leadership.LeaderAssessment;
 import dev.marisol.services.store.leadership.ReplicaClients;
@@ -43,7 +43,6 @@ import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
@@ -78,7 +77,8 @@ public final class StoreService implements Service {
   /**
    * Loads the replica's data directory.
    *
-   * @throws DataDirectoryException if the directory belongs to other settings, or cannot be read or repaired
+   * @throws DataDirectoryException if the directory belongs to other settings, or cannot be read or
+   *     repaired
    */
   public StoreService(
       ChainSettings settings,

@@ -46,7 +46,9 @@ public enum Metric {
   STORE_RECOVERING(Kind.GAUGE, "1 until this replica has passed its start-up gate and caught up."),
   STORE_AWAITED_REPLICAS(
       Kind.GAUGE, "Bit N is set while this replica has no leader and replica N is silent."),
-  STORE_DIRECTORY_CONFLICT(Kind.GAUGE, "1 if this replica holds another chain's data, 2 if a diverged copy's, 3 if undecided."),
+  STORE_DIRECTORY_CONFLICT(
+      Kind.GAUGE,
+      "1 if this replica holds another chain's data, 2 if a diverged copy's, 3 if undecided."),
   STORE_TRANSFERS(Kind.COUNTER, "Times that this replica chose to hand its leadership to another."),
   STORE_BOOKINGS(Kind.GAUGE, "Bookings that this replica has applied."),
   STORE_DISK_BYTES(Kind.GAUGE, "Size of this replica's log and snapshot.");

@@ -29,12 +29,14 @@ enum FaultSchedule {
     }
     CheckedWorkload workload = new CheckedWorkload(shard, random.split());
     try {
-      ForeignDirectories foreign = new ForeignDirectories(shard, workload, new SplittableRandom(~seed));
+      ForeignDirectories foreign =
+          new ForeignDirectories(shard, workload, new SplittableRandom(~seed));
       if (this == FOREIGN && random.nextInt(3) == 0) {
         new RandomShardFaults(shard, workload, foreign, random.split()).migrateAfterFaults(20);
       }
       if (this == MIXED || (this != RECOVERY && random.nextBoolean())) {
-        new RandomShardFaults(shard, workload, foreign, random.split()).applyFaults(80, this == FOREIGN);
+        new RandomShardFaults(shard, workload, foreign, random.split())
+            .applyFaults(80, this == FOREIGN);
       } else {
         new RecoveryFaults(shard, foreign, random.split()).applyBursts(20, this == FOREIGN);
       }

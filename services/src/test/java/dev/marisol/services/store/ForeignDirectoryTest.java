@@ -41,7 +41,8 @@ class ForeignDirectoryTest {
           runChain(new SimulatedShard(100 + seed, replicaCount), bookingCount, isOtherVersion1);
       SimulatedShard shard = bookAlice(new SimulatedShard(seed, replicaCount));
       List<Map<String, byte[]>> disks = copyDisks(shard, isOwnVersion1);
-      List<Integer> replaced = replicaCount == 3 ? List.of(seed % 3) : List.of(seed, (seed + 1) % 5);
+      List<Integer> replaced =
+          replicaCount == 3 ? List.of(seed % 3) : List.of(seed, (seed + 1) % 5);
       replaced.forEach(replica -> disks.set(replica, foreign.get(replica)));
       shard.restartAll(disks);
 
@@ -247,7 +248,8 @@ class ForeignDirectoryTest {
       int replica,
       List<Map<String, byte[]>> disks,
       DirectoryConflict expected) {
-    assertThat(DirectoryConflict.fromCode(shard.getMetric(replica, Metric.STORE_DIRECTORY_CONFLICT)))
+    assertThat(
+            DirectoryConflict.fromCode(shard.getMetric(replica, Metric.STORE_DIRECTORY_CONFLICT)))
         .isEqualTo(expected);
     assertThat(shard.getDisk(replica).copyFiles())
         .usingRecursiveComparison()

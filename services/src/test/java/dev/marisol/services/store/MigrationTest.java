@@ -63,7 +63,8 @@ class MigrationTest {
     for (int replica : List.of(0, 1, 2)) {
       shard.restart(replica, files -> disks.get(replica));
       shard.waitForBookingCount(replica, BOOKING_COUNT + 200);
-      shard.waitUntil("recovery", 1000, () -> shard.getMetric(replica, Metric.STORE_RECOVERING) == 0);
+      shard.waitUntil(
+          "recovery", 1000, () -> shard.getMetric(replica, Metric.STORE_RECOVERING) == 0);
     }
     assertAllBookingsExist(shard);
   }

@@ -2,8 +2,8 @@ package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.services.store.disk.Version1Files;
 import dev.marisol.runtime.simulated.SimulatedNode;
+import dev.marisol.services.store.disk.Version1Files;
 import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +29,11 @@ final class RandomShardFaults {
   /** For a damaged replica, a booking count that includes a booking sent after the damage. */
   private final Map<Integer, Long> repairedCounts = new HashMap<>();
 
-  RandomShardFaults(SimulatedShard shard, CheckedWorkload workload, ForeignDirectories foreign, SplittableRandom random) {
+  RandomShardFaults(
+      SimulatedShard shard,
+      CheckedWorkload workload,
+      ForeignDirectories foreign,
+      SplittableRandom random) {
     this.foreign = foreign;
     this.shard = shard;
     this.workload = workload;
@@ -61,7 +65,8 @@ final class RandomShardFaults {
     backups.replaceAll(Version1Files::convertFiles);
     IntStream.range(0, faultCount).forEach(index -> applyFault(waitForNextTarget()));
     removeFaults();
-    shard.waitUntil("repaired disks", 10_000, () -> damageTimes.keySet().stream().allMatch(this::isRepaired));
+    shard.waitUntil(
+        "repaired disks", 10_000, () -> damageTimes.keySet().stream().allMatch(this::isRepaired));
   }
 
   private int waitForNextTarget() {
@@ -93,7 +98,9 @@ final class RandomShardFaults {
       case 4 -> shard.blockLink(random.nextInt(shard.replicaCount), replica);
       case 5 -> node.setDelay(random.nextLong(MILLISECONDS.toNanos(300)));
       case 6 -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + 200);
-      case 7 -> backups.set(replica, foreign.isInstalled(replica) ? Map.of() : node.getDisk().copyFiles());
+      case 7 ->
+          backups.set(
+              replica, foreign.isInstalled(replica) ? Map.of() : node.getDisk().copyFiles());
       case 8 -> shard.restart(replica, files -> files);
       case 9 -> damageDisk(replica, files -> Map.of());
       case 10 -> damageDisk(replica, files -> backups.get(replica));
@@ -123,7 +130,8 @@ final class RandomShardFaults {
   }
 
   private boolean isRepaired(int replica) {
-    if (foreign.isInstalled(replica) || workload.getLastCreationSentNanos() <= damageTimes.get(replica)) {
+    if (foreign.isInstalled(replica)
+        || workload.getLastCreationSentNanos() <= damageTimes.get(replica)) {
       return false;
     }
     long maxCount =

@@ -94,7 +94,10 @@ final class RecoveryFaults {
   }
 
   private void restartReplica(int replica) {
-    damagedReplicas.removeIf(damaged -> !foreign.isInstalled(damaged) && shard.getMetric(damaged, Metric.STORE_RECOVERING) == 0);
+    damagedReplicas.removeIf(
+        damaged ->
+            !foreign.isInstalled(damaged)
+                && shard.getMetric(damaged, Metric.STORE_RECOVERING) == 0);
     boolean isDamaged =
         (damagedReplicas.contains(replica) || damagedReplicas.size() < shard.replicaCount / 2)
             && random.nextInt(8) > 0;

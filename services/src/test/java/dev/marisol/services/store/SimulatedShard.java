@@ -131,13 +131,16 @@ final class SimulatedShard {
   }
 
   List<Map<String, byte[]>> copyDisks() {
-    return IntStream.range(0, replicaCount).mapToObj(replica -> getDisk(replica).copyFiles()).toList();
+    return IntStream.range(0, replicaCount)
+        .mapToObj(replica -> getDisk(replica).copyFiles())
+        .toList();
   }
 
   /** Kills every replica, then starts each with its element of {@code disks}. */
   void restartAll(List<Map<String, byte[]>> disks) {
     IntStream.range(0, replicaCount).forEach(replica -> getNode(replica).kill());
-    IntStream.range(0, replicaCount).forEach(replica -> restart(replica, files -> disks.get(replica)));
+    IntStream.range(0, replicaCount)
+        .forEach(replica -> restart(replica, files -> disks.get(replica)));
   }
 
   void enableFailover(long riderTimeoutMillis) {

@@ -3,13 +3,13 @@ package dev.marisol.testbed.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.marisol.node.process.NodeMain;
-import java.nio.file.Files;
-import java.util.Optional;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -67,7 +67,10 @@ final class ChildProcess {
             }
           }
           if (process.waitFor() == NodeMain.FAILURE_STATUS) {
-            failure = new String(Files.readAllBytes(logFile), UTF_8).lines().reduce((previous, last) -> last);
+            failure =
+                new String(Files.readAllBytes(logFile), UTF_8)
+                    .lines()
+                    .reduce((previous, last) -> last);
           }
         },
         () -> handleExit(onExit));
@@ -132,7 +135,8 @@ final class ChildProcess {
   private void handleExit(Runnable onExit) {
     hasExited = true;
     if (!isKilled) {
-      group.reportDeath(name, failure.orElse("exit status " + process.exitValue()) + "; see " + logFile);
+      group.reportDeath(
+          name, failure.orElse("exit status " + process.exitValue()) + "; see " + logFile);
     }
     onExit.run();
     while (!confirmations.isEmpty()) {

@@ -103,7 +103,10 @@ public final class ProcessCluster implements ClusterControl {
   public List<String> describeFailures() {
     List<String> lines = new ArrayList<>();
     processesByNode.forEach(
-        (node, process) -> process.findFailure().ifPresent(cause -> lines.add(topology.getNodeName(node) + " died: " + cause)));
+        (node, process) ->
+            process
+                .findFailure()
+                .ifPresent(cause -> lines.add(topology.getNodeName(node) + " died: " + cause)));
     return lines;
   }
 

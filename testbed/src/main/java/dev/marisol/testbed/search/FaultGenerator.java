@@ -88,7 +88,7 @@ final class FaultGenerator {
               .withValue("latency", random.drawDuration(5, 1_000));
       case CPU_LIMIT ->
           fault
-              .withValue("target", drawTarget())
+              .withValue("target", targets.drawTarget())
               .withValue("cpu", random.drawLogUniform(0.01, 0.3));
       case COMMAND -> throw new IllegalArgumentException("a command cannot be simulated");
       case SURGE -> drawSurge(fault);

@@ -115,6 +115,7 @@ final class ClusterConsole {
         .formatStatus(
             actions.getControls(),
             group.getRecorder().getLatestSamples().getSamples(),
-            cluster.getPids(), cluster.describeFailures());
+            cluster.getPids(),
+            cluster.describeFailures());
   }
 }

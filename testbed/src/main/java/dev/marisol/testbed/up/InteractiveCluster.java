@@ -74,12 +74,17 @@ public final class InteractiveCluster {
             HostGroup.SINGLE_HOST,
             group.getRecorder().getLatestSamples(),
             group.getRecorder()::recordEvent);
-    ConflictMonitor conflicts = new ConflictMonitor(scenario.topology(), group.getLoop(), group.getRecorder().getLatestSamples());
+    ConflictMonitor conflicts =
+        new ConflictMonitor(
+            scenario.topology(), group.getLoop(), group.getRecorder().getLatestSamples());
     out.printf("Starting %d nodes with controls %s.%n", layout.addresses().size(), controls);
     group.runOnLoop(
         () ->
             Futures.limitTime(
-                group.getLoop(), STARTUP_TIMEOUT, "the start-up", startNodes(cluster, injector, conflicts)));
+                group.getLoop(),
+                STARTUP_TIMEOUT,
+                "the start-up",
+                startNodes(cluster, injector, conflicts)));
     List<String> gateways = layout.listGatewayUrls(scenario.topology());
     new GatewayClient(gateways).waitUntilServing(scenario);
     group.runOnLoop(
@@ -110,7 +115,8 @@ public final class InteractiveCluster {
     out.printf("  try        curl %s/v1/trains/0/days/0/availability%n", gateways.get(0));
   }
 
-  private CompletableFuture<Void> startNodes(ProcessCluster cluster, FaultInjector injector, ConflictMonitor conflicts) {
+  private CompletableFuture<Void> startNodes(
+      ProcessCluster cluster, FaultInjector injector, ConflictMonitor conflicts) {
     List<Integer> replicas =
         cluster.listLocalNodes().stream()
             .filter(node -> scenario.topology().getTier(node) == Tier.STORE)

@@ -1,11 +1,10 @@
 package dev.marisol.testbed.up;
 
-import dev.marisol.services.store.replication.DirectoryConflict;
-import java.util.stream.Stream;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.replication.AwaitedReplicas;
+import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the nodes, controls and faults of a cluster for {@code marisol status}. */
@@ -24,7 +24,10 @@ record StatusTable(Topology topology, FaultInjector injector) {
   private static final String ROW_FORMAT = "%-12s %8s  %-10s %12s %7s %10s %10s %10s%n";
 
   String formatStatus(
-      ControlSet controls, Collection<Sample> samples, Map<Integer, Long> pidsByNode, List<String> failures) {
+      ControlSet controls,
+      Collection<Sample> samples,
+      Map<Integer, Long> pidsByNode,
+      List<String> failures) {
     Map<Integer, Sample> samplesByNode =
         samples.stream().collect(Collectors.toMap(Sample::node, Function.identity()));
     StringBuilder table = new StringBuilder();

@@ -3,7 +3,6 @@ package dev.marisol.testbed.up;
 import static dev.marisol.testbed.up.MarisolProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.StandardCopyOption;
 import dev.marisol.testbed.cli.MarisolCommand;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.run.JsonFiles;
@@ -17,6 +16,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -70,17 +70,25 @@ class UpCommandIT {
 
     try (MarisolProcess up = startUp("0.1")) {
       up.waitForOutput("Serving");
-      String advice = "store-0-1 does not vote or serve: its data directory holds the data of another chain";
+      String advice =
+          "store-0-1 does not vote or serve: its data directory holds the data of another chain";
       up.waitForOutput(advice);
-      assertThat(runCommand(0, "status")).containsPattern("store-0-1 +[0-9]+ +conflict").contains(advice);
+      assertThat(runCommand(0, "status"))
+          .containsPattern("store-0-1 +[0-9]+ +conflict")
+          .contains(advice);
       assertThat(waitForReply("GET", "")).isEqualTo(booking);
       URI second = URI.create(readClusterFile().gateways().get(0) + BOOKING_PATH + "-2");
-      assertThat(sendUntilAnswered("PUT", second, "{\"rider\":43,\"seat\":12}").statusCode()).isEqualTo(409);
-      assertThat(replica.resolve("raft.log")).hasSameBinaryContentAs(otherChain.resolve("data/store-0-1/raft.log"));
+      assertThat(sendUntilAnswered("PUT", second, "{\"rider\":43,\"seat\":12}").statusCode())
+          .isEqualTo(409);
+      assertThat(replica.resolve("raft.log"))
+          .hasSameBinaryContentAs(otherChain.resolve("data/store-0-1/raft.log"));
 
       copyStoreFiles(otherChain.resolve("data/store-0-2"), replica);
       runCommand(0, "fault", "restart", "store-0-1", "--duration=1ms", "--wait");
-      assertThat(runCommand(0, "status")).contains("store-0-1 cannot use its data directory: bookings.log belongs to store-0-2", "move DIR/data/store-0-1 away");
+      assertThat(runCommand(0, "status"))
+          .contains(
+              "store-0-1 cannot use its data directory: bookings.log belongs to store-0-2",
+              "move DIR/data/store-0-1 away");
     }
   }
 
@@ -226,7 +234,8 @@ class UpCommandIT {
     return response.body();
   }
 
-  private HttpResponse<String> sendUntilAnswered(String method, URI uri, String body) throws Exception {
+  private HttpResponse<String> sendUntilAnswered(String method, URI uri, String body)
+      throws Exception {
     HttpResponse<String> response = sendRequest(method, uri, body);
     while (response.statusCode() >= 503) {
       Thread.sleep(100);

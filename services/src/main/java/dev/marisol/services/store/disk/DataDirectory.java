@@ -1,12 +1,12 @@
 package dev.marisol.services.store.disk;
 
-import java.util.List;
-import java.util.Collection;
 import dev.marisol.runtime.Storage;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.ledger.SavedBooking;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +77,8 @@ public final class DataDirectory {
 
   /**
    * Writes both files anew, which must precede any other write. It removes damaged tails, makes
-   * durable what an interrupted or failed sync left only in the page cache, and brings each file to the current format version in one atomic step.
+   * durable what an interrupted or failed sync left only in the page cache, and brings each file to
+   * the current format version in one atomic step.
    *
    * @param term the highest term of the shard, in which the replica counts as having voted
    * @param shardPosition the most advanced log position of the shard

@@ -11,7 +11,8 @@ public final class DataDirectoryException extends RuntimeException {
   }
 
   /** Returns an exception that tells an operator the replica, {@code cause} and the repair. */
-  public static DataDirectoryException refuseStart(Topology topology, int nodeIndex, Exception cause) {
+  public static DataDirectoryException refuseStart(
+      Topology topology, int nodeIndex, Exception cause) {
     String name = topology.getNodeName(nodeIndex);
     return new DataDirectoryException(
         "%s cannot use its data directory: %s. Its files are unchanged. Put back its own readable directory%s"
@@ -20,6 +21,8 @@ public final class DataDirectoryException extends RuntimeException {
                 cause instanceof DataDirectoryException ? cause.getMessage() : cause,
                 topology.replicas() == 1
                     ? ", from a backup if necessary"
-                    : ", or move DIR/data/" + name + " away: an empty replica copies the bookings of the others"));
+                    : ", or move DIR/data/"
+                        + name
+                        + " away: an empty replica copies the bookings of the others"));
   }
 }

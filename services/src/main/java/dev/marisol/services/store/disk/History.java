@@ -119,7 +119,8 @@ public record History(
         .filter(hash -> hash.getKey() <= comparedIndex)
         .anyMatch(
             hash ->
-                !other.ledgerHashes
+                !other
+                    .ledgerHashes
                     .getOrDefault(hash.getKey(), hash.getValue())
                     .equals(hash.getValue()));
   }

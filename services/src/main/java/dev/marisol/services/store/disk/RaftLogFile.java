@@ -1,20 +1,20 @@
 package dev.marisol.services.store.disk;
 
-import dev.marisol.services.store.disk.LogEntryFormat.NewTerm;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
-import java.util.TreeMap;
-import java.util.SortedMap;
+import dev.marisol.services.store.disk.LogEntryFormat.NewTerm;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * The term, the vote, the commit index, the latest snapshot and the entries after it, in memory and in {@code
- * raft.log}. Changes are buffered until {@link #sync}. An entry record replaces all entries from
- * its index on, so truncation needs no record of its own.
+ * The term, the vote, the commit index, the latest snapshot and the entries after it, in memory and
+ * in {@code raft.log}. Changes are buffered until {@link #sync}. An entry record replaces all
+ * entries from its index on, so truncation needs no record of its own.
  */
 public final class RaftLogFile {
   static final String NAME = "raft.log";
@@ -230,7 +230,8 @@ public final class RaftLogFile {
         commitIndex = snapshot.position().index();
         hasSnapshotRecord = true;
       }
-      case COMMIT_RECORD -> commitIndex = Objects.checkIndex(input.readLong(), getLastPosition().index() + 1);
+      case COMMIT_RECORD ->
+          commitIndex = Objects.checkIndex(input.readLong(), getLastPosition().index() + 1);
       case SNAPSHOT_RECORD -> {
         setSnapshot(Snapshot.readFrom(input));
         hasSnapshotRecord = true;

@@ -28,7 +28,14 @@ public record ReplicaIdentity(
   @Override
   public String toString() {
     return "store-%d-%d (store_shards %d, replicas %d, trains %d, days %d, seats %d)"
-        .formatted(shard, replica, shardCount, replicaCount, inventory.trains(), inventory.days(), inventory.seats());
+        .formatted(
+            shard,
+            replica,
+            shardCount,
+            replicaCount,
+            inventory.trains(),
+            inventory.days(),
+            inventory.seats());
   }
 
   void writeHeader(ByteBuf output) {

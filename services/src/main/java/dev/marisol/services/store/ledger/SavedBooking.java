@@ -1,9 +1,9 @@
 package dev.marisol.services.store.ledger;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * A committed request that sold a seat.

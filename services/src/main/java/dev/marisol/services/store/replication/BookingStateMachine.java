@@ -1,12 +1,12 @@
 package dev.marisol.services.store.replication;
 
-import java.util.function.LongSupplier;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.disk.LogEntryFormat;
 import dev.marisol.services.store.ledger.BookingLedger;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -195,7 +195,8 @@ final class RaftSession implements Leader {
                           gate.getIncarnation(),
                           log.getTerm(),
                           directory.readHistory(probe.checkpoints()),
-                          isRecovered(), getKnownTerm())));
+                          isRecovered(),
+                          getKnownTerm())));
         });
   }
 

@@ -1,11 +1,11 @@
 package dev.marisol.services.store.replication;
 
-import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.disk.Snapshot;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.impl.log.DefaultRaftGroupMembersViewOrBuilder;
 import io.microraft.model.impl.log.DefaultSnapshotChunkOrBuilder;
@@ -129,8 +129,11 @@ final class RaftStoreAdapter implements RaftStore {
 
   @Override
   public void persistSnapshotChunk(SnapshotChunk chunk) throws IOException {
-    directory.saveSnapshot(new LogPosition(chunk.getTerm(), chunk.getIndex()),
-        chunk.getOperation() instanceof Snapshot offered ? offered.termStarts() : log.listTermStarts(chunk.getIndex()));
+    directory.saveSnapshot(
+        new LogPosition(chunk.getTerm(), chunk.getIndex()),
+        chunk.getOperation() instanceof Snapshot offered
+            ? offered.termStarts()
+            : log.listTermStarts(chunk.getIndex()));
   }
 
   @Override

@@ -152,7 +152,10 @@ public final class Replica {
   private void reportConflict(DirectoryConflict newConflict) {
     if (newConflict != conflict && newConflict != DirectoryConflict.NONE) {
       ReplicaIdentity identity = context.identity();
-      LOGGER.error("{}", newConflict.describeConflict(topology, topology.getStoreIndex(identity.shard(), identity.replica())));
+      LOGGER.error(
+          "{}",
+          newConflict.describeConflict(
+              topology, topology.getStoreIndex(identity.shard(), identity.replica())));
     }
     conflict = newConflict;
   }

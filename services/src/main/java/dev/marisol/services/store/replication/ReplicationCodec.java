@@ -1,8 +1,8 @@
 package dev.marisol.services.store.replication;
 
-import dev.marisol.services.store.disk.History;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
+import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.ledger.BookingFormat;
@@ -102,10 +102,19 @@ public final class ReplicationCodec implements MessageCodec {
               input.readByte(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
       case STEP_DOWN -> new StepDown(input.readByte(), input.readInt());
       case TAKE_OVER -> new TakeOver(input.readInt(), LogPosition.readFrom(input));
-      case PROBE -> new Probe(input.readByte(), input.readLong(), input.readInt(), readBatch(ByteBuf::readLong, input));
+      case PROBE ->
+          new Probe(
+              input.readByte(),
+              input.readLong(),
+              input.readInt(),
+              readBatch(ByteBuf::readLong, input));
       case PROBE_REPLY ->
           new ProbeReply(
-              input.readLong(), input.readInt(), History.readFrom(input), input.readBoolean(), input.readInt());
+              input.readLong(),
+              input.readInt(),
+              History.readFrom(input),
+              input.readBoolean(),
+              input.readInt());
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };
   }

@@ -1,7 +1,7 @@
 package dev.marisol.services.store.replication;
 
-import dev.marisol.services.store.disk.History;
 import dev.marisol.runtime.Message;
+import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.ledger.SavedBooking;
@@ -54,13 +54,15 @@ sealed interface ReplicationMessage extends Message {
    * @param requiredTerm a receiver whose {@link ProbeReply#knownTerm} is lower must start over
    * @param checkpoints the log indexes at which the reply should have ledger hashes
    */
-  record Probe(int sender, long incarnation, int requiredTerm, List<Long> checkpoints) implements ReplicationMessage {}
+  record Probe(int sender, long incarnation, int requiredTerm, List<Long> checkpoints)
+      implements ReplicationMessage {}
 
   /**
    * A replica's durable state.
    *
    * @param recovered whether it has passed its own gate and has caught up since
-   * @param knownTerm it votes for no log that ends in an earlier term. The maximum value until its gate opens, since that gate hears the asker first
+   * @param knownTerm it votes for no log that ends in an earlier term. The maximum value until its
+   *     gate opens, since that gate hears the asker first
    */
   record ProbeReply(long incarnation, int term, History history, boolean recovered, int knownTerm)
       implements ReplicationMessage {}

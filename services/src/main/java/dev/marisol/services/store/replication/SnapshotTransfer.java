@@ -84,7 +84,8 @@ final class SnapshotTransfer {
         .setSnapshotTerm(position.term())
         .setSnapshotIndex(position.index())
         .setTotalSnapshotChunkCount(1)
-        .setSnapshotChunk(complete ? RaftStoreAdapter.createChunk(offer.snapshot(), membersView) : null)
+        .setSnapshotChunk(
+            complete ? RaftStoreAdapter.createChunk(offer.snapshot(), membersView) : null)
         .setSnapshottedMembers(List.of(leader))
         .setGroupMembersView(membersView)
         .setFlowControlSequenceNumber(offer.flowControlSequenceNumber())

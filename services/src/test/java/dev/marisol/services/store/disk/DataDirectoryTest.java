@@ -54,7 +54,8 @@ class DataDirectoryTest {
   @Test
   void snapshotDropsEntriesThatDoNotFollowFromIt() throws IOException {
     SimulatedDisk disk = createDisk(REPLICATED);
-    DataDirectory.load(disk, REPLICATED).saveSnapshot(new LogPosition(3, 6), List.of(new TermStart(3, 6, 1)));
+    DataDirectory.load(disk, REPLICATED)
+        .saveSnapshot(new LogPosition(3, 6), List.of(new TermStart(3, 6, 1)));
     assertThat(loadPosition(disk, REPLICATED)).isEqualTo(new LogPosition(3, 6));
   }
 
@@ -175,7 +176,8 @@ class DataDirectoryTest {
         directory.getLedger().bookSeat(index, createRequest(index));
       }
     }
-    directory.saveSnapshot(new LogPosition(2, SNAPSHOT_INDEX), directory.getLog().listTermStarts(SNAPSHOT_INDEX));
+    directory.saveSnapshot(
+        new LogPosition(2, SNAPSHOT_INDEX), directory.getLog().listTermStarts(SNAPSHOT_INDEX));
     return disk;
   }
 

@@ -1,7 +1,7 @@
 package dev.marisol.services.store.replication;
 
-import dev.marisol.services.store.disk.LogEntryFormat.NewTerm;
 import dev.marisol.services.store.disk.LogEntryFormat.Marker;
+import dev.marisol.services.store.disk.LogEntryFormat.NewTerm;
 import dev.marisol.services.store.disk.LogPosition;
 import io.microraft.RaftRole;
 import io.microraft.impl.log.RaftLog;

@@ -3,11 +3,11 @@ package dev.marisol.services.store.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.marisol.services.store.disk.TermStart;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
+import dev.marisol.services.store.disk.TermStart;
 import dev.marisol.services.store.ledger.SavedBooking;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
 import io.netty.buffer.ByteBuf;
@@ -57,7 +57,8 @@ class ReplicationCodecTest {
 
   private static SnapshotOffer createOffer(int bookingCount) {
     SavedBooking booking = new SavedBooking(1, 2, new BookSeat(3, "x".repeat(64), 4, 2));
-    Snapshot snapshot = new Snapshot(new LogPosition(5, 6), 7, Collections.nCopies(256, new TermStart(5, 1, 9)));
+    Snapshot snapshot =
+        new Snapshot(new LogPosition(5, 6), 7, Collections.nCopies(256, new TermStart(5, 1, 9)));
     return new SnapshotOffer(
         1, 8, true, 10, snapshot, 11, Collections.nCopies(bookingCount, booking));
   }
