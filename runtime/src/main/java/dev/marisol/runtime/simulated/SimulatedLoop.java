@@ -22,6 +22,9 @@ final class SimulatedLoop implements EventLoop {
   private long wokenAtNanos = NEVER;
   private long lagNanos;
   private long busyNanos;
+  private boolean isInTask;
+  private int readingsUntilPause;
+  private long pauseNanos;
 
   private static final class Task extends Event implements Timer {
     private @Nullable Runnable action;
@@ -53,6 +56,9 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public long nanoTime() {
+    if (readingsUntilPause > 0 && isInTask && --readingsUntilPause == 0) {
+      scheduler.blockTask(pauseNanos);
+    }
     return scheduler.nanoTime() + clockOffsetNanos;
   }
 
@@ -97,6 +103,11 @@ final class SimulatedLoop implements EventLoop {
     paused = true;
   }
 
+  void pauseBeforeReading(int readingNumber, long durationNanos) {
+    readingsUntilPause = readingNumber;
+    pauseNanos = durationNanos;
+  }
+
   void resume() {
     if (paused && !blocked) {
       blockUntil(scheduler.nanoTime());
@@ -127,12 +138,13 @@ final class SimulatedLoop implements EventLoop {
   }
 
   private void runTask(Event event) {
-    try {
-      event.run();
+    isInTask = true;
+ try { event.run();
     } catch (RuntimeException e) {
       crashHandler.accept(e);
     }
-    long endNanos = scheduler.nanoTime();
+    isInTask = false;
+ long endNanos = scheduler.nanoTime();
     long startNanos = scheduler.endTask();
     if (endNanos > startNanos) {
       busyNanos += endNanos - startNanos;

@@ -68,6 +68,16 @@ public final class SimulatedNode {
     ports.forEach(port -> port.loop.pause());
   }
 
+  /**
+   * Pauses the query loop for {@code durationNanos} inside a task, just before one of its next clock
+   * readings. The next reading has {@code readingNumber} 1.
+   */
+  public void pauseBeforeReading(int readingNumber, long durationNanos) {
+    if (queryPort != null) {
+      queryPort.loop.pauseBeforeReading(readingNumber, durationNanos);
+    }
+  }
+
   public void resume() {
     ports.forEach(port -> port.loop.resume());
   }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.chain;
 
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
@@ -15,7 +16,8 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /**
  * Simulates a {@link RandomChainScenario} for each seed of a range, on all cores: even seeds with
- * controls off, odd seeds with controls on. It needs no test library on the class path.
+ * controls off, odd seeds with controls on. Each runs without and with {@link RandomPauses}. It needs
+ * no test library on the class path.
  */
 final class RandomFaultsMain {
   private RandomFaultsMain() {}
@@ -50,11 +52,13 @@ final class RandomFaultsMain {
     String scenario = RandomChainScenario.generateYaml(seed);
     Optional<String> cause;
     try {
-      cause =
-          findViolation(
-              CheckedSimulation.runAndCheck(
-                  scenario, controls, SimulationHooks.NONE, outputDirectory),
-              controls);
+      int nodeCount = ScenarioDocument.parse(scenario, "seed").resolve().topology().countNodes();
+      cause = findViolation(CheckedSimulation.runAndCheck(scenario, controls, SimulationHooks.NONE, outputDirectory), controls.equals("on"));
+      if (cause.isEmpty()) {
+        // The checker is not told of these pauses, so it can judge only the safety promises.
+ SimulationHooks pauses = new RandomPauses(seed, nodeCount);
+        cause = findViolation(CheckedSimulation.runAndCheck(scenario, controls, pauses, outputDirectory), /* requiresAmplification= */ false).map(text -> "with pauses, " + text);
+      }
     } catch (IOException | InterruptedException | RuntimeException | AssertionError failure) {
       cause = Optional.of(ExceptionUtils.getStackTrace(failure));
     }
@@ -63,13 +67,13 @@ final class RandomFaultsMain {
             "seed %d with controls %s failed: %s%n%s".formatted(seed, controls, text, scenario));
   }
 
-  private static Optional<String> findViolation(RunResult result, String controls) {
+  private static Optional<String> findViolation(RunResult result, boolean requiresAmplification) {
     if (result.safety().acknowledgedBookings() == 0) {
       return Optional.of("no booking was acknowledged");
     }
     for (Promise promise : Promise.values()) {
       boolean isRequired =
-          promise.isSafety() || (promise == Promise.AMPLIFICATION && controls.equals("on"));
+          promise.isSafety() || (promise == Promise.AMPLIFICATION && requiresAmplification);
       if (isRequired && result.getPromise(promise).status() != PromiseStatus.PASS) {
         return Optional.of(promise + ": " + result.getPromise(promise));
       }
