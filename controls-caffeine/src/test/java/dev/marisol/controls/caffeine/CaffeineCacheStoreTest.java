@@ -18,33 +18,36 @@ import org.junit.jupiter.api.Test;
 
 class CaffeineCacheStoreTest {
   private final AtomicLong nowNanos = new AtomicLong(-50);
-  private final CaffeineCacheStore<Integer, String> store =
-      new CaffeineCacheStore<>(100, nowNanos::get);
+  private final CaffeineCacheStore<Integer, String> store = new CaffeineCacheStore<>(100);
 
   @Test
   void entryAgesAndStaysAvailableAfterItsTtl() {
-    store.put(1, new CacheEntry<>("fare", 5, 100));
+    store.put(1, createEntry("fare", -55));
 
     nowNanos.addAndGet(99);
-    assertThat(lookUp(1)).isEqualTo(new CacheLookup.Hit<>(new CacheEntry<>("fare", 104, 1)));
+    assertThat(lookUp(1).entry())
+        .returns(104L, CacheEntry::ageNanos)
+        .returns(1L, CacheEntry::ttlNanos);
     nowNanos.addAndGet(1);
-    assertThat(lookUp(1)).isEqualTo(new CacheLookup.Expired<>(new CacheEntry<>("fare", 105, 0)));
+    assertThat(lookUp(1).entry())
+        .returns(105L, CacheEntry::ageNanos)
+        .returns(0L, CacheEntry::ttlNanos);
     store.invalidate(1);
     assertThat(lookUp(1)).isEqualTo(new CacheLookup.Miss<>());
   }
 
   @Test
   void slowLoadDoesNotReplaceALaterOne() {
-    store.put(1, new CacheEntry<>("new", 5, 100));
+    store.put(1, createEntry("new", -55));
     nowNanos.addAndGet(10);
-    store.put(1, new CacheEntry<>("old", 16, 100));
+    store.put(1, createEntry("old", -56));
 
     assertThat(lookUp(1).entry().value()).isEqualTo("new");
   }
 
   @Test
   void holdsAtMostMaxEntries() {
-    IntStream.range(0, 1000).forEach(key -> store.put(key, new CacheEntry<>("fare", 0, 100)));
+    IntStream.range(0, 1000).forEach(key -> store.put(key, createEntry("fare", -50)));
 
     assertThat(store.getEntryCount()).isEqualTo(100);
   }
@@ -74,6 +77,10 @@ class CaffeineCacheStoreTest {
     } finally {
       threads.shutdown();
     }
+  }
+
+  private CacheEntry<String> createEntry(String value, long currentAtNanos) {
+    return new CacheEntry<>(value, nowNanos::get, currentAtNanos, 50);
   }
 
   private CacheLookup<String> lookUp(int key) {

@@ -1,23 +1,35 @@
 package dev.marisol.controls.cache;
 
+import dev.marisol.controls.NanoClock;
 import java.util.Objects;
 
 /**
- * A cached value. Both times are as of the moment at which the entry is handed over.
+ * A cached value, dated by points in time on the cache's clock. So it ages by itself, however long
+ * it is held or its thread is paused. Convert to an age only to send it to another process.
  *
- * @param ageNanos an upper bound on the time since {@code value} was current. It runs from the
- *     start of the load, unless the store has a later proof, such as a change feed
- * @param ttlNanos the time until the entry expires; zero or negative once it has
+ * @param currentAtNanos a time at which, or after which, {@code value} was current: the start of
+ *     its load, unless the store has a later proof, such as a change feed
+ * @param expiresAtNanos when it is due to be loaded again
  * @param <V> the value type
  */
-public record CacheEntry<V>(V value, long ageNanos, long ttlNanos) {
+public record CacheEntry<V>(V value, NanoClock clock, long currentAtNanos, long expiresAtNanos) {
   /** Rejects a null {@code value}. */
   public CacheEntry {
     Objects.requireNonNull(value, "value must not be null; use Optional for an absent one");
   }
 
-  /** Returns this entry as it is {@code elapsedNanos} later. */
-  public CacheEntry<V> plusAge(long elapsedNanos) {
-    return new CacheEntry<>(value, ageNanos + elapsedNanos, ttlNanos - elapsedNanos);
+  /** Returns an upper bound on the time since the value was current. */
+  public long ageNanos() {
+    return clock.nanoTime() - currentAtNanos;
+  }
+
+  /** Returns the time until the entry expires; zero or negative once it has. */
+  public long ttlNanos() {
+    return expiresAtNanos - clock.nanoTime();
+  }
+
+  /** Returns whether this entry was current later than {@code other}, which has the same clock. */
+  public boolean isFresherThan(CacheEntry<?> other) {
+    return currentAtNanos - other.currentAtNanos > 0;
   }
 }

@@ -30,7 +30,7 @@ final class CacheFiller<K, V> {
   private final boolean isPaced;
   private final ToLongFunction<? super V> ttlNanos;
   private final double ttlJitter;
-  private final @Nullable ToLongFunction<? super V> ageNanos;
+  private final @Nullable ToLongFunction<? super V> currentAtNanos;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Consumer<CacheEvent> listener;
@@ -45,7 +45,7 @@ final class CacheFiller<K, V> {
     this.isPaced = builder.isPaced;
     this.ttlNanos = Objects.requireNonNull(builder.ttlNanos);
     this.ttlJitter = builder.ttlJitter;
-    this.ageNanos = builder.ageNanos;
+    this.currentAtNanos = builder.currentAtNanos;
     this.scheduler = builder.scheduler;
     this.random = builder.random;
     this.listener = builder.listener;
@@ -122,8 +122,9 @@ final class CacheFiller<K, V> {
     CacheEntry<V> entry =
         new CacheEntry<>(
             value,
-            ageNanos == null ? scheduler.nanoTime() - startNanos : ageNanos.applyAsLong(value),
-            (long) (factor * (double) ttlNanos.applyAsLong(value)));
+            scheduler,
+            currentAtNanos == null ? startNanos : currentAtNanos.applyAsLong(value),
+            scheduler.nanoTime() + (long) (factor * (double) ttlNanos.applyAsLong(value)));
     store.put(key, entry);
     return entry;
   }

@@ -10,11 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param <V> the value type
  */
 public sealed interface CacheLookup<V> {
-  /** An entry within its TTL. */
+  /** An entry. The cache decides whether its TTL and its age allow its use. */
   record Hit<V>(CacheEntry<V> entry) implements CacheLookup<V> {}
-
-  /** An entry past its TTL, which its age may still allow to be served. */
-  record Expired<V>(CacheEntry<V> entry) implements CacheLookup<V> {}
 
   /** The store has no entry. */
   record Miss<V>() implements CacheLookup<V> {}
@@ -34,15 +31,12 @@ public sealed interface CacheLookup<V> {
     }
   }
 
-  /** Returns a {@link Hit} or {@link Expired} by the TTL of {@code entry}, or a miss for null. */
+  /** Returns a {@link Hit}, or a {@link Miss} for null. */
   static <V> CacheLookup<V> of(@Nullable CacheEntry<V> entry) {
-    if (entry == null) {
-      return new Miss<>();
-    }
-    return entry.ttlNanos() > 0 ? new Hit<>(entry) : new Expired<>(entry);
+    return entry == null ? new Miss<>() : new Hit<>(entry);
   }
 
-  /** Returns the entry of a {@link Hit} or {@link Expired}, and null otherwise. */
+  /** Returns the entry of a {@link Hit}, and null otherwise. */
   default @Nullable CacheEntry<V> entry() {
     return null;
   }

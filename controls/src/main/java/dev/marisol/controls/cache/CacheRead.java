@@ -86,7 +86,7 @@ final class CacheRead<K, V> {
       } else {
         loadValue(rankLoad(), result::completeExceptionally);
       }
-    } else if (lookup instanceof CacheLookup.Hit) {
+    } else if (entry.ttlNanos() > 0) {
       finishRead(new Result<>(entry, true));
     } else {
       Stages.subscribe(resolveExpired(entry), this::finishRead, result::completeExceptionally);
@@ -144,13 +144,9 @@ final class CacheRead<K, V> {
   /** Returns a new value if a refresh supplies one promptly, and {@code expired} otherwise. */
   private CompletionStage<Result<V>> resolveExpired(CacheEntry<V> expired) {
     boolean isDeferred = shared.expiry() == Expiry.DEFERRED;
-    long heldSinceNanos = shared.scheduler().nanoTime();
+
     CompletableFuture<Result<V>> choice = new CompletableFuture<>();
-    Runnable serveExpired =
-        () ->
-            choice.complete(
-                new Result<>(
-                    expired.plusAge(shared.scheduler().nanoTime() - heldSinceNanos), true));
+    Runnable serveExpired = () -> choice.complete(new Result<>(expired, true));
     CompletableFuture<CacheEntry<V>> refresh =
         isDeferred && !shared.filler().isIdle(key)
             ? null

@@ -14,7 +14,7 @@ public interface CacheStore<K, V> {
   /** Looks {@code key} up. The caller decides whether the reported age allows an entry's use. */
   CompletionStage<CacheLookup<V>> get(K key, RequestContext context);
 
-  /** Stores {@code entry}, or drops it. A delay on the way must count toward its age. */
+  /** Stores {@code entry}, or drops it. */
   void put(K key, CacheEntry<V> entry);
 
   /** Returns false while the store is known to be unable to keep and serve {@code key}. */

@@ -2,7 +2,6 @@ package dev.marisol.controls.cache;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import java.util.concurrent.CompletionStage;
 
@@ -11,7 +10,7 @@ import java.util.concurrent.CompletionStage;
  * the primary misses them. A copy keeps the age and the expiry of its original.
  */
 record FailoverCacheStore<K, V>(
-    CacheStore<K, V> primary, CacheStore<K, V> fallback, StalenessBound bound, NanoClock clock)
+    CacheStore<K, V> primary, CacheStore<K, V> fallback, StalenessBound bound)
     implements CacheStore<K, V> {
   @Override
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
@@ -26,7 +25,7 @@ record FailoverCacheStore<K, V>(
 
   private CompletionStage<CacheLookup<V>> readFallback(
       K key, RequestContext context, CacheLookup<V> primaryLookup) {
-    HeldLookup<V> held = new HeldLookup<>(primaryLookup, clock);
+
     return fallback
         .get(key, context)
         .thenApply(
@@ -37,7 +36,7 @@ record FailoverCacheStore<K, V>(
                   && primary.isAvailable(key)) {
                 primary.put(key, hit);
               }
-              return bound.findEntry(lookup, context) != null ? lookup : held.release();
+              return bound.findEntry(lookup, context) != null ? lookup : primaryLookup;
             });
   }
 

@@ -3,6 +3,7 @@ package dev.marisol.controls.cache;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import java.time.InstantSource;
 import java.util.concurrent.CompletionStage;
@@ -32,6 +33,7 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
   private final Function<V, String> encoder;
   private final Function<String, V> decoder;
   private final InstantSource wallClock;
+  private final NanoClock clock;
 
   /**
    * Creates a store on the system's wall clock.
@@ -45,21 +47,23 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
       BiConsumer<K, String> writer,
       Function<V, String> encoder,
       Function<String, V> decoder) {
-    this(reader, writer, encoder, decoder, InstantSource.system());
+    this(reader, writer, encoder, decoder, InstantSource.system(), NanoClock.SYSTEM);
   }
 
-  /** Creates a store that reads the time from {@code wallClock}. */
+  /** Creates a store that converts between {@code wallClock} and the cache's {@code clock}. */
   public KeyValueCacheStore(
       Function<K, ? extends CompletionStage<@Nullable String>> reader,
       BiConsumer<K, String> writer,
       Function<V, String> encoder,
       Function<String, V> decoder,
-      InstantSource wallClock) {
+      InstantSource wallClock,
+      NanoClock clock) {
     this.reader = reader;
     this.writer = writer;
     this.encoder = encoder;
     this.decoder = decoder;
     this.wallClock = wallClock;
+    this.clock = clock;
   }
 
   @Override
@@ -71,6 +75,7 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
 
   @Override
   public void put(K key, CacheEntry<V> entry) {
+    // Read before the age, so that a pause between the two dates the entry earlier.
     long nowMillis = wallClock.millis();
     // The 2 ms cover the truncation of the age here, and of the reader's clock.
     long currentAtMillis = nowMillis - NANOSECONDS.toMillis(entry.ageNanos()) - 2;
@@ -90,12 +95,17 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
     } catch (RuntimeException writtenInAnotherFormat) {
       return null;
     }
+    // Read before the wall clock, for the same reason as in put.
+    long nowNanos = clock.nanoTime();
     long nowMillis = wallClock.millis();
     long ageMillis = nowMillis - Long.parseLong(header.group(1));
     long ttlMillis = Long.parseLong(header.group(2)) - nowMillis;
     return value == null || ageMillis < -MAX_CLOCK_SKEW_MILLIS
         ? null
         : new CacheEntry<>(
-            value, MILLISECONDS.toNanos(Math.max(0, ageMillis)), MILLISECONDS.toNanos(ttlMillis));
+            value,
+            clock,
+            nowNanos - MILLISECONDS.toNanos(Math.max(0, ageMillis)),
+            nowNanos + MILLISECONDS.toNanos(ttlMillis));
   }
 }

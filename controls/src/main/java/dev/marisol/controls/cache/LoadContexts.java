@@ -13,11 +13,12 @@ record LoadContexts(long timeoutNanos, NanoClock clock) {
    * timeoutNanos}, at least half of that left, and at least normal priority.
    */
   RequestContext detach(RequestContext caller) {
+    long nowNanos = clock.nanoTime();
     long elapsedNanos = caller.deadline().getElapsedNanos();
     Deadline deadline =
         Deadline.of(
             clock,
-            clock.nanoTime() - elapsedNanos,
+            nowNanos - elapsedNanos,
             Math.max(timeoutNanos, elapsedNanos + timeoutNanos / 2));
     RequestContext detached = caller.withDeadline(deadline);
     return caller.priority().level() < Priority.NORMAL.level()

@@ -29,7 +29,7 @@ public final class LookAsideCacheBuilder<K, V> {
 
   final CacheLoader<K, V> loader;
   @Nullable ToLongFunction<? super V> ttlNanos;
-  @Nullable ToLongFunction<? super V> ageNanos;
+  @Nullable ToLongFunction<? super V> currentAtNanos;
   double ttlJitter = 0.15;
   boolean isPaced = true;
   @Nullable Function<? super K, ? extends BacklogSource> backlogs;
@@ -86,11 +86,11 @@ public final class LookAsideCacheBuilder<K, V> {
   }
 
   /**
-   * Takes the age from each loaded value, for a source that reports it, such as a lagging replica.
-   * By default a value is as old as its load took.
+   * Takes from each loaded value the time, on the cache's clock, at which it was current, for a
+   * source that reports it, such as a lagging replica. The default is the start of its load.
    */
-  public LookAsideCacheBuilder<K, V> ageNanos(ToLongFunction<? super V> ageNanos) {
-    this.ageNanos = requireNonNull(ageNanos, "ageNanos");
+  public LookAsideCacheBuilder<K, V> currentAtNanos(ToLongFunction<? super V> currentAtNanos) {
+    this.currentAtNanos = requireNonNull(currentAtNanos, "currentAtNanos");
     return this;
   }
 
@@ -212,11 +212,11 @@ public final class LookAsideCacheBuilder<K, V> {
       stores = new TimeoutCacheStore<>(stores, storeTimeoutNanos.getAsLong(), scheduler, listener);
     }
     if (fallback != null) {
-      stores = new FailoverCacheStore<>(stores, fallback, bound, scheduler);
+      stores = new FailoverCacheStore<>(stores, fallback, bound);
     }
     if (near != null) {
 
-      stores = new NearCacheStore<>(near, stores, nearCacheMode, bound, scheduler);
+      stores = new NearCacheStore<>(near, stores, nearCacheMode, bound);
     }
     PopularityEstimator counts = popularity.get();
     return new LookAsideCache<>(

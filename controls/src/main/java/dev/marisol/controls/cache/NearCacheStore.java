@@ -2,7 +2,6 @@ package dev.marisol.controls.cache;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -14,11 +13,7 @@ import org.jspecify.annotations.Nullable;
  * and the expiry of its original.
  */
 record NearCacheStore<K, V>(
-    CacheStore<K, V> near,
-    CacheStore<K, V> main,
-    NearCacheMode mode,
-    StalenessBound bound,
-    NanoClock clock)
+    CacheStore<K, V> near, CacheStore<K, V> main, NearCacheMode mode, StalenessBound bound)
     implements CacheStore<K, V> {
   @Override
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
@@ -42,7 +37,7 @@ record NearCacheStore<K, V>(
         lookup ->
             findHit(lookup, context) != null
                 ? completedFuture(lookup)
-                : readMain(key, context, new HeldLookup<>(lookup, clock)));
+                : readMain(key, context, lookup));
   }
 
   @Override
@@ -56,7 +51,7 @@ record NearCacheStore<K, V>(
   }
 
   private CompletionStage<CacheLookup<V>> readMain(
-      K key, RequestContext context, HeldLookup<V> nearLookup) {
+      K key, RequestContext context, CacheLookup<V> nearLookup) {
     return main.get(key, context)
         .thenApply(
             lookup -> {
@@ -65,13 +60,18 @@ record NearCacheStore<K, V>(
                 near.put(key, original);
                 return lookup;
               }
-              CacheEntry<V> copy = bound.findEntry(nearLookup.release(), context);
+              CacheEntry<V> copy = bound.findEntry(nearLookup, context);
               if (copy == null) {
                 return lookup;
               }
               return lookup instanceof CacheLookup.Unavailable
                   ? CacheLookup.of(copy)
-                  : new CacheLookup.Expired<>(new CacheEntry<>(copy.value(), copy.ageNanos(), 0));
+                  : CacheLookup.of(
+                      new CacheEntry<>(
+                          copy.value(),
+                          copy.clock(),
+                          copy.currentAtNanos(),
+                          copy.currentAtNanos()));
             });
   }
 }

@@ -22,6 +22,7 @@ record StalenessBound(long maxNanos) {
 
   /** Returns the entry of {@code lookup}, if both its TTL and its age permit serving it. */
   <V> @Nullable CacheEntry<V> findHit(CacheLookup<V> lookup, RequestContext context) {
-    return lookup instanceof CacheLookup.Hit ? findEntry(lookup, context) : null;
+    CacheEntry<V> entry = findEntry(lookup, context);
+    return entry != null && entry.ttlNanos() > 0 ? entry : null;
   }
 }

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.RequestContext;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,24 +21,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyValueCacheStoreTest {
   private final Map<String, String> server = new HashMap<>();
-  private Instant now = Instant.ofEpochMilli(1_000_000);
+  private final ManualClock clock = new ManualClock();
+  private final long originNanos = clock.nanoTime();
+  private int readingsUntilPause;
   private final KeyValueCacheStore<String, Integer> store =
       new KeyValueCacheStore<>(
           key -> completedFuture(server.get(key)),
           server::put,
           String::valueOf,
           Integer::valueOf,
-          () -> now);
+          () -> Instant.ofEpochMilli(1_000_000).plusNanos(readClock() - originNanos),
+          this::readClock);
 
   @Test
   void ageAndTtlFollowTheWallClock() {
-    store.put("a", new CacheEntry<>(7, MILLISECONDS.toNanos(10), SECONDS.toNanos(1)));
-    now = now.plusSeconds(3);
+    store.put("a", createEntry());
+    clock.advance(Duration.ofSeconds(3));
 
-    assertThat(lookUp("a"))
-        .isEqualTo(
-            new CacheLookup.Expired<>(
-                new CacheEntry<>(7, MILLISECONDS.toNanos(3012), SECONDS.toNanos(-2))));
+    assertThat(lookUp("a").entry())
+        .returns(7, CacheEntry::value)
+        .returns(MILLISECONDS.toNanos(3012), CacheEntry::ageNanos)
+        .returns(SECONDS.toNanos(-2), CacheEntry::ttlNanos);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void pauseBeforeAnyClockReadingCountsTowardTheAge(int readingNumber) {
+    readingsUntilPause = readingNumber;
+    store.put("a", createEntry());
+
+    assertThat(lookUp("a").entry().ageNanos()).isGreaterThan(SECONDS.toNanos(5));
   }
 
   @ParameterizedTest
@@ -55,6 +69,21 @@ class KeyValueCacheStoreTest {
     CacheEntry<Integer> entry = lookUp("a").entry();
 
     assertThat(entry == null || entry.ageNanos() >= 0).isTrue();
+  }
+
+  private CacheEntry<Integer> createEntry() {
+    return new CacheEntry<>(
+        7,
+        this::readClock,
+        originNanos - MILLISECONDS.toNanos(10),
+        originNanos + SECONDS.toNanos(1));
+  }
+
+  private long readClock() {
+    if (--readingsUntilPause == 0) {
+      clock.advance(Duration.ofSeconds(5));
+    }
+    return clock.nanoTime();
   }
 
   private CacheLookup<Integer> lookUp(String key) {

@@ -32,8 +32,8 @@ class LookAsideCacheTest {
       String key, RequestContext context, long startNanos, CompletableFuture<String> value) {}
 
   private final ManualClock clock = new ManualClock();
-  private final FakeCacheStore store = new FakeCacheStore(clock);
-  private final FakeCacheStore local = new FakeCacheStore(clock);
+  private final FakeCacheStore store = new FakeCacheStore();
+  private final FakeCacheStore local = new FakeCacheStore();
   private final ReportedBacklog backlog = new ReportedBacklog(clock);
   private final List<Load> loads = new ArrayList<>();
   private final List<CacheEvent> events = new ArrayList<>();
@@ -223,14 +223,14 @@ class LookAsideCacheTest {
     loads.get(0).value().completeExceptionally(new IOException());
 
     assertThat(loads.get(0).context().priority()).isEqualTo(Priority.BACKGROUND);
-    retry.complete(CacheLookup.of(new CacheEntry<>("1", 0, 1)));
+    retry.complete(CacheLookup.of(createEntry("1", 0, 1)));
     assertThat(read).isCompletedWithValue("1");
   }
 
   @Test
   void nearCacheKeepsTheExpiryOfTheOriginalAndOutlivesTheMainStore() {
     builder.nearCache(local);
-    store.put("a", new CacheEntry<>("old", 5, TTL.toNanos()));
+    store.put("a", createEntry("old", 5, TTL.toNanos()));
     assertThat(readKey("a")).isCompletedWithValue("old");
     assertThat(local.findEntry("a")).isEqualTo(store.findEntry("a"));
     store.clear();
@@ -246,7 +246,7 @@ class LookAsideCacheTest {
   @Test
   void backupAnswersForAnEvictedKeyOnlyWhileTheSourceIsBusy() {
     builder.nearCache(local).nearCacheMode(NearCacheMode.BACKUP);
-    local.put("a", new CacheEntry<>("1", 5, TTL.toNanos()));
+    local.put("a", createEntry("1", 5, TTL.toNanos()));
     backlog.recordBacklog(SECONDS.toNanos(1));
 
     assertThat(readKey("a")).isCompletedWithValue("1");
@@ -268,7 +268,7 @@ class LookAsideCacheTest {
   @RepeatedTest(60)
   void everyReadEndsAndNoAgeIsUnderstatedUnderRandomFailures(RepetitionInfo repetition) {
     SplittableRandom random = new SplittableRandom(repetition.getCurrentRepetition());
-    FakeCacheStore near = new FakeCacheStore(clock);
+    FakeCacheStore near = new FakeCacheStore();
     builder
         .fallback(local)
         .nearCache(near)
@@ -311,8 +311,12 @@ class LookAsideCacheTest {
     assertThat(checks).allSatisfy(check -> assertThat(check).isCompletedWithValue(true));
   }
 
+  private CacheEntry<String> createEntry(String value, long ageNanos, long ttlNanos) {
+    return new CacheEntry<>(value, clock, clock.nanoTime() - ageNanos, clock.nanoTime() + ttlNanos);
+  }
+
   private void putExpiredEntry() {
-    store.put("a", new CacheEntry<>("old", TTL.toNanos(), 0));
+    store.put("a", createEntry("old", TTL.toNanos(), 0));
   }
 
   private CompletableFuture<String> readKey(String key) {

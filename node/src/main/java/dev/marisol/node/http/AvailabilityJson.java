@@ -60,7 +60,7 @@ final class AvailabilityJson {
               .formatted(
                   new String(output, 0, outputLength, ISO_8859_1), new String(body, ISO_8859_1)));
     }
-    return new Availability(sold, MILLISECONDS.toNanos(ageMillis), 0);
+    return new Availability(sold, MILLISECONDS.toNanos(ageMillis));
   }
 
   private SeatMap readBitmap(byte[] body, int offset) throws ProblemException {

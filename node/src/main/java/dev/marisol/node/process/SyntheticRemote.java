@@ -12,7 +12,6 @@ import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcClient;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
@@ -22,6 +21,7 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
@@ -63,7 +63,11 @@ final class SyntheticRemote implements RequestHandler {
     if (request instanceof Get && isRareCase) {
       responder.reply(new Miss(new FillToken(0, loop.nanoTime()), null, true, keyCount));
     } else if (request instanceof Get || request instanceof ReadAvailability) {
-      responder.reply(isRareCase ? Refusal.SHED : new Availability(sold, 0, 0));
+      long nowNanos = loop.nanoTime();
+      responder.reply(
+          isRareCase
+              ? Refusal.SHED
+              : new SeatSnapshot(sold, 0, nowNanos, nowNanos + TIMEOUT_NANOS));
     } else if (request instanceof BookSeat booking) {
       responder.reply(new BookingResult(BookingResult.Status.CREATED, 0, booking.rider()));
     } else if (request instanceof PollChanges) {

@@ -57,7 +57,7 @@ class AvailabilityJsonTest {
     for (int seat = 0; seat < inventory.seats(); seat++) {
       sold = random.nextBoolean() ? sold.withSold(seat) : sold;
     }
-    return new Availability(sold, MILLISECONDS.toNanos(random.nextInt(1 << random.nextInt(31))), 0);
+    return new Availability(sold, MILLISECONDS.toNanos(random.nextInt(1 << random.nextInt(31))));
   }
 
   private byte[] damageBody(byte[] body) {

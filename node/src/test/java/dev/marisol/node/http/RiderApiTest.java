@@ -55,7 +55,7 @@ class RiderApiTest {
   void servesAvailabilityWithItsAgeRoundedUp() throws Exception {
     var response = send("GET", AVAILABILITY_PATH + "?unused=1", "");
     SeatMap sold = SeatMap.createEmpty(12).withSold(0).withSold(1).withSold(11);
-    var call = gateway.answerCall(new Availability(sold, 139_000_001, 0));
+    var call = gateway.answerCall(new Availability(sold, 139_000_001));
     assertThat(call.request()).isEqualTo(new ReadAvailability(INVENTORY.getKey(17, 3)));
     assertThat(response.join().headers().allValues("content-type"))
         .containsExactly("application/json");

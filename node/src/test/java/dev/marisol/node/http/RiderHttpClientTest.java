@@ -49,7 +49,7 @@ class RiderHttpClientTest implements ReplyHandler {
 
   static Stream<Arguments> listExchanges() {
     return Stream.of(
-        arguments(READ, new Availability(SeatMap.createEmpty(12).withSold(9), 5_000_000, 0)),
+        arguments(READ, new Availability(SeatMap.createEmpty(12).withSold(9), 5_000_000)),
         arguments(READ, Refusal.SHED),
         arguments(READ, Refusal.STALE),
         arguments(READ, Refusal.NOT_FORWARDED),

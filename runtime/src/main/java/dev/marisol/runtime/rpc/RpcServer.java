@@ -55,7 +55,12 @@ public final class RpcServer {
               new Priority(request.priority()),
               request.retry());
       long callId = request.callId();
-      handler.handle(request.message(), context, reply -> sendReply(callId, reply));
+      // The request was sent before nowNanos, so a shifted time is never later than the true one.
+      long clockOffsetNanos = request.sentAtNanos() - nowNanos;
+      handler.handle(
+          request.message(),
+          context,
+          reply -> sendReply(callId, reply.shiftTimes(clockOffsetNanos)));
     }
 
     private void sendReply(long callId, Message reply) {

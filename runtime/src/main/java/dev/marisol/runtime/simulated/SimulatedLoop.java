@@ -139,12 +139,13 @@ final class SimulatedLoop implements EventLoop {
 
   private void runTask(Event event) {
     isInTask = true;
- try { event.run();
+    try {
+      event.run();
     } catch (RuntimeException e) {
       crashHandler.accept(e);
     }
     isInTask = false;
- long endNanos = scheduler.nanoTime();
+    long endNanos = scheduler.nanoTime();
     long startNanos = scheduler.endTask();
     if (endNanos > startNanos) {
       busyNanos += endNanos - startNanos;

@@ -69,8 +69,8 @@ public final class SimulatedNode {
   }
 
   /**
-   * Pauses the query loop for {@code durationNanos} inside a task, just before one of its next clock
-   * readings. The next reading has {@code readingNumber} 1.
+   * Pauses the query loop for {@code durationNanos} inside a task, just before one of its next
+   * clock readings. The next reading has {@code readingNumber} 1.
    */
   public void pauseBeforeReading(int readingNumber, long durationNanos) {
     if (queryPort != null) {

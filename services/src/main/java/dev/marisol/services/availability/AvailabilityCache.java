@@ -3,10 +3,10 @@ package dev.marisol.services.availability;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Miss;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 
@@ -28,10 +28,10 @@ public final class AvailabilityCache {
     metrics.bind(Metric.CACHE_ENTRIES, table::countRows);
   }
 
-  /** Returns {@link Availability} on a hit, and {@link Miss} otherwise. */
+  /** Returns {@link SeatSnapshot} on a hit, and {@link Miss} otherwise. */
   public Message get(int key) {
-    Availability value = table.findValue(key);
-    if (value != null && value.ttlNanos() > 0) {
+    SeatSnapshot value = table.findValue(key);
+    if (value != null && value.expiresAtNanos() > clock.nanoTime()) {
       metrics.increment(Metric.CACHE_HITS);
       return value;
     }
@@ -47,10 +47,11 @@ public final class AvailabilityCache {
   public void fill(Fill fill) {
     if (fill.token().incarnation() == incarnation) {
       metrics.increment(Metric.CACHE_FILLS);
-      long ageNanos = Math.max(0, clock.nanoTime() - fill.token().issuedAtNanos());
+      long currentAtNanos = Math.min(clock.nanoTime(), fill.token().issuedAtNanos());
       table.putValue(
           fill.key(),
-          new Availability(fill.sold(), ageNanos, fill.version(), fill.ttlNanos() - ageNanos));
+          new SeatSnapshot(
+              fill.sold(), fill.version(), currentAtNanos, currentAtNanos + fill.ttlNanos()));
     }
   }
 }

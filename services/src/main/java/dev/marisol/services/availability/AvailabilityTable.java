@@ -7,8 +7,8 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.CacheLookup;
 import dev.marisol.controls.cache.CacheStore;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * store read or from the latest poll that proves it current, whichever is later, on this process's
  * monotonic clock.
  */
-public final class AvailabilityTable implements CacheStore<Integer, Availability> {
+public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot> {
   /** The rest of the staleness bound is left for the way back to the rider. */
   private static final double SERVABLE_SHARE = 0.95;
 
@@ -43,32 +43,24 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
   }
 
   /** Returns the value of {@code key}, expired or not, if it is fresh enough to be served. */
-  public @Nullable Availability findValue(int key) {
+  public @Nullable SeatSnapshot findValue(int key) {
     eviction.recordRead(key);
     CacheRow row = rows.get(key);
     if (row == null) {
       return null;
     }
-    long nowNanos = clock.nanoTime();
-    long ageNanos = nowNanos - findCurrentAtNanos(key, row);
-    if (ageNanos > maxAgeNanos) {
+    long currentAtNanos = findCurrentAtNanos(key, row);
+    if (clock.nanoTime() - currentAtNanos > maxAgeNanos) {
       return null;
     }
     long version =
         row.feed.tryTrack(key, row) ? Math.max(row.version, row.feed.getVersion()) : row.version;
-    return new Availability(row.sold, ageNanos, version, row.expiryNanos - nowNanos);
+    return new SeatSnapshot(row.sold, version, currentAtNanos, row.expiryNanos);
   }
 
   /** Stores {@code value}, unless a more recent one exists. */
-  public void putValue(int key, Availability value) {
-    long nowNanos = clock.nanoTime();
-    CacheRow row =
-        new CacheRow(
-            value.sold(),
-            value.version(),
-            nowNanos - value.ageNanos(),
-            nowNanos + value.ttlNanos(),
-            getFeed(key));
+  public void putValue(int key, SeatSnapshot value) {
+    CacheRow row = new CacheRow(value, getFeed(key));
     CacheRow existing = rows.get(key);
     if (existing == null) {
       addRow(key, row);
@@ -84,20 +76,21 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
   }
 
   @Override
-  public CompletionStage<CacheLookup<Availability>> get(Integer key, RequestContext context) {
-    Availability value = findValue(key);
-    return completedFuture(CacheLookup.of(value == null ? null : value.toEntry()));
+  public CompletionStage<CacheLookup<SeatSnapshot>> get(Integer key, RequestContext context) {
+    SeatSnapshot value = findValue(key);
+    return completedFuture(CacheLookup.of(value == null ? null : value.toEntry(clock)));
   }
 
   @Override
-  public void put(Integer key, CacheEntry<Availability> entry) {
-    putValue(key, Availability.of(entry));
+  public void put(Integer key, CacheEntry<SeatSnapshot> entry) {
+    putValue(key, SeatSnapshot.of(entry));
   }
 
   /** Replaces all rows by those of {@code state}. The caller must know that no seat is sold. */
   public void reset(WarmState state) {
     rows.clear();
     eviction.clear();
+    long nowNanos = clock.nanoTime();
     SeatMap empty = SeatMap.createEmpty(settings.inventory().seats());
     long lifetimeNanos =
         Math.min(settings.cache().ttlNanos(), settings.cache().maxStalenessNanos());
@@ -106,7 +99,12 @@ public final class AvailabilityTable implements CacheStore<Integer, Availability
       long ttlNanos = state.remainingTtlNanos().get(index);
       long ageNanos = settings.cache().changeFeed() ? 0 : Math.max(0, lifetimeNanos - ttlNanos);
       putValue(
-          key, new Availability(empty, ageNanos, Math.max(0, getFeed(key).getVersion()), ttlNanos));
+          key,
+          new SeatSnapshot(
+              empty,
+              Math.max(0, getFeed(key).getVersion()),
+              nowNanos - ageNanos,
+              nowNanos + ttlNanos));
     }
   }
 

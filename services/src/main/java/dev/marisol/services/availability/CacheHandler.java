@@ -9,27 +9,27 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.protocol.SeatSnapshot;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ReadAvailability} from a {@link LookAsideCache}. */
-public record CacheHandler(LookAsideCache<Integer, Availability> cache, EventLoop loop)
+public record CacheHandler(LookAsideCache<Integer, SeatSnapshot> cache, EventLoop loop)
     implements RequestHandler {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The callback rethrows on the event loop.
   public void handle(Message request, RequestContext context, Responder responder) {
-    CompletableFuture<CacheEntry<Availability>> read =
+    CompletableFuture<CacheEntry<SeatSnapshot>> read =
         cache.getAsync(((ReadAvailability) request).key(), context);
     if (read.isDone() && !read.isCompletedExceptionally()) {
-      responder.reply(Availability.of(read.join()));
+      responder.reply(SeatSnapshot.of(read.join()));
       return;
     }
     read.handle(
         (entry, failure) -> {
           try {
-            responder.reply(failure == null ? Availability.of(entry) : toRefusal(failure));
+            responder.reply(failure == null ? SeatSnapshot.of(entry) : toRefusal(failure));
           } catch (RuntimeException | Error bug) {
             // A future would swallow it, and it must end the process as it does elsewhere.
             loop.execute(

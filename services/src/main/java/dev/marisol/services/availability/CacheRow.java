@@ -1,6 +1,7 @@
 package dev.marisol.services.availability;
 
 import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.protocol.SeatSnapshot;
 
 /** The cached seats of one key. */
 final class CacheRow {
@@ -17,11 +18,11 @@ final class CacheRow {
   /** The epoch of the feed in which this entry was last brought up to date. */
   int feedEpoch = -1;
 
-  CacheRow(SeatMap sold, long version, long readAtNanos, long expiryNanos, ChangeFeed feed) {
-    this.sold = sold;
-    this.version = version;
-    this.readAtNanos = readAtNanos;
-    this.expiryNanos = expiryNanos;
+  CacheRow(SeatSnapshot value, ChangeFeed feed) {
+    this.sold = value.sold();
+    this.version = value.version();
+    this.readAtNanos = value.currentAtNanos();
+    this.expiryNanos = value.expiresAtNanos();
     this.feed = feed;
   }
 

@@ -1,9 +1,9 @@
 package dev.marisol.services.availability;
 
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import java.util.ArrayList;
@@ -34,18 +34,18 @@ public final class ChangeFeeds {
   /**
    * Returns {@code value} with the sales since its version, if the feed proves that to be fresher.
    */
-  public Availability updateValue(int shard, int key, Availability value, long nowNanos) {
+  public SeatSnapshot updateValue(int shard, int key, SeatSnapshot value) {
     ChangeFeed feed = feeds[shard];
-    if (!feed.isCurrent(nowNanos, value.ageNanos())) {
+    if (feed.getCurrentAtNanos() < value.currentAtNanos()) {
       return value;
     }
-    CacheRow row = new CacheRow(value.sold(), value.version(), nowNanos, nowNanos, feed);
+    CacheRow row = new CacheRow(value, feed);
     return feed.tryTrack(key, row)
-        ? new Availability(
+        ? new SeatSnapshot(
             row.sold,
-            nowNanos - feed.getCurrentAtNanos(),
             Math.max(value.version(), feed.getVersion()),
-            value.ttlNanos())
+            feed.getCurrentAtNanos(),
+            value.expiresAtNanos())
         : value;
   }
 
@@ -58,23 +58,22 @@ public final class ChangeFeeds {
   }
 
   /** Leaves shards out once the reply has {@link Changes#MAX_SALES}; the next poll gets them. */
-  RelayedChanges answerPoll(PollRelay poll, long nowNanos) {
+  RelayedChanges answerPoll(PollRelay poll) {
     List<ShardChanges> shards = new ArrayList<>(feeds.length);
     int saleCount = 0;
     for (int shard = 0; shard < feeds.length && saleCount < Changes.MAX_SALES; shard++) {
       Changes changes = feeds[shard].findChanges(poll.versions().get(shard));
       if (changes != null) {
-        shards.add(new ShardChanges(shard, nowNanos - feeds[shard].getCurrentAtNanos(), changes));
+        shards.add(new ShardChanges(shard, feeds[shard].getCurrentAtNanos(), changes));
         saleCount += changes.sales().size();
       }
     }
     return new RelayedChanges(shards);
   }
 
-  /** The poll arrived after {@code sentNanos}, so the proof needs no common clock. */
-  void applyReply(RelayedChanges reply, long sentNanos) {
+  void applyReply(RelayedChanges reply) {
     for (ShardChanges relayed : reply.shards()) {
-      feeds[relayed.shard()].applyChanges(relayed.changes(), sentNanos - relayed.ageNanos());
+      feeds[relayed.shard()].applyChanges(relayed.changes(), relayed.currentAtNanos());
     }
   }
 

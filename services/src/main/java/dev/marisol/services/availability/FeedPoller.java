@@ -85,7 +85,7 @@ public final class FeedPoller {
   }
 
   public RelayedChanges answerPoll(PollRelay poll) {
-    return feeds.answerPoll(poll, loop.nanoTime());
+    return feeds.answerPoll(poll);
   }
 
   private void pollSources() {
@@ -119,7 +119,6 @@ public final class FeedPoller {
   }
 
   private void pollRelay() {
-    long sentNanos = loop.nanoTime();
     isRelayUnanswered = true;
     sendPoll(
         relays.get(relayIndex),
@@ -127,7 +126,7 @@ public final class FeedPoller {
         reply -> {
           if (reply instanceof RelayedChanges changes) {
             isRelayUnanswered = false;
-            feeds.applyReply(changes, sentNanos);
+            feeds.applyReply(changes);
           }
         });
   }

@@ -1,8 +1,8 @@
 package dev.marisol.services.availability;
 
 import dev.marisol.runtime.Message;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.SeatSnapshot;
 import java.util.concurrent.CompletableFuture;
 
 /** Carries a {@link Refusal} from a loader through the library's cache to the reply. */
@@ -16,9 +16,9 @@ public final class RefusalException extends RuntimeException {
     this.refusal = refusal;
   }
 
-  /** Completes {@code load} with {@code reply}, an {@link Availability} or a {@link Refusal}. */
-  public static void completeLoad(CompletableFuture<Availability> load, Message reply) {
-    if (reply instanceof Availability value) {
+  /** Completes {@code load} with {@code reply}, an {@link SeatSnapshot} or a {@link Refusal}. */
+  public static void completeLoad(CompletableFuture<SeatSnapshot> load, Message reply) {
+    if (reply instanceof SeatSnapshot value) {
       load.complete(value);
     } else {
       load.completeExceptionally(

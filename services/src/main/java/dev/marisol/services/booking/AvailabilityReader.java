@@ -17,7 +17,7 @@ import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.ChangeFeeds;
 import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.ShardClient;
-import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
@@ -31,7 +31,7 @@ import java.util.function.IntPredicate;
 
 /** A booking node's {@link LookAsideCache}, configured by the control set. */
 final class AvailabilityReader implements RequestHandler {
-  private final EventLoop loop;
+
   private final LocalCaches local;
   private final CacheHandler handler;
 
@@ -45,24 +45,24 @@ final class AvailabilityReader implements RequestHandler {
       Metrics metrics) {
     ControlSet controls = settings.controls();
     Topology topology = settings.topology();
-    loop = environment.loop();
+    EventLoop loop = environment.loop();
     local = new LocalCaches(settings, nodeIndex, loop, feeds, metrics);
     List<BacklogSource> backlogs =
         downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
-    LookAsideCacheBuilder<Integer, Availability> builder =
+    LookAsideCacheBuilder<Integer, SeatSnapshot> builder =
         LookAsideCache.builder(
                 new RemoteCacheStore(
                     topology,
                     downstream,
                     local.getQuota(),
-                    createConnectionFilter(settings, nodeIndex),
+                    createConnectionFilter(settings, nodeIndex, loop),
                     loop),
-                new ShardLoader(topology, downstream, feeds, loop))
+                new ShardLoader(topology, downstream, feeds))
             .scheduler(loop)
             .random(environment.random())
             .listener(event -> metrics.increment(toMetric(event)))
             .ttlNanos(value -> settings.cache().ttlNanos())
-            .ageNanos(Availability::ageNanos)
+            .currentAtNanos(SeatSnapshot::currentAtNanos)
             .maxStaleness(Duration.ofNanos(settings.cache().maxStalenessNanos()))
             .withoutStoreTimeout()
             .loadTimeout(Duration.ofNanos(settings.riderTimeoutNanos()))
@@ -80,16 +80,7 @@ final class AvailabilityReader implements RequestHandler {
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
-    long receivedNanos = loop.nanoTime();
-    // The gateway adds its whole round trip, which includes the time spent here.
-    handler.handle(
-        request,
-        context,
-        reply ->
-            responder.reply(
-                reply instanceof Availability value
-                    ? value.plusAge(receivedNanos - loop.nanoTime())
-                    : reply));
+    handler.handle(request, context, responder);
   }
 
   LocalCaches getLocalCaches() {
@@ -97,7 +88,8 @@ final class AvailabilityReader implements RequestHandler {
   }
 
   /** Paces the connections to the cache nodes of other booking nodes' keys. */
-  private IntPredicate createConnectionFilter(ChainSettings settings, int nodeIndex) {
+  private static IntPredicate createConnectionFilter(
+      ChainSettings settings, int nodeIndex, EventLoop loop) {
     if (!settings.controls().has(Control.FAILOVER) || !new CacheLayout(settings).hasKeyAffinity()) {
       return cacheIndex -> true;
     }

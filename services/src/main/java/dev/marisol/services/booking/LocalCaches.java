@@ -12,7 +12,7 @@ import dev.marisol.services.availability.FrequencyEviction;
 import dev.marisol.services.availability.LruEviction;
 import dev.marisol.services.availability.NearCacheQuota;
 import dev.marisol.services.availability.WarmState;
-import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
@@ -51,7 +51,7 @@ final class LocalCaches implements CacheHolder {
   }
 
   /** Gives {@code builder} those parts that the control set has. */
-  void addTo(LookAsideCacheBuilder<Integer, Availability> builder) {
+  void addTo(LookAsideCacheBuilder<Integer, SeatSnapshot> builder) {
     builder.popularity(controls.has(Control.PRIORITY) ? loadPopularity : null);
     if (controls.has(Control.FAILOVER)) {
       builder.fallback(fallback);

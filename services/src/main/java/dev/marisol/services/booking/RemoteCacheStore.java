@@ -14,11 +14,11 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.availability.NearCacheQuota;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.Miss;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import java.util.BitSet;
@@ -28,7 +28,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The cache tier, as a booking node's {@link CacheStore}. */
-final class RemoteCacheStore implements CacheStore<Integer, Availability> {
+final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
   /** See journal/failover.md. */
   private static final long BRIEF_SILENCE_NANOS = MILLISECONDS.toNanos(150);
 
@@ -71,7 +71,7 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
   }
 
   @Override
-  public CompletionStage<CacheLookup<Availability>> get(Integer key, RequestContext context) {
+  public CompletionStage<CacheLookup<SeatSnapshot>> get(Integer key, RequestContext context) {
     if (!mayConnect.test(Placement.getCacheNode(key, topology))) {
       return completedFuture(new CacheLookup.Unavailable<>());
     }
@@ -87,17 +87,21 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
   }
 
   @Override
-  public void put(Integer key, CacheEntry<Availability> entry) {
+  public void put(Integer key, CacheEntry<SeatSnapshot> entry) {
     ClockReading reading = readings[Placement.getCacheNode(key, topology)];
     if (reading != null) {
-      FillToken token = reading.createToken(clock.nanoTime() - entry.ageNanos());
-      Availability value = entry.value();
+      FillToken token = reading.createToken(entry.currentAtNanos());
+      SeatSnapshot value = entry.value();
       downstream
           .getCache(key)
           .getEndpoint()
           .send(
               new Fill(
-                  key, token, value.sold(), value.version(), entry.ageNanos() + entry.ttlNanos()));
+                  key,
+                  token,
+                  value.sold(),
+                  value.version(),
+                  entry.expiresAtNanos() - entry.currentAtNanos()));
     }
   }
 
@@ -117,12 +121,12 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
         + Placement.getShard(key, topology);
   }
 
-  private CacheLookup<Availability> recordMiss(int key, Miss miss) {
+  private CacheLookup<SeatSnapshot> recordMiss(int key, Miss miss) {
     int cacheIndex = Placement.getCacheNode(key, topology);
     quota.recordEntryCount(cacheIndex, miss.entryCount());
     readings[cacheIndex] = new ClockReading(miss.token(), clock.nanoTime());
     staleFeeds.set(getFeedIndex(key), !miss.feedCurrent());
-    return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry());
+    return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry(clock));
   }
 
   private final class PendingGet implements ReplyHandler {
@@ -130,11 +134,11 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
     private final RequestContext context;
 
     /** Completes with the reply, or as soon as the node goes silent. */
-    private final CompletableFuture<CacheLookup<Availability>> promptResult =
+    private final CompletableFuture<CacheLookup<SeatSnapshot>> promptResult =
         new CompletableFuture<>();
 
     /** After a silence, completes with the first reply to the original or the repeated call. */
-    private @Nullable CompletableFuture<CacheLookup<Availability>> lateResult;
+    private @Nullable CompletableFuture<CacheLookup<SeatSnapshot>> lateResult;
 
     PendingGet(int key, RequestContext context) {
       this.key = key;
@@ -146,15 +150,15 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
       return this;
     }
 
-    CacheLookup<Availability> describeSilence() {
+    CacheLookup<SeatSnapshot> describeSilence() {
       long silenceNanos = downstream.getCache(key).getEndpoint().getSilenceNanos();
       return new CacheLookup.Unavailable<>(this::retry, silenceNanos < BRIEF_SILENCE_NANOS);
     }
 
     @Override
     public void onReply(Message reply) {
-      if (reply instanceof Availability hit) {
-        complete(new CacheLookup.Hit<>(hit.toEntry()));
+      if (reply instanceof SeatSnapshot hit) {
+        complete(new CacheLookup.Hit<>(hit.toEntry(clock)));
       } else {
         complete(
             reply instanceof Miss miss ? recordMiss(key, miss) : new CacheLookup.Unavailable<>());
@@ -171,14 +175,14 @@ final class RemoteCacheStore implements CacheStore<Integer, Availability> {
       promptResult.complete(describeSilence());
     }
 
-    private CompletionStage<CacheLookup<Availability>> retry() {
-      CompletableFuture<CacheLookup<Availability>> result = new CompletableFuture<>();
+    private CompletionStage<CacheLookup<SeatSnapshot>> retry() {
+      CompletableFuture<CacheLookup<SeatSnapshot>> result = new CompletableFuture<>();
       lateResult = result;
       send();
       return result;
     }
 
-    private void complete(CacheLookup<Availability> lookup) {
+    private void complete(CacheLookup<SeatSnapshot> lookup) {
       (lateResult == null ? promptResult : lateResult).complete(lookup);
     }
   }

@@ -1,6 +1,5 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheLoader;
@@ -9,9 +8,9 @@ import dev.marisol.runtime.Message;
 import dev.marisol.services.availability.ChangeFeeds;
 import dev.marisol.services.availability.RefusalException;
 import dev.marisol.services.call.Destination;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +19,11 @@ import java.util.concurrent.CompletionStage;
 /**
  * Loads a key with one query to its shard. The feed keeps a slow reply within the staleness bound.
  */
-record ShardLoader(Topology topology, Downstream downstream, ChangeFeeds feeds, NanoClock clock)
-    implements CacheLoader<Integer, Availability> {
+record ShardLoader(Topology topology, Downstream downstream, ChangeFeeds feeds)
+    implements CacheLoader<Integer, SeatSnapshot> {
   @Override
-  public CompletionStage<Availability> load(Integer key, RequestContext context) {
-    CompletableFuture<Availability> load = new CompletableFuture<>();
+  public CompletionStage<SeatSnapshot> load(Integer key, RequestContext context) {
+    CompletableFuture<SeatSnapshot> load = new CompletableFuture<>();
     boolean isBackground = context.priority().equals(Priority.BACKGROUND);
     Destination shard = isBackground ? downstream.getShardOnce(key) : downstream.getShard(key);
     if (isBackground && shard.getHealth() != Health.HEALTHY) {
@@ -39,8 +38,8 @@ record ShardLoader(Topology topology, Downstream downstream, ChangeFeeds feeds, 
   }
 
   private Message updateReply(int key, Message reply) {
-    return reply instanceof Availability value
-        ? feeds.updateValue(Placement.getShard(key, topology), key, value, clock.nanoTime())
+    return reply instanceof SeatSnapshot value
+        ? feeds.updateValue(Placement.getShard(key, topology), key, value)
         : reply;
   }
 }

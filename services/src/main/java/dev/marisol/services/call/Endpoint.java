@@ -14,12 +14,10 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
-import dev.marisol.services.protocol.Availability;
-import dev.marisol.services.protocol.CacheMessage.Miss;
 
 /**
  * A connection to another node, with what is known of its health and backlog. This base class knows
- * only whether the connection is open. It adds each call's round trip to the age of its reply.
+ * only whether the connection is open.
  */
 public class Endpoint implements Caller, RpcClient.Listener {
   /** Learns what the failure detector finds, if there is one. */
@@ -96,17 +94,7 @@ public class Endpoint implements Caller, RpcClient.Listener {
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    long sentNanos = loop.nanoTime();
-    client.call(
-        request,
-        context,
-        timeoutNanos,
-        new ForwardingHandler(handler) {
-          @Override
-          public void onReply(Message reply) {
-            super.onReply(addAge(reply, loop.nanoTime() - sentNanos));
-          }
-        });
+    client.call(request, context, timeoutNanos, handler);
   }
 
   /** Sends a message that has no reply. */
@@ -117,19 +105,5 @@ public class Endpoint implements Caller, RpcClient.Listener {
   @Override
   public void onReplyReceived(long backlogNanos) {
     backlog.recordBacklog(backlogNanos);
-  }
-
-  private static Message addAge(Message reply, long roundTripNanos) {
-    if (reply instanceof Availability availability) {
-      return availability.plusAge(roundTripNanos);
-    }
-    if (reply instanceof Miss miss && miss.expired() != null) {
-      return new Miss(
-          miss.token(),
-          miss.expired().plusAge(roundTripNanos),
-          miss.feedCurrent(),
-          miss.entryCount());
-    }
-    return reply;
   }
 }

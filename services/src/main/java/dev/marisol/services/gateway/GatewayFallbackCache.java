@@ -13,8 +13,8 @@ import dev.marisol.services.availability.LruEviction;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
@@ -66,7 +66,7 @@ final class GatewayFallbackCache implements RequestHandler, CacheHolder {
       return;
     }
     AvailabilityTable entries = getOrCreateTable();
-    Availability cached = entries.findValue(read.key());
+    SeatSnapshot cached = entries.findValue(read.key());
     if (cached != null && isServable(cached, context)) {
       metrics.increment(Metric.READ_HITS);
       calls.recordUnforwardedRequest(context);
@@ -77,7 +77,7 @@ final class GatewayFallbackCache implements RequestHandler, CacheHolder {
         request,
         context,
         reply -> {
-          if (reply instanceof Availability value) {
+          if (reply instanceof SeatSnapshot value) {
             entries.putValue(read.key(), value);
           }
           responder.reply(reply);
@@ -92,9 +92,10 @@ final class GatewayFallbackCache implements RequestHandler, CacheHolder {
     }
   }
 
-  private boolean isServable(Availability value, RequestContext context) {
-    return value.ttlNanos() > 0
-        && value.ageNanos() + context.deadline().getElapsedNanos()
+  private boolean isServable(SeatSnapshot value, RequestContext context) {
+    long nowNanos = environment.loop().nanoTime();
+    return value.expiresAtNanos() > nowNanos
+        && nowNanos - value.currentAtNanos() + context.deadline().getElapsedNanos()
             < SERVABLE_SHARE * (double) settings.cache().maxStalenessNanos();
   }
 

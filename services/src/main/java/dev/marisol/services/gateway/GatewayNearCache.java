@@ -20,8 +20,8 @@ import dev.marisol.services.availability.FrequencyEviction;
 import dev.marisol.services.availability.RefusalException;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.call.Destination;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
@@ -53,9 +53,9 @@ final class GatewayNearCache implements RequestHandler, CacheHolder {
         new AvailabilityTable(
             settings, loop, poller.getFeeds(), new FrequencyEviction(() -> maxEntries, popularity));
     metrics.bind(Metric.NEAR_CACHE_ENTRIES, table::countRows);
-    CacheLoader<Integer, Availability> loader =
+    CacheLoader<Integer, SeatSnapshot> loader =
         (key, context) -> {
-          CompletableFuture<Availability> load = new CompletableFuture<>();
+          CompletableFuture<SeatSnapshot> load = new CompletableFuture<>();
           bookingTier.call(
               new ReadAvailability(key),
               context,
@@ -69,9 +69,9 @@ final class GatewayNearCache implements RequestHandler, CacheHolder {
                 .scheduler(loop)
                 .random(environment.random())
                 .listener(event -> metrics.add(Metric.READ_HITS, event == CacheEvent.HIT ? 1 : 0))
-                .ttlNanos(Availability::ttlNanos)
+                .ttlNanos(value -> value.expiresAtNanos() - loop.nanoTime())
                 .ttlJitter(0)
-                .ageNanos(Availability::ageNanos)
+                .currentAtNanos(SeatSnapshot::currentAtNanos)
                 .maxStaleness(Duration.ofNanos(settings.cache().maxStalenessNanos()))
                 .withoutStoreTimeout()
                 .coalescing(false)

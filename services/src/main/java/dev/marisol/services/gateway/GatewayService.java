@@ -16,6 +16,7 @@ import dev.marisol.services.call.Destination;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
@@ -134,7 +135,8 @@ public final class GatewayService implements Service, CacheHolder {
         request,
         context,
         reply -> {
-          Message checked = isTooOld(reply, startNanos) ? Refusal.STALE : reply;
+          Message checked =
+              reply instanceof SeatSnapshot snapshot ? toRiderReply(snapshot, startNanos) : reply;
           advertiser.recordOutcome(request, !(checked instanceof Refusal));
           countReply(checked, startNanos);
           responder.reply(checked);
@@ -163,9 +165,11 @@ public final class GatewayService implements Service, CacheHolder {
   }
 
   /** The rider adds its own round trip to the age, so the time spent here counts as well. */
-  private boolean isTooOld(Message reply, long startNanos) {
-    return reply instanceof Availability availability
-        && availability.ageNanos() + loop.nanoTime() - startNanos
-            > settings.cache().maxStalenessNanos();
+  private Message toRiderReply(SeatSnapshot snapshot, long startNanos) {
+    long nowNanos = loop.nanoTime();
+    long ageNanos = Math.max(0, nowNanos - snapshot.currentAtNanos());
+    return ageNanos + nowNanos - startNanos > settings.cache().maxStalenessNanos()
+        ? Refusal.STALE
+        : new Availability(snapshot.sold(), ageNanos);
   }
 }

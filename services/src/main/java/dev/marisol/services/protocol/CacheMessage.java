@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What booking nodes exchange with cache nodes. */
 public sealed interface CacheMessage extends Message {
-  /** Answered by {@link Availability} on a hit, or by {@link Miss} or {@link Refusal}. */
+  /** Answered by {@link SeatSnapshot} on a hit, or by {@link Miss} or {@link Refusal}. */
   record Get(int key) implements CacheMessage {}
 
   /** The cache process and its clock at a miss. A later store read is at least this recent. */
@@ -18,8 +18,16 @@ public sealed interface CacheMessage extends Message {
    * @param feedCurrent whether the cache can keep a fill of this key fresh
    * @param entryCount the entries that the cache holds, expired ones included
    */
-  record Miss(FillToken token, @Nullable Availability expired, boolean feedCurrent, int entryCount)
-      implements CacheMessage {}
+  record Miss(FillToken token, @Nullable SeatSnapshot expired, boolean feedCurrent, int entryCount)
+      implements CacheMessage {
+    /** The token stays on the cache's clock, to which it returns. */
+    @Override
+    public Miss shiftTimes(long offsetNanos) {
+      return expired == null
+          ? this
+          : new Miss(token, expired.shiftTimes(offsetNanos), feedCurrent, entryCount);
+    }
+  }
 
   /**
    * Stores a value that was current at {@code version}, no earlier than {@code token}. No reply.

@@ -58,8 +58,7 @@ public final class ProtocolCodec implements MessageCodec {
 
   /** A format's index is its tag. The most frequent messages come first. */
   private static final Format<?>[] FORMATS = {
-    new Format<>(
-        Availability.class, ProtocolCodec::writeAvailability, ProtocolCodec::readAvailability),
+    new Format<>(SeatSnapshot.class, ProtocolCodec::writeSnapshot, ProtocolCodec::readSnapshot),
     new Format<>(
         ReadAvailability.class,
         (message, output) -> output.writeInt(message.key()),
@@ -74,7 +73,7 @@ public final class ProtocolCodec implements MessageCodec {
         input ->
             new Miss(
                 readToken(input),
-                input.readBoolean() ? readAvailability(input) : null,
+                input.readBoolean() ? readSnapshot(input) : null,
                 input.readBoolean(),
                 input.readInt())),
     new Format<>(
@@ -134,7 +133,7 @@ public final class ProtocolCodec implements MessageCodec {
                 relayed ->
                     writeChanges(
                         relayed.changes(),
-                        output.writeShort(relayed.shard()).writeLong(relayed.ageNanos()))),
+                        output.writeShort(relayed.shard()).writeLong(relayed.currentAtNanos()))),
         input ->
             new RelayedChanges(
                 readList(
@@ -207,6 +206,10 @@ public final class ProtocolCodec implements MessageCodec {
         Capacity.class,
         (message, output) -> output.writeLong(message.requestsPerSecond()),
         input -> new Capacity(input.readLong())),
+    new Format<>(
+        Availability.class,
+        (message, output) -> writeSeatMap(message.sold(), output).writeLong(message.ageNanos()),
+        input -> new Availability(readSeatMap(input), input.readLong())),
   };
 
   @Override
@@ -239,23 +242,23 @@ public final class ProtocolCodec implements MessageCodec {
     return new SoldOutConflict(result, readList(input, input::readInt));
   }
 
-  private static void writeAvailability(Availability availability, ByteBuf output) {
-    writeSeatMap(availability.sold(), output)
-        .writeLong(availability.ageNanos())
-        .writeLong(availability.version())
-        .writeLong(availability.ttlNanos());
+  private static void writeSnapshot(SeatSnapshot snapshot, ByteBuf output) {
+    writeSeatMap(snapshot.sold(), output)
+        .writeLong(snapshot.version())
+        .writeLong(snapshot.currentAtNanos())
+        .writeLong(snapshot.expiresAtNanos());
   }
 
-  private static Availability readAvailability(ByteBuf input) {
-    return new Availability(
+  private static SeatSnapshot readSnapshot(ByteBuf input) {
+    return new SeatSnapshot(
         readSeatMap(input), input.readLong(), input.readLong(), input.readLong());
   }
 
   private static void writeMiss(Miss miss, ByteBuf output) {
-    Availability expired = miss.expired();
+    SeatSnapshot expired = miss.expired();
     writeToken(miss.token(), output).writeBoolean(expired != null);
     if (expired != null) {
-      writeAvailability(expired, output);
+      writeSnapshot(expired, output);
     }
     output.writeBoolean(miss.feedCurrent()).writeInt(miss.entryCount());
   }

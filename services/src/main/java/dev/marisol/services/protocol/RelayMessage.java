@@ -13,13 +13,26 @@ public sealed interface RelayMessage extends Message {
   record PollRelay(List<Long> versions) implements RelayMessage {}
 
   /** The shards whose feed the relay can continue without a gap. */
-  record RelayedChanges(List<ShardChanges> shards) implements RelayMessage {}
+  record RelayedChanges(List<ShardChanges> shards) implements RelayMessage {
+    @Override
+    public RelayedChanges shiftTimes(long offsetNanos) {
+      return new RelayedChanges(
+          shards.stream()
+              .map(
+                  relayed ->
+                      new ShardChanges(
+                          relayed.shard(),
+                          relayed.currentAtNanos() + offsetNanos,
+                          relayed.changes()))
+              .toList());
+    }
+  }
 
   /**
    * One shard's sales.
    *
-   * @param ageNanos {@code changes} ends at a version that includes every sale acknowledged more
-   *     than this long before the poll arrived
+   * @param currentAtNanos {@code changes} ends at a version that includes every sale acknowledged
+   *     before this time
    */
-  record ShardChanges(int shard, long ageNanos, StoreMessage.Changes changes) {}
+  record ShardChanges(int shard, long currentAtNanos, StoreMessage.Changes changes) {}
 }

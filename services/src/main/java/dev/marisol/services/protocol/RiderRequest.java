@@ -9,7 +9,7 @@ public sealed interface RiderRequest extends Message {
   /** Returns the (train, day) pair, as {@code Inventory.getKey} numbers it. */
   int key();
 
-  /** Answered by {@link Availability} or {@link Refusal}. */
+  /** Answered by {@link SeatSnapshot} ({@link Availability} at a gateway) or {@link Refusal}. */
   record ReadAvailability(int key) implements RiderRequest {}
 
   /**

@@ -200,6 +200,7 @@ final class LeaderQueries {
   private final class Query implements ServiceStage.Work, ReadBarrier.Read {
     private final Message request;
     private final Deadline deadline;
+    private final long receivedAtNanos = queryLoop.nanoTime();
     private final long round = barrier.getNextRound();
     private Responder responder;
     private @Nullable LongConsumer onServiceFinished;
@@ -258,7 +259,7 @@ final class LeaderQueries {
     public void onConfirmed() {
       BookingLedger ledger = leader.getLedger();
       if (request instanceof ReadAvailability read) {
-        sendReply(ledger.readAvailability(read.key()));
+        sendReply(ledger.readAvailability(read.key(), receivedAtNanos));
       } else if (request instanceof ReadBooking read) {
         sendReply(ledger.readBooking(read.key(), read.bookingId()));
       } else {

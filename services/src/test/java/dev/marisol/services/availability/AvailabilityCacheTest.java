@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.retry.Backoff;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.simulated.SimulatedWorld;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.settings.ChainSettings;
@@ -40,10 +40,12 @@ class AvailabilityCacheTest {
     fillKey(KEY, readToken(KEY), EMPTY, 0);
     world.runFor(10 * SECOND);
     applyPoll(0, new Sale(KEY, 3));
+    long polledAtNanos = environment.loop().nanoTime();
     world.runFor(SECOND);
 
     assertThat(cache.get(KEY))
-        .isEqualTo(new Availability(EMPTY.withSold(3), SECOND, 1, 19 * SECOND));
+        .isEqualTo(
+            new SeatSnapshot(EMPTY.withSold(3), 1, polledAtNanos, polledAtNanos + 20 * SECOND));
     world.runFor(SECOND);
     assertThat(((Miss) cache.get(KEY)).expired()).isNull();
   }
@@ -66,7 +68,7 @@ class AvailabilityCacheTest {
     applyPoll(0, new Sale(KEY, 1), new Sale(KEY + 1, 2));
     fillKey(KEY, token, EMPTY, 0);
 
-    assertThat(((Availability) cache.get(KEY)).sold()).isEqualTo(EMPTY.withSold(1));
+    assertThat(((SeatSnapshot) cache.get(KEY)).sold()).isEqualTo(EMPTY.withSold(1));
   }
 
   @Test
@@ -77,8 +79,9 @@ class AvailabilityCacheTest {
     fillKey(KEY, readToken(KEY), EMPTY.withSold(5), 8);
     fillKey(KEY, olderToken, EMPTY, 7);
 
-    assertThat(((Availability) cache.get(KEY)).sold()).isEqualTo(EMPTY.withSold(5));
-    assertThat(((Availability) cache.get(KEY)).ttlNanos()).isEqualTo(TTL_NANOS);
+    assertThat(((SeatSnapshot) cache.get(KEY)).sold()).isEqualTo(EMPTY.withSold(5));
+    assertThat(((SeatSnapshot) cache.get(KEY)).expiresAtNanos())
+        .isEqualTo(environment.loop().nanoTime() + TTL_NANOS);
   }
 
   @Test
@@ -98,7 +101,9 @@ class AvailabilityCacheTest {
     world.runFor(TTL_NANOS);
     applyPoll(0);
 
-    assertThat(((Miss) cache.get(KEY)).expired()).isEqualTo(new Availability(EMPTY, 0, 0));
+    long nowNanos = environment.loop().nanoTime();
+    assertThat(((Miss) cache.get(KEY)).expired())
+        .isEqualTo(new SeatSnapshot(EMPTY, 0, nowNanos, nowNanos));
   }
 
   @Test
@@ -115,7 +120,7 @@ class AvailabilityCacheTest {
     cache.get(0);
     fillKey(2, readToken(2), EMPTY, 0);
 
-    assertThat(cache.get(0)).isInstanceOf(Availability.class);
+    assertThat(cache.get(0)).isInstanceOf(SeatSnapshot.class);
     assertThat(cache.get(1)).isInstanceOf(Miss.class);
   }
 

@@ -2,11 +2,11 @@ package dev.marisol.services.availability;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
 import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.Sale;
@@ -43,8 +43,8 @@ class ChangeFeedsTest {
         replies.add(() -> node.getFeed(0).applyChanges(changes, nowNanos));
       } else if (action < 23) {
         RelayedChanges reply =
-            nodes[random.nextInt(SUBSCRIBER_COUNT)].answerPoll(node.createPoll(), nowNanos);
-        replies.add(() -> node.applyReply(reply, nowNanos));
+            nodes[random.nextInt(SUBSCRIBER_COUNT)].answerPoll(node.createPoll());
+        replies.add(() -> node.applyReply(reply));
       } else if (action == 23) {
         nodes[random.nextInt(SUBSCRIBER_COUNT)] = createCheckedFeeds(ledger);
       } else if (action < 36 && !replies.isEmpty()) {
@@ -63,9 +63,9 @@ class ChangeFeedsTest {
     ChangeFeeds relay = new ChangeFeeds(1, true);
     relay.getFeed(0).applyChanges(new Changes(100, List.of()), 0);
 
-    assertThat(relay.answerPoll(new PollRelay(List.of(99L)), 5).shards()).isEmpty();
-    assertThat(relay.answerPoll(new PollRelay(List.of(101L)), 5).shards())
-        .containsExactly(new ShardChanges(0, 5, new Changes(100, List.of())));
+    assertThat(relay.answerPoll(new PollRelay(List.of(99L))).shards()).isEmpty();
+    assertThat(relay.answerPoll(new PollRelay(List.of(101L))).shards())
+        .containsExactly(new ShardChanges(0, 0, new Changes(100, List.of())));
   }
 
   @Test
@@ -74,10 +74,10 @@ class ChangeFeedsTest {
     ChangeFeeds feeds = new ChangeFeeds(1, false);
     feeds.getFeed(0).applyChanges(new Changes(5, List.of(new Sale(7, 3))), 90);
 
-    assertThat(feeds.updateValue(0, 7, new Availability(empty, 50, 5), 100))
-        .isEqualTo(new Availability(empty.withSold(3), 10, 6));
-    assertThat(feeds.updateValue(0, 7, new Availability(empty, 50, 4), 100))
-        .isEqualTo(new Availability(empty, 50, 4));
+    assertThat(feeds.updateValue(0, 7, new SeatSnapshot(empty, 5, 50, 50)))
+        .isEqualTo(new SeatSnapshot(empty.withSold(3), 6, 90, 50));
+    assertThat(feeds.updateValue(0, 7, new SeatSnapshot(empty, 4, 50, 50)))
+        .isEqualTo(new SeatSnapshot(empty, 4, 50, 50));
   }
 
   private static ChangeFeeds createCheckedFeeds(List<Sale> ledger) {

@@ -45,15 +45,16 @@ import org.junit.jupiter.api.Test;
 
 class ProtocolCodecTest {
   private static final SeatMap SOLD = SeatMap.createEmpty(600).withSold(599);
-  private static final Availability AVAILABILITY = new Availability(SOLD, 1, 2, 3);
+  private static final SeatSnapshot SNAPSHOT = new SeatSnapshot(SOLD, 1, 2, 3);
   private static final FillToken TOKEN = new FillToken(3, -4);
   private static final List<Message> MESSAGES =
       List.of(
-          AVAILABILITY,
+          SNAPSHOT,
           new ReadAvailability(1),
           new Get(2),
+          new Availability(SOLD, 6),
           new Miss(TOKEN, null, true, 0),
-          new Miss(TOKEN, AVAILABILITY, false, 9),
+          new Miss(TOKEN, SNAPSHOT, false, 9),
           new Fill(3, TOKEN, SOLD, 4, 5),
           Refusal.OUTCOME_UNKNOWN,
           new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT),

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.Refusal;
@@ -13,6 +12,7 @@ import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
@@ -168,7 +168,7 @@ final class CheckedWorkload {
         replica,
         new ReadAvailability(key),
         outcome -> {
-          if (outcome instanceof Availability availability) {
+          if (outcome instanceof SeatSnapshot availability) {
             missingSeats.andNot(BitSet.valueOf(availability.sold().getBytes()));
             requireCondition(missingSeats.isEmpty(), "stale seats", missingSeats);
             recordVersion(availability.version(), minVersion);

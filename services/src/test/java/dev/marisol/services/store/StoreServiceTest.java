@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.Message;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.Refusal;
@@ -13,6 +12,7 @@ import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
@@ -39,8 +39,9 @@ class StoreServiceTest {
         .isEqualTo(new BookingResult(Status.CREATED, 9, 42));
     assertThat(shard.call(leader, new ReadBooking(4, "a")))
         .isEqualTo(new BookingResult(Status.EXISTING, 9, 42));
-    assertThat(shard.call(leader, new ReadAvailability(4)))
-        .isEqualTo(new Availability(SeatMap.createEmpty(600).withSold(9), 0, 1));
+    assertThat((SeatSnapshot) shard.call(leader, new ReadAvailability(4)))
+        .returns(SeatMap.createEmpty(600).withSold(9), SeatSnapshot::sold)
+        .returns(1L, SeatSnapshot::version);
     assertThat(shard.call(leader, new PollChanges(0)))
         .isEqualTo(new Changes(0, List.of(new Sale(4, 9))));
     assertThat(shard.call(leader, new ReadLeader())).isEqualTo(new LeaderStatus(leader, 1, 0, 0));
@@ -79,7 +80,7 @@ class StoreServiceTest {
     shard.send(leader, new ReadAvailability(0), SECONDS.toNanos(1), outcome -> {});
     shard.runForMillis(15);
     long startNanos = shard.world.nanoTime();
-    assertThat(shard.call(leader, new ReadAvailability(0))).isInstanceOf(Availability.class);
+    assertThat(shard.call(leader, new ReadAvailability(0))).isInstanceOf(SeatSnapshot.class);
     assertThat(shard.world.nanoTime() - startNanos).isLessThan(MILLISECONDS.toNanos(21));
   }
 
@@ -161,7 +162,7 @@ class StoreServiceTest {
       shard.runForMillis(10);
     }
     shard.runForMillis(350);
-    assertThat(outcomes).hasSize(100).hasOnlyElementsOfType(Availability.class);
+    assertThat(outcomes).hasSize(100).hasOnlyElementsOfType(SeatSnapshot.class);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.chain;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Timer;
@@ -7,13 +8,13 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.Storage;
 import dev.marisol.runtime.Transport;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
@@ -96,13 +97,25 @@ final class PlantedBugs {
     return rewriteReplies(
         node,
         (request, reply) -> {
-          if (reply instanceof Availability hit) {
-            lastHits.put(request, new Availability(hit.sold(), 0, hit.version()));
+          if (reply instanceof SeatSnapshot hit) {
+            lastHits.put(request, hit.shiftTimes(HOURS.toNanos(1)));
           }
           return reply instanceof Miss miss && !miss.feedCurrent()
               ? lastHits.getOrDefault(request, miss)
               : reply;
         });
+  }
+
+  /** Fixes the age of each reply at one clock reading, and subtracts it from the next. */
+  static Environment subtractAgeFromLaterReading(Environment node) {
+    CallInterceptor redate =
+        CallInterceptor.rewriteReplies(
+            (request, reply) -> {
+              long ageFixedAtNanos = node.loop().nanoTime();
+              return reply.shiftTimes(node.loop().nanoTime() - ageFixedAtNanos);
+            });
+    return replaceTransport(
+        node, InterceptingTransport.interceptOutbound(node.transport(), redate));
   }
 
   /** Repeats every booking that the store takes longer than its mean service time to answer. */

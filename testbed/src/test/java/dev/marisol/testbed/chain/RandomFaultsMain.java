@@ -1,9 +1,9 @@
 package dev.marisol.testbed.chain;
 
-import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,8 +16,8 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /**
  * Simulates a {@link RandomChainScenario} for each seed of a range, on all cores: even seeds with
- * controls off, odd seeds with controls on. Each runs without and with {@link RandomPauses}. It needs
- * no test library on the class path.
+ * controls off, odd seeds with controls on. Each runs without and with {@link RandomPauses}. It
+ * needs no test library on the class path.
  */
 final class RandomFaultsMain {
   private RandomFaultsMain() {}
@@ -53,11 +53,19 @@ final class RandomFaultsMain {
     Optional<String> cause;
     try {
       int nodeCount = ScenarioDocument.parse(scenario, "seed").resolve().topology().countNodes();
-      cause = findViolation(CheckedSimulation.runAndCheck(scenario, controls, SimulationHooks.NONE, outputDirectory), controls.equals("on"));
+      cause =
+          findViolation(
+              CheckedSimulation.runAndCheck(
+                  scenario, controls, SimulationHooks.NONE, outputDirectory),
+              controls.equals("on"));
       if (cause.isEmpty()) {
         // The checker is not told of these pauses, so it can judge only the safety promises.
- SimulationHooks pauses = new RandomPauses(seed, nodeCount);
-        cause = findViolation(CheckedSimulation.runAndCheck(scenario, controls, pauses, outputDirectory), /* requiresAmplification= */ false).map(text -> "with pauses, " + text);
+        SimulationHooks pauses = new RandomPauses(seed, nodeCount);
+        cause =
+            findViolation(
+                    CheckedSimulation.runAndCheck(scenario, controls, pauses, outputDirectory),
+                    /* requiresAmplification= */ false)
+                .map(text -> "with pauses, " + text);
       }
     } catch (IOException | InterruptedException | RuntimeException | AssertionError failure) {
       cause = Optional.of(ExceptionUtils.getStackTrace(failure));

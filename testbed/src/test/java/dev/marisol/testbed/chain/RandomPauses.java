@@ -1,6 +1,7 @@
 package dev.marisol.testbed.chain;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.testbed.simulation.SimulationHooks;
@@ -17,8 +18,11 @@ record RandomPauses(long seed, int nodeCount) implements SimulationHooks {
     for (int index = 0; index < PAUSE_COUNT; index++) {
       SimulatedNode node = world.getNode(random.nextInt(nodeCount));
       int readingNumber = 1 + random.nextInt(MAX_READING_NUMBER);
-      long durationNanos = MILLISECONDS.toNanos(random.nextInt(10, random.nextInt(20) == 0 ? 2500 : 200));
-      world.getLoop().schedule(
+      long durationNanos =
+          MILLISECONDS.toNanos(random.nextInt(10, random.nextInt(20) == 0 ? 2500 : 200));
+      world
+          .getLoop()
+          .schedule(
               MILLISECONDS.toNanos(random.nextInt(8000)),
               () -> node.pauseBeforeReading(readingNumber, durationNanos));
     }

@@ -250,8 +250,7 @@ class LoadGeneratorTest {
   void acceptsReadOnlyIfAgePlusRoundTripIsWithinTheBoundAndTheBitmapFits(
       long ageNanos, int seatCount, boolean accepted) throws IOException {
     Fixture fixture = new Fixture(READS, "on");
-    fixture.gateways.script =
-        replyWith(new Availability(SeatMap.createEmpty(seatCount), ageNanos, 0));
+    fixture.gateways.script = replyWith(new Availability(SeatMap.createEmpty(seatCount), ageNanos));
     LoadCounts counts = fixture.measureOneSecond();
     assertThat(accepted ? counts.answeredCount() : counts.lostCount())
         .isEqualTo(counts.requestCount());
@@ -310,7 +309,7 @@ class LoadGeneratorTest {
             handler.onReply(Refusal.UNAVAILABLE);
           } else if (call.request() instanceof RiderRequest.ReadAvailability) {
             finalReadKeys.add(call.request().key());
-            handler.onReply(new Availability(SeatMap.createEmpty(600), 0, 0));
+            handler.onReply(new Availability(SeatMap.createEmpty(600), 0));
           } else {
             resolved.add(call.request());
             handler.onReply(BookingResult.withoutBooking(BookingResult.Status.NOT_FOUND));

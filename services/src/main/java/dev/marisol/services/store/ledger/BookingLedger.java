@@ -1,10 +1,10 @@
 package dev.marisol.services.store.ledger;
 
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.SeatMap;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -154,8 +154,8 @@ public final class BookingLedger {
     return preview;
   }
 
-  public synchronized Availability readAvailability(int key) {
-    return new Availability(getSoldSeats(key), 0, bookings.size());
+  public synchronized SeatSnapshot readAvailability(int key, long currentAtNanos) {
+    return new SeatSnapshot(getSoldSeats(key), bookings.size(), currentAtNanos, currentAtNanos);
   }
 
   public synchronized BookingResult readBooking(int key, String bookingId) {

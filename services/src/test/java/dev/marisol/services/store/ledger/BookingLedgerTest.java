@@ -56,7 +56,7 @@ class BookingLedgerTest {
       }
       assertThat(actual.bookSeat(logIndex, request)).isEqualTo(expected);
     }
-    assertThat(actual.readAvailability(0).sold().countSold()).isEqualTo(requestsById.size());
+    assertThat(actual.readAvailability(0, 0).sold().countSold()).isEqualTo(requestsById.size());
   }
 
   @Test
