@@ -388,7 +388,8 @@ class ExemptionTest extends RunTest {
   @CsvSource({
     "KILL, cache-0, 5000, FAIL",
     "PARTITION, cache-0, 5000, FAIL",
-    "PAUSE, cache-0, 3600, PASS",
+    "PAUSE, cache-0, 3600, FAIL",
+    "PARTITION, cache-0, 3600, PASS",
     "DELAY, cache-0, 5000, PASS",
     "PARTITION, gateway-0, 5000, PASS"
   })

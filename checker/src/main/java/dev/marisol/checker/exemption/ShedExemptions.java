@@ -27,10 +27,11 @@ public final class ShedExemptions {
   private final ExemptionRule withoutSamples;
   private final ExemptionRule withSamples;
 
-  /** Creates the exemptions that {@code faults}, which are ordered by their start, give. */
+  /** Creates the exemptions that {@code faults} give. */
   public ShedExemptions(RunDescription run, List<Fault> faults, ClusterSamples samples) {
-    withoutSamples = new ExemptionRule(run, faults, new ClusterSamples(run));
-    withSamples = new ExemptionRule(run, faults, samples);
+    List<Fault> normalized = FaultNormalizer.normalizeFaults(faults);
+    withoutSamples = new ExemptionRule(run, normalized, new ClusterSamples(run));
+    withSamples = new ExemptionRule(run, normalized, samples);
   }
 
   /** Records an attempt with any outcome. Call this before {@link #judgeFailure}. */

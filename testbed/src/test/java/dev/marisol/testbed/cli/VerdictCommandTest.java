@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The verdicts and exit statuses of small simulated runs, as a user sees them. */
 class VerdictCommandTest {
@@ -137,6 +138,19 @@ class VerdictCommandTest {
     assertThat(terminal.toString()).contains("requests lost after over 50 ms");
     assertThat(Files.readString(directory.resolve("output/junit.xml")))
         .contains("\"max_p99_latency_ms\"><" + (expectedFailures == 0 ? "system-out" : "failure"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void findsLateFailuresHoweverPartitionIsSplit(int partSeconds) throws IOException {
+    StringBuilder yaml = new StringBuilder(SMALL_CHAIN + "faults:\n");
+    for (int second = 2; second < 6; second += partSeconds) {
+      yaml.append(
+          "- {at: %ds, type: partition, target: gateway-0, duration: %ds}\n"
+              .formatted(second, partSeconds));
+    }
+    assertThat(runScenario(yaml.toString(), "0.04", "on-without-failover")).isOne();
+    assertThat(terminal.toString()).contains("violating shed_latency");
   }
 
   private JsonNode readFirstRun() throws IOException {
