@@ -24,6 +24,13 @@ Option 3 was chosen. Two inferences remain. The header `rate` means requests/s, 
 prints the rows, span and peak, so a wrong column shows before the run. The heuristic for spreadsheet serial dates went
 with the fallback.
 
+## Multipliers
+
+"Only plain words and a unit" still dropped the words. `K req/s`, `Requests (000s) per minute` and `Million requests per hour`
+were read 1,000 or 1,000,000 times too low, which turned the tutorial's no-go into a go. A list of multipliers alone would
+misread the next one, such as `lakh` or `per node`. Now every word must be a multiplier, a unit or one of about 35 names
+for traffic, and any other is refused by name. The cost is that `Checkout req/s` needs `rate_unit`.
+
 ## A day at one row a second
 
 Averaging down to the old limit of 10,000 points would flatten spikes, which are triggers, so the limit rose to 100,000

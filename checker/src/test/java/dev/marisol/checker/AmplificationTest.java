@@ -60,4 +60,19 @@ class AmplificationTest extends RunTest {
     run.addFault(FaultType.KILL, 20_000, 20_000, 4, 5, 6, 7);
     assertStatus(AMPLIFICATION, PASS);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.5, Retries",
+    "1, Delayed first attempts",
+    "0.8, Retries and delayed first attempts"
+  })
+  void namesCauseOfViolation(double firstAttemptShare, String expectedCause) {
+    run.metricNames =
+        List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER", "STORE_FIRST_ARRIVALS");
+    run.firstAttemptShare = firstAttemptShare;
+    run.storeQueriesPerSecond = time -> time >= 15_000 && time < 25_000 ? 300 : 20;
+    assertThat(assertStatus(AMPLIFICATION, PromiseStatus.FAIL).getPromise(AMPLIFICATION).summary())
+        .contains(". " + expectedCause + " caused it: of its 3,000 queries");
+  }
 }

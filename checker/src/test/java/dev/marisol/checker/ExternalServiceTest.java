@@ -54,6 +54,7 @@ class ExternalServiceTest {
         new RunDescription(
             "test",
             "service",
+            List.of(),
             1,
             1,
             false,

@@ -59,6 +59,7 @@ final class RunBuilder {
   LongFunction<Outcome> bookingOutcomes = arrivalMillis -> Outcome.BOOKED;
   LongFunction<Long> backgroundLatencies = arrivalMillis -> 2L;
   LongToDoubleFunction storeQueriesPerSecond = timeMillis -> 20;
+  double firstAttemptShare = 1;
   double storeUtilization = 0.8;
   boolean secondShardIdle;
   long lastSampleMillis = END_MILLIS;
@@ -238,6 +239,7 @@ final class RunBuilder {
     return new RunDescription(
         "test",
         controls,
+        List.of(),
         1,
         1,
         true,
@@ -312,6 +314,11 @@ final class RunBuilder {
       long[] leaderValues = {
         Math.round(queryCount / 2), (long) (storeUtilization * time * MILLISECOND), 1
       };
+      int firstIndex = metricNames.indexOf("STORE_FIRST_ARRIVALS");
+      if (firstIndex >= 0) {
+        leaderValues = Arrays.copyOf(leaderValues, metricNames.size());
+        leaderValues[firstIndex] = Math.round(firstAttemptShare * queryCount / 2);
+      }
       for (int node = 4; node <= 7; node++) {
         boolean working = node == 4 || (node == 7 && !secondShardIdle);
         long[] values = working ? leaderValues : new long[3];

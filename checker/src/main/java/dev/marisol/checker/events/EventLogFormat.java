@@ -42,6 +42,9 @@ final class EventLogFormat {
       run.put("action_count", 0);
       run.put("final_query_ratio", 1);
     }
+    if (version < 3) {
+      run.putArray("final_controls");
+    }
     if (version < 3 && run.path("limits") instanceof ObjectNode limits) {
       limits.putNull("max_p99_latency_ms");
     }

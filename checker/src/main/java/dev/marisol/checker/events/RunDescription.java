@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that the checker needs to know about a run. Every host records an equal description.
  *
  * @param controls the entry of {@code --controls}, such as {@code off} or {@code on}
+ * @param finalControls the names of the controls in effect at the end; only the explanation uses it
  * @param expectedVerdict the scenario's {@code expect} for these controls, if it has one
  * @param limits the numeric limits of that {@code expect}
  * @param scheduledTrigger the part of the trigger that no fault event records, if there is one
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record RunDescription(
     String scenario,
     String controls,
+    List<String> finalControls,
     long seed,
     double scale,
     boolean simulated,
@@ -51,6 +53,7 @@ public record RunDescription(
   private static final int MAX_FAULT_COUNT = 1_000_000;
 
   public RunDescription {
+    finalControls = List.copyOf(finalControls);
     nodes = List.copyOf(nodes);
     tiers = List.copyOf(tiers);
     metricNames = List.copyOf(metricNames);

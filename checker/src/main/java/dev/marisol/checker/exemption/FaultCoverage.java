@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Finds the faults that no attempt met. Takes the attempts of one history, in order. */
 public final class FaultCoverage {
@@ -57,6 +58,17 @@ public final class FaultCoverage {
     List<Integer> replicas = layout.getReplicas(attempt);
     if (candidate.fault().type() == FaultType.SLOW_DISK && !booking) {
       return false;
+    }
+    if (candidate.fault().type() == FaultType.ERROR
+        || candidate.fault().type() == FaultType.SLOWDOWN) {
+      // These act on the requests that a node serves, and a follower serves none.
+      return Stream.of(
+              List.of(layout.getGateway(attempt)),
+              bookingNodes,
+              caches,
+              layout.findLeaders(attempt))
+          .flatMap(List::stream)
+          .anyMatch(scope::isTarget);
     }
     return candidate.fault().nodes().isEmpty()
         || affectsLink(scope, List.of(layout.getGateway(attempt)), bookingNodes)

@@ -44,7 +44,8 @@ record Demand(
     double growth = requestRate / requests.requests().getRate(before);
     double resendRate = Math.max(0, traffic.getAttempts().getRate(last) - requestRate);
     if (resource.tier() != Tier.STORE) {
-      return measureNodeDemand(resource, before, last, growth, 1 + resendRate / requestRate);
+      return measureNodeDemand(
+          resource, events, before, last, growth, 1 + resendRate / requestRate);
     }
     RequestCounts reads = shards.getReads(resource.group());
     RequestCounts bookings = shards.getBookings(resource.group());
@@ -85,13 +86,24 @@ record Demand(
   }
 
   private static Demand measureNodeDemand(
-      Resource node, Interval before, Interval last, double growth, double resendFactor) {
+      Resource node,
+      RunEvents events,
+      Interval before,
+      Interval last,
+      double growth,
+      double resendFactor) {
     double tierRateBefore =
         Math.max(1, node.samples().getRate(node.tier(), SampledMetric.REQUESTS, before));
     double arrivalFactor =
         node.samples().getRate(node.tier(), SampledMetric.REQUESTS, last)
             / (growth * tierRateBefore);
-    double healthyRate = node.getRate(SampledMetric.REQUESTS, last) / arrivalFactor;
+    double nodeRate = node.getRate(SampledMetric.REQUESTS, last);
+    // A lasting fault can move load between nodes. Any other change of a node's share is retries.
+    double healthyRate =
+        events.faults().stream()
+                .anyMatch(fault -> fault.overlaps(last.startNanos(), last.endNanos()))
+            ? nodeRate / arrivalFactor
+            : growth * Math.max(1, node.getRate(SampledMetric.REQUESTS, before));
 
     double connectionRate =
         Math.max(
@@ -103,7 +115,7 @@ record Demand(
         healthyRate,
         healthyRate,
         healthyRate,
-        Math.max(resendFactor, arrivalFactor),
+        Math.max(resendFactor, nodeRate / healthyRate),
         connectionRate);
   }
 

@@ -92,7 +92,11 @@ public final class Explainer {
         demand.computeShares(),
         abandonedShare,
         List.copyOf(causes),
-        causes.stream().flatMap(cause -> cause.getControls().stream()).distinct().toList());
+        causes.stream()
+            .flatMap(cause -> cause.getControls().stream())
+            .distinct()
+            .filter(control -> !events.run().finalControls().contains(control))
+            .toList());
   }
 
   /**
@@ -137,14 +141,18 @@ public final class Explainer {
   }
 
   private Explanation.Step describeRemedy(Explanation.Overload overload) {
+    boolean hasExcessLoad = overload.causes().contains(OverloadCause.EXCESS_LOAD);
     return createStep(
         events.endNanos(),
-        "Sustained by: %s. %s: %s.",
+        "Sustained by: %s. %s%s",
         overload.causes().stream().map(OverloadCause::getPhrase).collect(Collectors.joining(", ")),
-        overload.causes().contains(OverloadCause.EXCESS_LOAD)
-            ? "Unless the capacity or the hit ratio rises, some load must be shed. Controls that limit the loss"
-            : "Controls that break the loop",
-        String.join(", ", overload.controls()));
+        hasExcessLoad ? "Unless the capacity or the hit ratio rises, some load must be shed. " : "",
+        overload.controls().isEmpty()
+            ? "The run already has every control that acts on this."
+            : "Controls that %s: %s."
+                .formatted(
+                    hasExcessLoad ? "limit the loss" : "break the loop",
+                    String.join(", ", overload.controls())));
   }
 
   private Explanation.Step describeRiders(Interval last) {

@@ -26,7 +26,7 @@ public record Explanation(List<Step> steps, @Nullable Overload overload) {
    *     is what a healthy chain would demand
    * @param abandonedShare the share of the served work whose caller had timed out
    * @param causes what must all be removed for the chain to recover
-   * @param controls the controls that act on {@code causes}
+   * @param controls the controls that act on {@code causes} and that the run lacks
    */
   public record Overload(
       String resource,

@@ -29,6 +29,9 @@ public final class AmplificationCheck {
   private double perFirstAttempt;
   private double checkedRatio;
 
+  /** Why the worst window exceeded the bound; empty if none did. */
+  private String cause = "";
+
   /** Measures all windows, and applies the bound to those from {@code fromNanos} on. */
   public AmplificationCheck(RunEvents events, Traffic traffic, long fromNanos) {
     this.fromNanos =
@@ -82,8 +85,12 @@ public final class AmplificationCheck {
       return;
     }
     long countedRequests = events.run().cooperativeRiders() ? requestCount : attemptCount;
-    checkedRatio = Math.max(checkedRatio, queryCount / Math.max(1, countedRequests));
+    double ratio = queryCount / Math.max(1, countedRequests);
+    checkedRatio = Math.max(checkedRatio, ratio);
     if (Math.rint(queryCount) > BOUND * countedRequests) {
+      if (ratio >= checkedRatio) {
+        cause = describeCause(queryCount, firstCount, countedRequests, attemptCount);
+      }
       findings.addViolation(
           () ->
               String.format(
@@ -95,6 +102,30 @@ public final class AmplificationCheck {
     }
   }
 
+  /**
+   * The store counts a rider's unmarked retry as a first attempt. First attempts beyond all that
+   * riders sent in a window were sent before it, and waited in an earlier tier.
+   */
+  private static String describeCause(
+      double queryCount, double firstCount, long countedRequests, long attemptCount) {
+    double delayedCount = Math.max(0, firstCount - attemptCount);
+    double allowedCount = (BOUND - 1) * countedRequests;
+    double retryCount = queryCount - Math.min(firstCount, (double) countedRequests) - delayedCount;
+    String causes;
+    if (delayedCount > allowedCount && retryCount <= allowedCount) {
+      causes = "Delayed first attempts";
+    } else {
+      causes = delayedCount > 0 ? "Retries and delayed first attempts" : "Retries";
+    }
+    return String.format(
+        Locale.ROOT,
+        " %s caused it: of its %,.0f queries, %,.0f were retries, and at least %,.0f were first attempts from before it.",
+        causes,
+        queryCount,
+        retryCount,
+        delayedCount);
+  }
+
   public PromiseResult createResult() {
     String resends =
         events.run().cooperativeRiders()
@@ -103,10 +134,11 @@ public final class AmplificationCheck {
     return findings.createResult(
         String.format(
             Locale.ROOT,
-            "The worst 10 s window had %.2f store attempts per request%s; the bound is %.1f. Store attempts per first attempt peaked at %.2f.",
+            "The worst 10 s window had %.2f store attempts per request%s; the bound is %.1f.%s Store attempts per first attempt peaked at %.2f.",
             checkedRatio,
             resends,
             BOUND,
+            cause,
             perFirstAttempt));
   }
 

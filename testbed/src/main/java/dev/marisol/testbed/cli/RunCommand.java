@@ -10,6 +10,7 @@ import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.OutputDirectory;
 import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.run.ProgressListener;
+import dev.marisol.testbed.scenario.Expectation;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
@@ -22,6 +23,8 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.lang3.StringUtils;
@@ -95,8 +98,23 @@ final class RunCommand implements Callable<Integer> {
         out.println("For the verdict, give every host's directory to marisol check.");
         return ExitStatus.EXPECTED;
       }
-      return ResultCommands.publishRuns(runDirectories, path, out);
+      int status = ResultCommands.publishRuns(runDirectories, path, out);
+      printUnusedExpectations(runs, out);
+      return status;
     }
+  }
+
+  private static void printUnusedExpectations(List<PlannedRun> runs, PrintWriter out) {
+    Set<String> keys = new TreeSet<>();
+    runs.forEach(run -> keys.addAll(run.scenario().expectations().keySet()));
+    for (PlannedRun run : runs) {
+      Expectation.findKey(run.scenario().expectations(), run.controls()).ifPresent(keys::remove);
+    }
+    keys.forEach(
+        key ->
+            out.printf(
+                "Warning: expect.controls_%s was not checked, since no run has those controls.%n",
+                key));
   }
 
   /** Refuses any run that cannot be made, before the first one starts. */

@@ -2,6 +2,7 @@ package dev.marisol.testbed.phase;
 
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -27,7 +28,9 @@ public final class RunDescriptions {
       int hostCount,
       int generatorCount) {
     Expectation expectation =
-        scenario.expectations().getOrDefault(controls.name(), Expectation.NONE);
+        Expectation.findKey(scenario.expectations(), controls)
+            .map(scenario.expectations()::get)
+            .orElse(Expectation.NONE);
     Trigger trigger = scenario.trigger();
     Topology topology = scenario.topology();
     boolean isRescue = controls.equals(ControlSet.RESCUE);
@@ -38,6 +41,7 @@ public final class RunDescriptions {
     return new RunDescription(
         scenario.name(),
         controls.name(),
+        listFinalControls(scenario, controls),
         scenario.seed(),
         scenario.scale(),
         simulated,
@@ -68,6 +72,21 @@ public final class RunDescriptions {
                 .toList()
             : List.of(),
         isChain ? Arrays.stream(Metric.values()).map(Metric::name).toList() : List.of());
+  }
+
+  /** A peer's limiter counts as {@code admission}. */
+  private static List<String> listFinalControls(Scenario scenario, ControlSet controls) {
+    ControlSet last =
+        scenario
+            .streamSwitchedControls()
+            .reduce(
+                controls.equals(ControlSet.RESCUE) ? ControlSet.ON : controls,
+                (earlier, later) -> later);
+    return Arrays.stream(Control.values())
+        .filter(
+            control -> last.has(control) || (control == Control.ADMISSION && last.peer() != null))
+        .map(Control::getName)
+        .toList();
   }
 
   /** The result is rounded, since the descriptions of all hosts must be equal. */

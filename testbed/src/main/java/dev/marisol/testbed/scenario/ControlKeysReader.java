@@ -4,6 +4,7 @@ import dev.marisol.node.assembly.ControlParameters;
 import dev.marisol.services.settings.ControlSet;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Reads {@code control_parameters} and {@code expect}, whose keys depend on the control sets. */
@@ -37,7 +38,17 @@ final class ControlKeysReader {
                 .formatted(entry.value().origin(), entry.path(), EXPECT_PREFIX));
       }
       if (!entry.isAbsent()) {
-        expectations.put(controls, Expectation.readExpectation(entry));
+        Expectation expectation = Expectation.readExpectation(entry);
+        Optional<String> conflictingKey =
+            Expectation.findKey(expectations, ControlSet.parse(controls))
+                .filter(other -> !expectation.equals(expectations.get(other)));
+        if (conflictingKey.isPresent()) {
+          throw new ScenarioException(
+              "%s: %s names the same controls as %s%s, with another expectation; remove one"
+                  .formatted(
+                      entry.value().origin(), entry.path(), EXPECT_PREFIX, conflictingKey.get()));
+        }
+        expectations.put(controls, expectation);
       }
     }
     return Collections.unmodifiableMap(expectations);

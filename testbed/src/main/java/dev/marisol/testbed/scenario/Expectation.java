@@ -2,8 +2,11 @@ package dev.marisol.testbed.scenario;
 
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.services.settings.ControlSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of {@code expect}: the verdict, if it states one, and the limits of a run. */
@@ -11,6 +14,16 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
   public static final Expectation NONE = new Expectation(null, RunDescription.Limits.NONE);
 
   private static final List<String> VERDICTS = List.of("recovered", "collapsed", "degraded");
+
+  /** Returns the key of {@code expectations} that selects {@code controls}, in any spelling. */
+  public static Optional<String> findKey(
+      Map<String, Expectation> expectations, ControlSet controls) {
+    return expectations.containsKey(controls.name())
+        ? Optional.of(controls.name())
+        : expectations.keySet().stream()
+            .filter(key -> ControlSet.parse(key).isEquivalentTo(controls))
+            .findFirst();
+  }
 
   /** Reads a verdict, or a mapping of a verdict and limits. */
   static Expectation readExpectation(Field entry) {

@@ -153,6 +153,63 @@ class VerdictCommandTest {
     assertThat(terminal.toString()).contains("violating shed_latency");
   }
 
+  @Test
+  void matchesExpectationByControlSetAndWarnsOfUnusedOne() throws IOException {
+    String yaml =
+        SMALL_CHAIN
+            + """
+        faults: [{at: 2s, type: pause, target: gateway, duration: 2s}]
+        expect:
+          controls_off: collapsed
+          controls_on-without-near-cache+deferred-expiry: {max_lost_requests: 0}
+        """;
+    assertThat(runScenario(yaml, "0.04", "on-without-deferred-expiry+near-cache")).isOne();
+    assertThat(terminal.toString())
+        .contains("max_lost_requests: The run had", "expect.controls_off was not checked")
+        .doesNotContain("expect.controls_on");
+    assertThat(runScenario(yaml + "  controls_off-without-priority: recovered", "0.04", "off"))
+        .isEqualTo(2);
+    assertThat(terminal.toString()).contains("names the same controls as controls_off");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"store-0-follower, true", "store-0-leader, false"})
+  void warnsOfErrorsOnFollower(String target, boolean expectsWarning) throws IOException {
+    runScenario(
+        SMALL_CHAIN + "faults: [{at: 5s, type: error, target: %s, duration: 1s}]".formatted(target),
+        "0.04",
+        "off");
+    assertThat(terminal.toString().contains("touched no traffic")).isEqualTo(expectsWarning);
+  }
+
+  @Test
+  void doesNotBlameLoadAfterHotKeyHasCooled() throws IOException {
+    runScenario(
+        """
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 8, store_shards: 1}
+        inventory: {trains: 60}
+        workload: {rate: 2000}
+        store: {capacity: 400}
+        cache: {capacity: 3400}
+        duration: 10s
+        recovery_window: 60s
+        faults: [{at: 5s, type: surge, train: 17, share: 0.6, duration: 3s}]
+        """,
+        "1",
+        "off");
+    assertThat(readFirstRun().at("/explanation/overload/causes").toString())
+        .contains("retries")
+        .doesNotContain("excess_load");
+  }
+
+  @Test
+  void advisesOnlyControlsThatRunLacks() throws IOException {
+    runScenario(STEEP_RAMP, "0.04", "off-with-admission");
+    assertThat(readFirstRun().at("/explanation/overload/controls").toString())
+        .contains("priority")
+        .doesNotContain("admission");
+  }
+
   private JsonNode readFirstRun() throws IOException {
     return new ObjectMapper()
         .readTree(directory.resolve("output/result.json").toFile())

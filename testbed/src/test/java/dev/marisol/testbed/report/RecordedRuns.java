@@ -42,6 +42,7 @@ final class RecordedRuns {
     return new RunDescription(
         NAME,
         controls,
+        List.of(),
         7,
         0.5,
         true,

@@ -3,8 +3,10 @@ package dev.marisol.testbed.scenario.csv;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.DoubleSupplier;
@@ -21,8 +23,8 @@ record RateColumn(String header, RateCsv.Options options, DoubleSupplier bucketS
   private static final Set<String> MISSING_VALUES =
       Set.of("", "null", "nan", "undefined", "n/a", "na", "#n/a", "-");
 
-  /** Group 1 is the number, group 2 an SI prefix and group 3 the unit. */
-  private static final Pattern RATE = Pattern.compile("(.*[0-9]) ?(K|k|Mil|M)? ?([a-z/ ]+)?");
+  /** Group 1 is the number, and group 2 its multiplier and unit. */
+  private static final Pattern RATE = Pattern.compile("(.*[0-9]) ?([A-Za-z/ ]*)");
 
   private static final String MALFORMED_CAUSE = "is not a rate such as 45000, 45.2K or 45.2K req/s";
 
@@ -31,9 +33,11 @@ record RateColumn(String header, RateCsv.Options options, DoubleSupplier bucketS
   }
 
   List<Double> parseRates(List<Cell> cells) {
-    Optional<RateUnit> columnUnit =
-        Optional.ofNullable(options.rateUnit()).or(this::findHeaderUnit);
+    // The header "rate" means what the scenario key of that name does.
+    RateLabel label = RateLabel.parseLabel(header.equalsIgnoreCase("rate") ? "req/s" : header);
+    Optional<RateUnit> columnUnit = Optional.ofNullable(options.rateUnit()).or(label::findUnit);
     double secondsPerRow = options.rateUnit() == RateUnit.PER_ROW ? bucketSeconds.getAsDouble() : 1;
+    Map<String, RateLabel> cellLabels = new HashMap<>();
     List<Cell> numberCells = new ArrayList<>();
     List<Double> multipliers = new ArrayList<>();
     for (Cell cell : cells) {
@@ -41,10 +45,25 @@ record RateColumn(String header, RateCsv.Options options, DoubleSupplier bucketS
       if (!matcher.matches()) {
         throw new RateCsvException(cell, MALFORMED_CAUSE);
       }
+      String suffix = matcher.group(2);
+      RateLabel cellLabel = cellLabels.computeIfAbsent(suffix, RateColumn::parseSuffix);
+      if (!cellLabel.unknownWords().isEmpty()) {
+        throw new RateCsvException(cell, MALFORMED_CAUSE);
+      }
+      if (!suffix.isEmpty() && label.multiplier() != 1) {
+        throw new RateCsvException(
+            cell,
+            "has its own unit or multiplier below the multiplier of the header \"%.80s\"; remove one"
+                .formatted(header));
+      }
       RateUnit unit =
-          matcher.group(3) == null
-              ? columnUnit.orElseThrow(() -> createMissingUnitError(cell))
-              : readCellUnit(cell, matcher.group(3));
+          cellLabel
+              .findUnit()
+              .or(() -> columnUnit)
+              .orElseThrow(() -> createMissingUnitError(cell, label));
+      if (options.rateUnit() != null && options.rateUnit() != unit) {
+        throw new RateCsvException(cell, "has another unit than workload.rate_csv.rate_unit");
+      }
       double unitSeconds =
           switch (unit) {
             case PER_SECOND -> 1;
@@ -52,9 +71,8 @@ record RateColumn(String header, RateCsv.Options options, DoubleSupplier bucketS
             case PER_HOUR -> 3600;
             case PER_ROW -> secondsPerRow;
           };
-      String prefix = matcher.group(2);
       numberCells.add(new Cell(cell.rowNumber(), matcher.group(1)));
-      multipliers.add((prefix == null ? 1 : prefix.startsWith("M") ? 1e6 : 1e3) / unitSeconds);
+      multipliers.add(label.multiplier() * cellLabel.multiplier() / unitSeconds);
     }
     List<BigDecimal> numbers = NumberColumn.parseNumbers(numberCells, options.decimalSeparator());
     return IntStream.range(0, numbers.size())
@@ -63,28 +81,19 @@ record RateColumn(String header, RateCsv.Options options, DoubleSupplier bucketS
         .toList();
   }
 
-  /** The header {@code rate} means what the scenario key of that name does. */
-  private Optional<RateUnit> findHeaderUnit() {
-    return header.equalsIgnoreCase("rate")
-        ? Optional.of(RateUnit.PER_SECOND)
-        : RateUnit.findUnit(header);
+  /** A cell may leave out the word for requests, as {@code 45K} and {@code 900/s} do. */
+  private static RateLabel parseSuffix(String suffix) {
+    return RateLabel.parseLabel(suffix.replaceFirst("^(K|k|Mil|M)? ?(?=/|$)", "$1 requests"));
   }
 
-  private RateUnit readCellUnit(Cell cell, String text) {
-    RateUnit unit =
-        RateUnit.findUnit(text.startsWith("/") ? "requests" + text : text)
-            .orElseThrow(() -> new RateCsvException(cell, MALFORMED_CAUSE));
-    if (options.rateUnit() != null && options.rateUnit() != unit) {
-      throw new RateCsvException(cell, "has another unit than workload.rate_csv.rate_unit");
-    }
-    return unit;
-  }
-
-  private RateCsvException createMissingUnitError(Cell cell) {
+  private RateCsvException createMissingUnitError(Cell cell, RateLabel label) {
     return new RateCsvException(
         cell,
-        "has no unit, nor has its header \"%.80s\"; set workload.rate_csv.rate_unit to"
-                .formatted(header)
-            + " per_second, per_minute, per_hour, or per_row for a count per bucket");
+        (label.statedUnit() == null
+                ? "has no unit, nor has its header \"%.80s\"".formatted(header)
+                : "has no unit, and its header \"%.80s\" has the unknown word \"%.40s\""
+                    .formatted(header, label.unknownWords().get(0)))
+            + "; set workload.rate_csv.rate_unit to per_second, per_minute, per_hour, or per_row for"
+            + " a count per bucket, and workload.rate_factor if the numbers need a multiplier");
   }
 }

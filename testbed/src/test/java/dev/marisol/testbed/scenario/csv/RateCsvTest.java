@@ -43,6 +43,17 @@ class RateCsvTest {
         "elapsedMs,throughput_rpm\n0,54030\n60000,2712000\n",
         "timestamp,req/s\n1799431200000000,900.5\n1799431260000000,45200\n",
         "rate,minutes\n45200,6\n900.5,5\n",
+        "s,K req/s\n0,0.9005\n60,45.2\n",
+        "s,kRPS\n0,0.9005\n60,45.2\n",
+        "s,kreq/s\n0,0.9005\n60,45.2\n",
+        "s,req/s (k)\n0,0.9005\n60,45.2\n",
+        "s,RPS x1000\n0,0.9005\n60,45.2\n",
+        "s,Requests (000s) per minute\n0,54.03\n60,2712\n",
+        "s,requests_per_minute_in_thousands\n0,54.03\n60,2712\n",
+        "s,Million requests per hour\n0,3.2418\n60,162.72\n",
+        "s,M req/h\n0,3.2418\n60,162.72\n",
+        "s,shard k\n0,0.9005 thousand req/s\n60,0.0452 Million req/s\n",
+        "s,req/s\n0,0.9005k\n60,0.0452 Mil\n",
         "at,requests per minute\n1m,54030\n120s,2712000\n",
         "Time,Rate\n\"Jan 8, 2027 6:00:00 PM\",900.5\n\"Jan 8, 2027 6:01:00 PM\",45200\n",
       })
@@ -64,6 +75,13 @@ class RateCsvTest {
           time,rate~20270108180000,1~20270108180100,2    | row 2: "20270108180000" has no unit
           s,"{handler=""/m/search""}"~0,60~5,120         | row 2: "60" has no unit
           s,GET /api/m~0,60~5,120                        | row 2: "60" has no unit
+          s,lakh requests per hour~0,60~5,120            | row 2: "60" has no unit, and its header "lakh requests per hour" has the unknown word "lakh"
+          s,100 req/s~0,60~5,120                         | row 2: "60" has no unit, and
+          s,m req/s~0,60~5,120                           | row 2: "60" has no unit, and
+          s,req/s per node~0,60~5,120                    | row 2: "60" has no unit, and
+          s,"10,000s req/s"~0,60~5,120                   | row 2: "60" has no unit, and
+          s,K req/s~0,60K~5,120K                         | row 2: "60K" has its own unit or multiplier
+          s,rate~0,6 dozen req/s~5,7 dozen req/s         | row 2: "6 dozen req/s" is not a rate
           s,count~0,60~5,120                             | row 2: "60" has no unit
           s,rate~0,60 ms~5,120 ms                        | row 2: "60 ms" is not a rate
           t,a,b~0,1,2~1,3,4                              | 2 columns [a, b] could be the rate column
@@ -108,6 +126,13 @@ class RateCsvTest {
         .hasMessageContaining("is not 60s from the row above");
     assertThatThrownBy(() -> readText(text + "20270108190100,7 rpm\n", options))
         .hasMessageContaining("has another unit");
+  }
+
+  @Test
+  void appliesMultiplierOfHeaderToStatedUnit() throws IOException {
+    RateCsv.Options options = new RateCsv.Options(null, null, null, RateUnit.PER_ROW, null, 100);
+    assertThat(readText("s,Searches (thousands)\n0,54.03\n60,2712\n", options))
+        .isEqualTo(EXPECTED_ROWS);
   }
 
   @Test
