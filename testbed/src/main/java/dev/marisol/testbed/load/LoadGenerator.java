@@ -15,10 +15,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +56,6 @@ public final class LoadGenerator {
     this.history = history;
     RiderPolicy policy = RiderPolicy.fromScenario(scenario, controls);
     List<Caller> clients = List.copyOf(gateways);
-    RandomGenerator random =
-        new SplittableRandom(LoadSeeds.getArrivalSeed(scenario) + 1 + partition.generatorIndex());
     context =
         new LoadPeriod.Context(
             loop,
@@ -67,9 +63,7 @@ public final class LoadGenerator {
             scenario,
             policy,
             new CacheLayout(scenario.toChainSettings(controls)).hasKeyAffinity(),
-            partition,
-            new GatewayRouter(clients, policy.failover(), loop),
-            RiderRetries.create(policy, loop, random));
+            partition);
   }
 
   /**
@@ -91,7 +85,7 @@ public final class LoadGenerator {
     period.stopAt(
         originNanos + durationNanos,
         () -> {
-          period.getRiders().stopResending();
+          period.getRiders().stopRetrying();
           runWhen(period.getRiders()::isIdle, onFinished);
         });
   }

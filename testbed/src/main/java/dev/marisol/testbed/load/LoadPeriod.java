@@ -20,9 +20,7 @@ final class LoadPeriod {
       Scenario scenario,
       RiderPolicy policy,
       boolean hasKeyAffinity,
-      KeyPartition partition,
-      GatewayRouter router,
-      RiderRetries retries) {}
+      KeyPartition partition) {}
 
   private final long originNanos;
   private final Function<Arrival, Message> requests;

@@ -8,6 +8,7 @@ final class LoadSeeds {
   private static final long ARRIVALS = 1L << 32;
   private static final long WARM_UP = 2L << 32;
   private static final long PRELOAD = 3L << 32;
+  private static final long JITTER = 4L << 32;
 
   private LoadSeeds() {}
 
@@ -21,6 +22,10 @@ final class LoadSeeds {
 
   static long getPreloadSeed(Scenario scenario) {
     return deriveSeed(scenario, PRELOAD);
+  }
+
+  static long getJitterSeed(Scenario scenario) {
+    return deriveSeed(scenario, JITTER);
   }
 
   private static long deriveSeed(Scenario scenario, long streamId) {

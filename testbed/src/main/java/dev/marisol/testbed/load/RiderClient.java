@@ -3,34 +3,37 @@ package dev.marisol.testbed.load;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.retry.AttemptStatus;
-import dev.marisol.controls.retry.CallAttempt;
-import dev.marisol.controls.retry.RetryableCall;
-import dev.marisol.controls.routing.Route;
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
-import dev.marisol.services.call.FailoverTimes;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.testbed.scenario.Scenario;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each request as a rider's app would, and records every attempt. Confined to one loop. */
+/**
+ * Sends each request as a separate rider's app would, and records every attempt. No request affects
+ * another. Confined to one loop.
+ */
 final class RiderClient {
   private final EventLoop loop;
-  private final GatewayRouter router;
-  private final RiderRetries retries;
+  private final List<Caller> gateways;
   private final Scenario scenario;
   private final RiderPolicy policy;
   private final ReplyClassifier classifier;
   private final AttemptRecorder recorder;
   private final long originNanos;
+  private final long jitterSeed;
   private final boolean hasKeyAffinity;
-  private boolean resending = true;
+  private boolean retrying = true;
   private int openRequestCount;
-  private int deferredRequestCount;
+  private int openAttemptCount;
   private long requestCount;
   private long answeredCount;
   private long lostCount;
@@ -38,29 +41,25 @@ final class RiderClient {
   /** Creates a client whose recorded times count from {@code originNanos}. */
   RiderClient(LoadPeriod.Context context, AttemptRecorder recorder, long originNanos) {
     loop = context.loop();
-    router = context.router();
-    retries = context.retries();
+    gateways = context.gateways();
     scenario = context.scenario();
     policy = context.policy();
     hasKeyAffinity = scenario.service() == null && context.hasKeyAffinity();
     this.recorder = recorder;
     this.originNanos = originNanos;
+    jitterSeed = LoadSeeds.getJitterSeed(scenario);
     classifier = ReplyClassifier.fromScenario(scenario);
   }
 
   void sendRequest(Arrival arrival, Message message) {
     requestCount++;
     openRequestCount++;
-    if (policy.failover() != null) {
-      retries.budget().recordRequest();
-      retries.resends().recordRequest();
-    }
-    retries.executor().execute(RequestContext.DEFAULT, new OpenRequest(arrival, message));
+    new OpenRequest(arrival, message).sendAttempt();
   }
 
-  /** Makes each open attempt the last of its request, and drops deferred resends. */
-  void stopResending() {
-    resending = false;
+  /** Sends no further retry or hedge. */
+  void stopRetrying() {
+    retrying = false;
   }
 
   LoadCounts getCounts() {
@@ -68,24 +67,19 @@ final class RiderClient {
   }
 
   boolean isIdle() {
-    return openRequestCount == (resending ? 0 : deferredRequestCount);
+    return (retrying ? openRequestCount : openAttemptCount) == 0;
   }
 
-  /**
-   * With failover, a failed request is resent to another gateway at once. If that fails too, the
-   * outage is not the gateway's, and the remaining resends are deferred.
-   */
-  private final class OpenRequest implements RetryableCall<Outcome> {
+  /** All that one rider knows. At most one further attempt is scheduled at a time. */
+  private final class OpenRequest implements Runnable {
     private final Arrival arrival;
     private final Message message;
-    private final Route route = new Route();
     private int nextGateway;
     private int attemptCount;
     private int openCount;
-    private boolean mayBeLost;
-    private boolean wasResentEarly;
-    private boolean hadFinalResend;
-    private boolean finished;
+    private @Nullable Timer nextAttempt;
+    private boolean mayHaveReachedStore;
+    private boolean answered;
     private boolean counted;
 
     OpenRequest(Arrival arrival, Message message) {
@@ -95,74 +89,55 @@ final class RiderClient {
     }
 
     @Override
-    public void sendAttempt(CallAttempt<Outcome> attempt) {
+    public void run() {
+      nextAttempt = null;
+      if (retrying) {
+        sendAttempt();
+      }
+    }
+
+    void sendAttempt() {
+      OpenAttempt attempt =
+          new OpenAttempt(policy.cooperative() && (mayHaveReachedStore || openCount > 0));
       openCount++;
-      int gateway = router.selectGateway(arrival, nextGateway, route);
-      router
-          .getGateway(gateway)
-          .call(
-              message,
-              policy.cooperative() ? attempt.getContext() : RequestContext.DEFAULT,
-              policy.timeoutNanos(),
-              new OpenAttempt(attempt, gateway));
+      openAttemptCount++;
+      attempt.callNextGateway();
+      scheduleAttempt(
+          policy.getHedgeDelayNanos(attemptCount, getRemainingNanos(attempt.sendNanos)));
     }
 
-    @Override
-    public boolean canRetry(long backoffNanos) {
-      return hasResendLeft()
-          && (policy.failover() == null
-              || (getRemainingNanos() > 0 ? attemptCount == 1 : arrival.booking()));
-    }
-
-    @Override
-    public boolean canHedge() {
-      return hasResendLeft()
-          && getRemainingNanos() > 0
-          && router.hasResponsiveGateway(
-              mayBeLost ? Long.MAX_VALUE : FailoverTimes.SLOW_LINK_NANOS);
-    }
-
-    @Override
-    public void onResult(Outcome outcome) {
-      long minDelayNanos = outcome == Outcome.SHED ? Refusal.RETRY_AFTER_NANOS : 0;
-      finished =
-          policy.failover() == null
-              || outcome.isAnswer()
-              || (hadFinalResend && !arrival.booking())
-              || !hasResendLeft()
-              || getRemainingNanos() <= minDelayNanos * 3 / 2;
-      if (!finished) {
-        deferredRequestCount++;
-        retries
-            .resends()
-            .scheduleResend(
-                arrival.booking(),
-                getRemainingNanos(),
-                Math.max(
-                    minDelayNanos,
-                    policy.backoff().drawDelayNanos(attemptCount - 1, retries.random())),
-                policy.retries() + 1 - attemptCount,
-                this::sendDeferredResend);
-      } else if (wasResentEarly && outcome.isAnswer()) {
-        retries.resends().recordEarlyAnswer();
+    private void scheduleAttempt(long delayNanos) {
+      if (nextAttempt != null) {
+        nextAttempt.cancel();
       }
+      nextAttempt = delayNanos == RiderPolicy.NEVER ? null : loop.schedule(delayNanos, this);
     }
 
-    private void sendDeferredResend(boolean isFinal) {
-      if (resending) {
-        deferredRequestCount--;
-        wasResentEarly = !isFinal;
-        hadFinalResend = isFinal;
-        retries.executor().execute(RequestContext.DEFAULT.asRetry(), this);
+    private void scheduleRetry(Outcome outcome, long nowNanos) {
+      var random =
+          new SplittableRandom(
+              HashCommon.murmurHash3(jitterSeed + arrival.requestId()) + attemptCount);
+      scheduleAttempt(
+          policy.drawRetryDelayNanos(outcome, attemptCount, getRemainingNanos(nowNanos), random));
+    }
+
+    private long getRemainingNanos(long nowNanos) {
+      return originNanos + arrival.timeNanos() + policy.timeoutNanos() - nowNanos;
+    }
+
+    /**
+     * Visits the other gateways in turn, from a seeded one, so that a failed gateway's riders
+     * spread evenly and none is tried twice before all have been.
+     */
+    private void advanceGateway() {
+      int otherCount = gateways.size() - 1;
+      if (otherCount > 0) {
+        int offset =
+            nextGateway == arrival.gateway()
+                ? Math.floorMod(HashCommon.murmurHash3(arrival.requestId()), otherCount)
+                : Math.floorMod(nextGateway - arrival.gateway(), gateways.size()) % otherCount;
+        nextGateway = (arrival.gateway() + 1 + offset) % gateways.size();
       }
-    }
-
-    private boolean hasResendLeft() {
-      return resending && attemptCount <= policy.retries();
-    }
-
-    private long getRemainingNanos() {
-      return originNanos + arrival.timeNanos() + policy.timeoutNanos() - loop.nanoTime();
     }
 
     private void countOutcome(Attempt attempt) {
@@ -180,60 +155,54 @@ final class RiderClient {
     }
 
     private final class OpenAttempt implements ReplyHandler {
-      private final CallAttempt<Outcome> attempt;
-      private final int gateway;
       private final int attemptIndex = attemptCount++;
       private final long sendNanos = loop.nanoTime();
+      private final RequestContext context;
+      private int gateway;
+      private int connectCount;
 
-      OpenAttempt(CallAttempt<Outcome> attempt, int gateway) {
-        this.attempt = attempt;
-        this.gateway = gateway;
+      OpenAttempt(boolean isRetry) {
+        context = isRetry ? RequestContext.DEFAULT.asRetry() : RequestContext.DEFAULT;
+      }
+
+      void callNextGateway() {
+        gateway = nextGateway;
+        connectCount++;
+        if (policy.failover()) {
+          advanceGateway();
+        }
+        gateways.get(gateway).call(message, context, policy.timeoutNanos(), this);
       }
 
       @Override
       public void onReply(Message reply) {
         long endNanos = loop.nanoTime();
-        endAttempt(
-            classifier.classifyReply(arrival, reply, endNanos - sendNanos),
-            reply,
-            reply != Refusal.NOT_FORWARDED,
-            endNanos);
+        mayHaveReachedStore |= reply != Refusal.NOT_FORWARDED;
+        endAttempt(classifier.classifyReply(arrival, reply, endNanos - sendNanos), reply, endNanos);
       }
 
       @Override
       public void onFailure(CallFailure failure) {
-        nextGateway = router.getNextGateway(arrival, gateway);
-        endAttempt(
-            ReplyClassifier.classifyFailure(failure),
-            null,
-            failure != CallFailure.NOT_SENT,
-            loop.nanoTime());
+        if (!policy.failover()) {
+          advanceGateway();
+        } else if (failure == CallFailure.NOT_SENT && connectCount < gateways.size()) {
+          callNextGateway();
+          return;
+        }
+        mayHaveReachedStore |= failure != CallFailure.NOT_SENT;
+        endAttempt(ReplyClassifier.classifyFailure(failure), null, loop.nanoTime());
       }
 
-      @Override
-      public void onEndpointSilent() {
-        mayBeLost = true;
-        attempt.requestHedge();
-      }
-
-      private void endAttempt(
-          Outcome outcome, @Nullable Message reply, boolean forwarded, long endNanos) {
+      private void endAttempt(Outcome outcome, @Nullable Message reply, long endNanos) {
         openCount--;
-        if (policy.retries() == 0 && !outcome.isAnswer() && outcome != Outcome.SHED) {
-          router.recordFailure(gateway);
+        openAttemptCount--;
+        answered |= outcome.isAnswer();
+        if (answered) {
+          scheduleAttempt(RiderPolicy.NEVER);
+        } else if (attemptIndex == attemptCount - 1 || outcome == Outcome.SHED) {
+          scheduleRetry(outcome, endNanos);
         }
-        if (outcome.isAnswer()) {
-          router.recordAnswer(gateway, route);
-          attempt.complete(outcome, AttemptStatus.SUCCEEDED);
-        } else if (policy.isRetryable(outcome, getRemainingNanos() > 0)
-            || (outcome == Outcome.SHED
-                && attemptIndex == 0
-                && router.recordShed(gateway, route))) {
-          attempt.complete(outcome, forwarded ? AttemptStatus.FAILED : AttemptStatus.NOT_FORWARDED);
-        } else {
-          attempt.complete(outcome, AttemptStatus.REJECTED);
-        }
-        boolean last = finished && openCount == 0;
+        boolean last = openCount == 0 && nextAttempt == null;
         Attempt ended =
             new Attempt(
                 arrival.requestId(),

@@ -2,44 +2,76 @@ package dev.marisol.testbed.load;
 
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.controls.retry.Backoff;
-import dev.marisol.services.call.FailoverTimes;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
-import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
 
 /**
- * When a rider resends.
+ * When a rider sends the next attempt of a request. Riders share no state, so every result depends
+ * on the arguments alone. See docs/rider-api.md and journal/independent-riders.md.
  *
- * @param cooperative whether the rider accepts a 503 as final and marks its other resends
- * @param failover set if the rider also avoids failed gateways, hedges, and resends after a 503
- *     that is not a shed
+ * @param cooperative whether the rider marks its retries and honours {@code Retry-After}
+ * @param failover whether a cooperative rider also hedges, and spreads its retries over the timeout
  */
 record RiderPolicy(
-    long timeoutNanos,
-    int retries,
-    Backoff backoff,
-    boolean cooperative,
-    @Nullable FailoverTimes failover) {
+    long timeoutNanos, int retries, Backoff backoff, boolean cooperative, boolean failover) {
+  /** The delay of an attempt that is not to be sent. */
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** The share of the remaining time after which the first attempt is hedged. */
+  private static final double FIRST_HEDGE_SHARE = 0.3;
+
+  private static final double LATER_HEDGE_SHARE = 0.5;
+
+  /** The range of the share of the timeout that is left for the reply to the last retry. */
+  private static final double MIN_REPLY_SHARE = 0.05;
+
+  private static final double MAX_REPLY_SHARE = 0.2;
+
   /** Returns the policy of a run with {@code controls}. */
   static RiderPolicy fromScenario(Scenario scenario, ControlSet controls) {
     Scenario.Calls calls = scenario.rider().calls();
-    long timeoutNanos = calls.timeout().toNanos();
     boolean cooperative = scenario.rider().cooperative() && controls.hasCooperativeRiders();
     return new RiderPolicy(
-        timeoutNanos,
+        calls.timeout().toNanos(),
         calls.retries(),
         calls.backoff(),
         cooperative,
-        cooperative && controls.hasRiderFailover() ? new FailoverTimes(timeoutNanos) : null);
+        cooperative && controls.hasRiderFailover());
+  }
+
+  /** Returns the time from sending attempt number {@code attemptCount} to its hedge. */
+  long getHedgeDelayNanos(int attemptCount, long remainingNanos) {
+    return failover && attemptCount <= retries && remainingNanos > 0
+        ? (long) ((attemptCount == 1 ? FIRST_HEDGE_SHARE : LATER_HEDGE_SHARE) * remainingNanos)
+        : NEVER;
   }
 
   /**
-   * Returns whether a failure with {@code outcome} is worth a resend. {@code isInTime} is whether
-   * the request can still be answered within its timeout.
+   * Returns the time from the failure of attempt number {@code attemptCount} to the next attempt.
+   *
+   * <p>With failover, the first failure may be the gateway's, so it is retried after the backoff
+   * alone. Any other suggests an outage of unknown length, so the remaining retries divide the
+   * remaining time evenly, and the last outlasts any outage that leaves time for a reply.
    */
-  boolean isRetryable(Outcome outcome, boolean isInTime) {
-    return !cooperative
-        || !outcome.isDefiniteRefusal()
-        || (failover != null && outcome != Outcome.SHED && isInTime);
+  long drawRetryDelayNanos(
+      Outcome outcome, int attemptCount, long remainingNanos, RandomGenerator random) {
+    if (attemptCount > retries || (cooperative && !failover && outcome.isDefiniteRefusal())) {
+      return NEVER;
+    }
+    long delayNanos = backoff.drawDelayNanos(attemptCount - 1, random);
+    if (!failover) {
+      return delayNanos;
+    }
+    if (outcome == Outcome.SHED) {
+      delayNanos = Math.max(delayNanos, Refusal.RETRY_AFTER_NANOS);
+    }
+    if (attemptCount > 1 || outcome == Outcome.SHED) {
+      double replyNanos = timeoutNanos * random.nextDouble(MIN_REPLY_SHARE, MAX_REPLY_SHARE);
+      int retriesLeft = retries + 1 - attemptCount;
+      delayNanos = Math.max(delayNanos, (long) ((remainingNanos - replyNanos) / retriesLeft));
+    }
+    return remainingNanos - delayNanos > MIN_REPLY_SHARE * timeoutNanos ? delayNanos : NEVER;
   }
 }

@@ -26,10 +26,12 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,8 +40,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class LoadGeneratorTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long SECOND = 1000 * MILLISECOND;
-  private static final long EJECTION_CONFIRMATION_NANOS = 50 * MILLISECOND;
-  private static final long MIN_EJECTION_NANOS = 500 * MILLISECOND;
   private static final String BOOKINGS = "workload: {rate: 1000, booking_share: 1}";
   private static final String READS = "workload: {rate: 1000, booking_share: 0}";
   private static final BookingResult SOLD_OUT =
@@ -98,7 +98,7 @@ class LoadGeneratorTest {
     "on, false, SHED, 4, false",
     "on, false, OUTCOME_UNKNOWN, 4, false"
   })
-  void resendsRefusedRequestToTheSameGatewayAsItsPolicySays(
+  void retriesRefusedRequestToTheSameGatewayAsItsPolicySays(
       String controls, boolean cooperative, Refusal refusal, int attemptCount, boolean marked)
       throws IOException {
     Fixture fixture =
@@ -128,44 +128,80 @@ class LoadGeneratorTest {
 
   @ParameterizedTest
   @CsvSource({"NOT_FORWARDED, false", "UNAVAILABLE, true", "OUTCOME_UNKNOWN, true"})
-  void failsOverFromRefusingGatewayAndEjectsIt(Refusal refusal, boolean marked) throws IOException {
-    Fixture fixture = createWarmFixture(BOOKINGS);
+  void retriesEveryRequestOfARefusingGatewayAtAnother(Refusal refusal, boolean marked)
+      throws IOException {
+    Fixture fixture = new Fixture(BOOKINGS, "on");
     fixture.gateways.script =
         (call, handler) -> handler.onReply(call.gateway() == 0 ? refusal : SOLD_OUT);
 
-    List<List<Call>> resent =
-        fixture.measureAttemptsByRequest().stream()
-            .filter(attempts -> attempts.size() > 1)
-            .toList();
-
-    assertThat(fixture.generator.getCounts().lostCount()).isZero();
-    assertThat(resent)
-        .hasSizeBetween(5, 40)
+    assertThat(fixture.measureAttemptsByRequest())
+        .filteredOn(attempts -> attempts.size() > 1)
+        .hasSizeBetween(200, 300)
         .allMatch(attempts -> attempts.size() == 2 && attempts.get(1).retry() == marked);
-    List<Long> failureNanos =
-        resent.stream().map(attempts -> attempts.get(0).timeNanos()).sorted().toList();
-    long ejectionNanos =
-        failureNanos.stream()
-            .filter(time -> time < failureNanos.get(0) + MIN_EJECTION_NANOS)
-            .reduce(0L, Math::max);
-    assertThat(failureNanos)
-        .as("failures outside the confirmation of the ejection")
-        .filteredOn(
-            time -> time <= ejectionNanos - EJECTION_CONFIRMATION_NANOS || time > ejectionNanos)
-        .hasSizeBetween(5, 20);
+    assertThat(fixture.generator.getCounts().lostCount()).isZero();
+  }
+
+  @Test
+  void stoppedGatewaysCostNoRetry() throws IOException {
+    Fixture fixture = new Fixture(BOOKINGS + "\nrider: {retries: 0}", "on");
+    fixture.gateways.script =
+        (call, handler) ->
+            (call.gateway() == 2 ? replyWith(SOLD_OUT) : failWith(CallFailure.NOT_SENT))
+                .accept(call, handler);
+
+    assertThat(fixture.measureOneSecond().lostCount()).isZero();
+    assertThat(fixture.gateways.calls).noneMatch(Call::retry);
+  }
+
+  @Test
+  void retriesAShedOnlyAfterItsRetryAfter() throws IOException {
+    Fixture fixture = new Fixture(BOOKINGS + "\nrider: {timeout: 3s}", "on");
+    fixture.gateways.script = replyWith(Refusal.SHED);
+
+    for (List<Call> attempts : fixture.measureAttemptsByRequest()) {
+      assertThat(attempts).extracting(Call::retry).containsExactly(false, true, true);
+      assertThat(attempts.get(1).timeNanos() - attempts.get(0).timeNanos()).isGreaterThan(SECOND);
+      assertThat(attempts.get(2).timeNanos() - attempts.get(1).timeNanos()).isGreaterThan(SECOND);
+    }
+  }
+
+  /** Removing two thirds of the riders must not change what the others send, or when. */
+  @ParameterizedTest
+  @CsvSource({"on, 1", "on, 2", "on, 3", "on-without-failover, 4", "off, 5"})
+  void ridersShareNoState(String controls, int seed) throws IOException {
+    String yaml = BOOKINGS + "\nrider: {timeout: 2s, backoff: {initial: 10ms}}\nseed: " + seed;
+    List<List<Call>> callsByRun = new ArrayList<>();
+    KeyPartition third = new KeyPartition(0, 3);
+    for (KeyPartition partition : List.of(KeyPartition.ALL_KEYS, third)) {
+      Fixture fixture = new Fixture(yaml, controls, partition);
+      List<BiConsumer<Call, ReplyHandler>> scripts = new ArrayList<>(List.of(replyWith(SOLD_OUT)));
+      Stream.of(Refusal.values()).map(ScriptedGateways::replyWith).forEach(scripts::add);
+      scripts.add(failWith(CallFailure.NOT_SENT));
+      scripts.add(
+          (call, handler) ->
+              fixture
+                  .world
+                  .getLoop()
+                  .schedule(2 * SECOND, () -> handler.onFailure(CallFailure.TIMEOUT)));
+      fixture.gateways.script =
+          (call, handler) ->
+              scripts
+                  .get(new SplittableRandom(call.timeNanos()).nextInt(scripts.size()))
+                  .accept(call, handler);
+      fixture.measureOneSecond();
+      callsByRun.add(
+          fixture.gateways.calls.stream()
+              .filter(call -> third.contains(call.request().key()))
+              .toList());
+    }
+    assertThat(callsByRun.get(1)).hasSizeGreaterThan(500).isEqualTo(callsByRun.get(0));
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "STALE, , true",
-    "OUTCOME_UNKNOWN, , true",
-    ", TIMEOUT, true",
-    ", CONNECTION_LOST, true",
-    ", NOT_SENT, false"
-  })
-  void triesEveryGatewayOnceWithinTheTimeoutWithFailover(
-      Refusal refusal, CallFailure failure, boolean marked) throws IOException {
-    Fixture fixture = createWarmFixture(BOOKINGS + "\nrider: {backoff: 20ms}");
+  @CsvSource({"STALE,", "OUTCOME_UNKNOWN,", ", TIMEOUT", ", CONNECTION_LOST"})
+  void triesEveryGatewayOnceWithinTheTimeoutWithFailover(Refusal refusal, CallFailure failure)
+      throws IOException {
+    Fixture fixture = new Fixture(BOOKINGS + "\nrider: {backoff: 20ms}", "on");
     List<Call> calls = fixture.gateways.calls;
     Predicate<Call> isFailing =
         call -> !calls.isEmpty() && call.request().equals(calls.get(0).request());
@@ -179,7 +215,7 @@ class LoadGeneratorTest {
 
     List<Call> attempts = calls.stream().filter(isFailing).toList();
     assertThat(attempts).extracting(Call::gateway).containsExactlyInAnyOrder(0, 1, 2, 3);
-    assertThat(attempts).extracting(Call::retry).containsExactly(false, marked, true, true);
+    assertThat(attempts).extracting(Call::retry).containsExactly(false, true, true, true);
     assertThat(attempts.get(1).timeNanos() - attempts.get(0).timeNanos())
         .isEqualTo(21 * MILLISECOND);
     assertThat(attempts.get(3).timeNanos() - attempts.get(0).timeNanos()).isLessThan(SECOND);
@@ -187,7 +223,7 @@ class LoadGeneratorTest {
 
   @ParameterizedTest
   @EnumSource(names = {"STALE", "OUTCOME_UNKNOWN"})
-  void marksEveryResendWhenEveryRequestFailsWithFailover(Refusal refusal) throws IOException {
+  void marksEveryRetryWhenEveryRequestFailsWithFailover(Refusal refusal) throws IOException {
     Fixture fixture = new Fixture(BOOKINGS, "on");
     fixture.gateways.script = replyWith(refusal);
 
@@ -198,7 +234,7 @@ class LoadGeneratorTest {
 
   @Test
   void hedgesRequestsThatAGatewayHolds() throws IOException {
-    Fixture fixture = createWarmFixture(BOOKINGS);
+    Fixture fixture = new Fixture(BOOKINGS, "on");
     fixture.gateways.script =
         (call, handler) -> {
           if (call.gateway() == 0) {
@@ -214,9 +250,9 @@ class LoadGeneratorTest {
   }
 
   @Test
-  void defersResendsUntilAnOutageOfAllGatewaysHasEnded() throws IOException {
-    Fixture fixture = createWarmFixture(BOOKINGS);
-    long outageEndNanos = fixture.world.nanoTime() + 400 * MILLISECOND;
+  void keepsARetryUntilAnOutageOfAllGatewaysHasEnded() throws IOException {
+    Fixture fixture = new Fixture(BOOKINGS, "on");
+    long outageEndNanos = fixture.world.nanoTime() + 750 * MILLISECOND;
     fixture.gateways.script =
         (call, handler) ->
             handler.onReply(call.timeNanos() < outageEndNanos ? Refusal.NOT_FORWARDED : SOLD_OUT);
@@ -224,15 +260,6 @@ class LoadGeneratorTest {
     LoadCounts counts = fixture.measureOneSecond();
 
     assertThat(counts.answeredCount()).isEqualTo(counts.requestCount());
-  }
-
-  /** Returns a fixture whose riders have earned retry credit. */
-  private static Fixture createWarmFixture(String yaml) throws IOException {
-    Fixture fixture = new Fixture(yaml, "on");
-    fixture.gateways.script = replyWith(SOLD_OUT);
-    fixture.runStep(onFinished -> fixture.generator.warmUp(1, 2 * SECOND, onFinished));
-    fixture.gateways.calls.clear();
-    return fixture;
   }
 
   @Test

@@ -6,7 +6,6 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.RiderRequest;
-import dev.marisol.services.protocol.StatusMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -37,9 +36,7 @@ final class ScriptedGateways {
 
   private Caller createCaller(EventLoop loop, int gateway) {
     return (message, context, timeoutNanos, handler) -> {
-      if (message instanceof StatusMessage.Ping) {
-        loop.schedule(LATENCY_NANOS, () -> handler.onReply(message));
-      } else if (message instanceof RiderRequest request) {
+      if (message instanceof RiderRequest request) {
         Call call = new Call(loop.nanoTime(), gateway, request, context.isRetry());
         calls.add(call);
         maxOpenCount = Math.max(maxOpenCount, ++openCount);
