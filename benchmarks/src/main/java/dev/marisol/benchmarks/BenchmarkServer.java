@@ -67,6 +67,7 @@ public final class BenchmarkServer {
       case HEAVY_TAILED ->
           holdConnection(
               25 * Math.exp(1.5 * new SplittableRandom(id).nextGaussian() - 1.5 * 1.5 / 2));
+      case BURSTS, SLOW_CALLS, LONG_POLLS -> sleepMillis(service.healthyLatencyMillis);
       case LATENCY_SHIFT -> sleepMillis(isTrigger ? 100 : 20);
     }
     return Long.toString(id);

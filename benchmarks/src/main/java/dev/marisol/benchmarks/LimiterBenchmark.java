@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
     name = "benchmarks/run",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    description = "Measures goodput at twice the capacity. Each run takes about 70 s.")
+    description =
+        "Measures goodput at twice the capacity, and the loss of healthy services. Each run takes about 70 s.")
 public final class LimiterBenchmark implements Callable<Integer> {
   private static final int VIRTUAL_THREADS_VERSION = 21;
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Sends Poisson arrivals, without retries or a deadline header. A request is answered if the right
- * body arrives within 1 s of the time at which it was due.
+ * body arrives within 1 s of the time at which it was due, plus the latency of a healthy service.
  */
 final class LoadGenerator {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -31,7 +31,8 @@ final class LoadGenerator {
     long startNanos = System.nanoTime();
     for (double seconds = 0;
         seconds < Phase.TOTAL_SECONDS;
-        seconds += random.nextExponential() / Phase.computeRate(service, seconds)) {
+        seconds +=
+            drawGap(service, requests.size(), random) / Phase.computeRate(service, seconds)) {
       String id = Long.toString(random.nextLong());
       String path = service == ServiceType.MIXED && random.nextInt(10) == 0 ? "/slow" : "/work";
       URI uri =
@@ -47,11 +48,19 @@ final class LoadGenerator {
       long dueNanos = startNanos + (long) (seconds * 1e9);
       BenchmarkServer.sleepUntil(dueNanos);
       requests.add(
-          sendRequest(uri, id, dueNanos)
+          sendRequest(uri, id, dueNanos, TIMEOUT.plusMillis(service.healthyLatencyMillis))
               .thenAccept(isAnswered -> counts.recordRequest(second, isAnswered)));
     }
     requests.forEach(CompletableFuture::join);
     return counts;
+  }
+
+  /** Returns the time to the next arrival, in mean intervals. */
+  private static double drawGap(ServiceType service, int sentCount, SplittableRandom random) {
+    if (service.burstSize == 1) {
+      return random.nextExponential();
+    }
+    return sentCount % service.burstSize == 0 ? service.burstSize : 0;
   }
 
   /** Otherwise compilation takes a large part of a CPU-bound service's two cores. */
@@ -59,22 +68,23 @@ final class LoadGenerator {
     URI uri = URI.create("http://127.0.0.1:" + port + "/healthz?id=1");
     long endNanos = System.nanoTime() + COMPILER_WARM_UP.toNanos();
     while (System.nanoTime() - endNanos < 0) {
-      Stream.generate(() -> sendRequest(uri, "1", System.nanoTime()))
+      Stream.generate(() -> sendRequest(uri, "1", System.nanoTime(), TIMEOUT))
           .limit(WARM_UP_CONCURRENCY)
           .toList()
           .forEach(CompletableFuture::join);
     }
   }
 
-  private CompletableFuture<Boolean> sendRequest(URI uri, String expectedBody, long dueNanos) {
+  private CompletableFuture<Boolean> sendRequest(
+      URI uri, String expectedBody, long dueNanos, Duration timeout) {
     return client
         .sendAsync(
-            HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(),
+            HttpRequest.newBuilder(uri).timeout(timeout).build(),
             HttpResponse.BodyHandlers.ofString())
         .handle(
             (response, failure) ->
                 failure == null
                     && response.body().equals(expectedBody)
-                    && System.nanoTime() - dueNanos <= TIMEOUT.toNanos());
+                    && System.nanoTime() - dueNanos <= timeout.toNanos());
   }
 }

@@ -24,6 +24,9 @@ enum Phase {
 
   /** Returns the arrivals per second at {@code seconds} into a run. */
   static double computeRate(ServiceType service, double seconds) {
+    if (service.healthyLatencyMillis > 0) {
+      return service.capacity;
+    }
     if (TRIGGER.containsTime(seconds)) {
       return service.capacity * (service == ServiceType.LATENCY_SHIFT ? 1.0 : 2.0);
     }

@@ -6,7 +6,7 @@ import java.util.Locale;
 /** The outcomes of one run, by the second in which each request was due. Thread-safe. */
 final class RunCounts {
   static final String CSV_HEADER =
-      "goodput,warm_up_lost_percent,steady_lost_percent,recovery_seconds";
+      "goodput,warm_up_lost_percent,steady_lost_percent,recovery_seconds,lost_percent";
 
   private static final double RECOVERED_SHARE = 0.9;
 
@@ -24,11 +24,12 @@ final class RunCounts {
             / (Phase.TRIGGER.endSecond - Phase.TRIGGER.startSecond);
     return String.format(
         Locale.ROOT,
-        "%.0f,%.2f,%.2f,%s",
+        "%.0f,%.2f,%.2f,%s,%.2f",
         goodput,
         computeLostPercent(Phase.WARM_UP),
         computeLostPercent(Phase.STEADY),
-        formatRecoverySeconds());
+        formatRecoverySeconds(),
+        100 - 100.0 * Arrays.stream(answeredCounts).sum() / Arrays.stream(offeredCounts).sum());
   }
 
   /** Returns the time after the trigger from which every second has 90% goodput. */

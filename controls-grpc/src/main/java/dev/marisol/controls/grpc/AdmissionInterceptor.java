@@ -70,10 +70,7 @@ public final class AdmissionInterceptor implements ServerInterceptor {
       context = context.asRetry();
     }
     AdmissionRequest admission =
-        new AdmissionRequest(
-            context,
-            call.getMethodDescriptor().getFullMethodName(),
-            ServerQueueTimer.takeDelayNanos());
+        ServerQueueTimer.createRequest(context, call.getMethodDescriptor().getFullMethodName());
     try (RequestContext.Scope unused = context.attach()) {
       ReleasingCall<RequestT, ReplyT> releasingCall = new ReleasingCall<>(call);
       ServerCall.Listener<RequestT> listener = next.startCall(releasingCall, headers);

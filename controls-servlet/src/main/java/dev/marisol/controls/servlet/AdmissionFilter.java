@@ -111,8 +111,7 @@ public final class AdmissionFilter extends HttpFilter {
       return;
     }
     AdmissionRequest admission =
-        new AdmissionRequest(context, partitioner.apply(request), ServerQueueTimer.takeDelayNanos())
-            .backdateDeadline();
+        ServerQueueTimer.createRequest(context, partitioner.apply(request));
     Permit permit = acquirePermit(admission);
     ShedReason reason = permit.getShedReason();
     if (reason == null) {

@@ -62,16 +62,16 @@ final class TomcatQueueTimer implements SmartLifecycle, DisposableBean {
   private Executor wrapExecutor(Executor executor) {
     if (executor instanceof ThreadPoolExecutor pool) {
       wrappedPools.add(pool);
-      return new TimedPool(pool);
+      return new TimedPool(pool, ServerQueueTimer.wrapExecutor(pool, pool.getMaximumPoolSize()));
     }
     return ServerQueueTimer.wrapExecutor(executor);
   }
 
   /** Tomcat reads its thread metrics through this interface. */
-  record TimedPool(ThreadPoolExecutor pool) implements ResizableExecutor {
+  record TimedPool(ThreadPoolExecutor pool, Executor timedExecutor) implements ResizableExecutor {
     @Override
     public void execute(Runnable task) {
-      pool.execute(ServerQueueTimer.wrapTask(task));
+      timedExecutor.execute(task);
     }
 
     @Override

@@ -103,8 +103,8 @@ class StarterTest {
   }
 
   @Test
-  void defaultsGiveDeadlinesPartitionsAndMetrics() throws Exception {
-    WorkerGate gate = startApplication();
+  void providesDeadlinesPartitionsAndMetrics() throws Exception {
+    WorkerGate gate = startApplication("marisol.admission.limit.initial=20");
     List<CompletableFuture<HttpResponse<String>>> uploads =
         Stream.iterate(0, id -> id + 1)
             .limit(21)

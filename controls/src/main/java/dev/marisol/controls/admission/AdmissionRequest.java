@@ -1,7 +1,5 @@
 package dev.marisol.controls.admission;
 
-import dev.marisol.controls.Deadline;
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import java.util.Objects;
 
@@ -12,8 +10,10 @@ import java.util.Objects;
  * @param partition the name of the request's route, such as {@code GET /fares/{id}}. A gate keeps
  *     256 partitions apart, and puts any further names in the default one
  * @param serverQueueNanos how long the request waited for a server thread
+ * @param isServerFull whether the server had almost no free thread when the request arrived
  */
-public record AdmissionRequest(RequestContext context, String partition, long serverQueueNanos) {
+public record AdmissionRequest(
+    RequestContext context, String partition, long serverQueueNanos, boolean isServerFull) {
   /** The partition of a request that names none. */
   public static final String DEFAULT_PARTITION = "";
 
@@ -23,22 +23,13 @@ public record AdmissionRequest(RequestContext context, String partition, long se
     Objects.requireNonNull(partition, "partition");
   }
 
+  /** Creates a request of a server that has free threads. */
+  public AdmissionRequest(RequestContext context, String partition, long serverQueueNanos) {
+    this(context, partition, serverQueueNanos, /* isServerFull= */ false);
+  }
+
   /** Creates a request of the default partition that did not wait for a thread. */
   public AdmissionRequest(RequestContext context) {
     this(context, DEFAULT_PARTITION, 0);
-  }
-
-  /** Returns a copy whose deadline, on the system clock, also covers the wait for a thread. */
-  public AdmissionRequest backdateDeadline() {
-    Deadline deadline = context.deadline();
-    if (serverQueueNanos == 0 || deadline.getTimeoutNanos() == Deadline.NEVER) {
-      return this;
-    }
-    Deadline backdated =
-        Deadline.of(
-            NanoClock.SYSTEM,
-            deadline.getStartNanos() - serverQueueNanos,
-            deadline.getTimeoutNanos());
-    return new AdmissionRequest(context.withDeadline(backdated), partition, serverQueueNanos);
   }
 }

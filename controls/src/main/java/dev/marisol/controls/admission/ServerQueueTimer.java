@@ -1,6 +1,10 @@
 package dev.marisol.controls.admission;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.RequestContext;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Measures how long a request waits for a server thread, which is before any filter sees it. On
@@ -8,35 +12,60 @@ import java.util.concurrent.Executor;
  * adapters pass the delay to their gate and subtract it from the deadline.
  */
 public final class ServerQueueTimer {
-  private static final ThreadLocal<Long> DELAY_NANOS = ThreadLocal.withInitial(() -> 0L);
+  private static final double FULL_SHARE = 0.9;
+
+  private record Wait(long delayNanos, boolean isServerFull) {
+    static final Wait NONE = new Wait(0, false);
+  }
+
+  private static final ThreadLocal<Wait> CURRENT = ThreadLocal.withInitial(() -> Wait.NONE);
 
   private ServerQueueTimer() {}
 
   /** Returns an executor that times each task's wait in {@code executor}. */
   public static Executor wrapExecutor(Executor executor) {
-    return task -> executor.execute(wrapTask(task));
+    return wrapExecutor(executor, Integer.MAX_VALUE);
   }
 
-  /** Returns a task that records the time from now until it runs. */
-  public static Runnable wrapTask(Runnable task) {
-    long submitNanos = System.nanoTime();
-    return () -> {
-      DELAY_NANOS.set(System.nanoTime() - submitNanos);
-      try {
-        task.run();
-      } finally {
-        DELAY_NANOS.set(0L);
-      }
+  /**
+   * As {@link #wrapExecutor(Executor)}, for a pool of at most {@code threadCount} threads. A gate
+   * then keeps the last tenth of them from a route that has stalled.
+   */
+  public static Executor wrapExecutor(Executor executor, int threadCount) {
+    AtomicInteger busyCount = new AtomicInteger();
+    return task -> {
+      long submitNanos = System.nanoTime();
+      executor.execute(
+          () -> {
+            boolean isServerFull = busyCount.incrementAndGet() > FULL_SHARE * threadCount;
+            CURRENT.set(new Wait(System.nanoTime() - submitNanos, isServerFull));
+            try {
+              task.run();
+            } finally {
+              CURRENT.set(Wait.NONE);
+              busyCount.decrementAndGet();
+            }
+          });
     };
   }
 
   /**
-   * Returns the wait of this thread's task, or 0 if it is not timed. Later calls return 0, since
-   * the task may go on to serve further requests of its connection.
+   * Returns the request of this thread's task. Its deadline, on the system clock, also covers the
+   * wait for the thread. Only the task's first request has waited, since the task may go on to
+   * serve further requests of its connection.
    */
-  public static long takeDelayNanos() {
-    long delayNanos = DELAY_NANOS.get();
-    DELAY_NANOS.set(0L);
-    return delayNanos;
+  public static AdmissionRequest createRequest(RequestContext context, String partition) {
+    Wait wait = CURRENT.get();
+    CURRENT.set(Wait.NONE);
+    Deadline deadline = context.deadline();
+    if (wait.delayNanos() > 0 && deadline.getTimeoutNanos() != Deadline.NEVER) {
+      deadline =
+          Deadline.of(
+              NanoClock.SYSTEM,
+              deadline.getStartNanos() - wait.delayNanos(),
+              deadline.getTimeoutNanos());
+    }
+    return new AdmissionRequest(
+        context.withDeadline(deadline), partition, wait.delayNanos(), wait.isServerFull());
   }
 }

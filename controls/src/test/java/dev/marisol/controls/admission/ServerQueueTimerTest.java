@@ -3,6 +3,7 @@ package dev.marisol.controls.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.marisol.controls.RequestContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +21,8 @@ class ServerQueueTimerTest {
     long beforeSubmitNanos = System.nanoTime();
     executor.execute(
         () -> {
-          delaysNanos.add(ServerQueueTimer.takeDelayNanos());
-          delaysNanos.add(ServerQueueTimer.takeDelayNanos());
+          delaysNanos.add(createRequest().serverQueueNanos());
+          delaysNanos.add(createRequest().serverQueueNanos());
         });
     long afterSubmitNanos = System.nanoTime();
     Thread.sleep(5);
@@ -43,6 +44,28 @@ class ServerQueueTimerTest {
 
     assertThatIllegalStateException().isThrownBy(tasks.remove()::run);
 
-    assertThat(ServerQueueTimer.takeDelayNanos()).isZero();
+    assertThat(createRequest().serverQueueNanos()).isZero();
+  }
+
+  @Test
+  void reportsAFullServerForItsLastTenthOfThreads() {
+    List<Boolean> results = new ArrayList<>();
+    runNestedTasks(ServerQueueTimer.wrapExecutor(Runnable::run, 10), results);
+
+    assertThat(results.indexOf(true)).isEqualTo(9);
+  }
+
+  private static void runNestedTasks(Executor nestingExecutor, List<Boolean> results) {
+    nestingExecutor.execute(
+        () -> {
+          results.add(createRequest().isServerFull());
+          if (results.size() < 10) {
+            runNestedTasks(nestingExecutor, results);
+          }
+        });
+  }
+
+  private static AdmissionRequest createRequest() {
+    return ServerQueueTimer.createRequest(RequestContext.DEFAULT, "");
   }
 }
