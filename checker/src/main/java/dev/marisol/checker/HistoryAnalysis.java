@@ -1,5 +1,6 @@
 package dev.marisol.checker;
 
+import dev.marisol.checker.bound.Arrivals;
 import dev.marisol.checker.events.RunDescription.Tier;
 import dev.marisol.checker.exemption.FaultCoverage;
 import dev.marisol.checker.history.Attempt;
@@ -23,6 +24,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds one rider history to every check in one pass. Analyses of several files are added up. */
 final class HistoryAnalysis implements RiderHistoryVisitor {
@@ -36,6 +39,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   final ShardTraffic shards;
   final LossTimeline lossTimeline = new LossTimeline();
   final FaultCoverage faultCoverage;
+  final @Nullable Arrivals arrivals;
 
   /** Why the histories are incomplete. */
   final List<String> problems = new ArrayList<>();
@@ -50,7 +54,8 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   private final Long2ObjectOpenHashMap<Attempt> earlyAnswers = new Long2ObjectOpenHashMap<>();
 
   /** Creates an analysis that checks {@code shed_latency} from {@code shedLatencyFromNanos} on. */
-  HistoryAnalysis(RunEvents events, long shedLatencyFromNanos) {
+  HistoryAnalysis(RunEvents events, long shedLatencyFromNanos, @Nullable Arrivals arrivals) {
+    this.arrivals = arrivals;
     riderTimeoutNanos = events.run().riderTimeoutNanos();
     shardCount = Math.max(1, events.run().countGroups(Tier.STORE));
     cacheCount = events.run().findNodes(Tier.CACHE).size();
@@ -68,6 +73,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     long scheduledCount =
         new RiderHistoryReader(shardCount, cacheCount, bookingNodeCount, gatewayCount, this)
             .readFile(file);
+    if (arrivals != null) {
+      arrivals.finishHistory();
+    }
     long startedCount = generators.getFirstAttemptCount();
     long finishedCount = traffic.getRequests().requests().sumAll();
     if (startedCount != scheduledCount || finishedCount != scheduledCount) {
@@ -91,6 +99,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     bookingGaps.addAll(other.bookingGaps);
     generators.addAll(other.generators);
     problems.addAll(other.problems);
+    if (arrivals != null) {
+      arrivals.addAll(Objects.requireNonNull(other.arrivals));
+    }
   }
 
   @Override
@@ -136,6 +147,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     shedLatency.addAttempt(attempt, booking, earlyAnswer != null && isAnswerInTime(earlyAnswer));
     if (attempt.attemptIndex() == 0 && earlyAnswer == null && !attempt.outcome().isAnswer()) {
       lossTimeline.addFailure(attempt, booking);
+    }
+    if (attempt.attemptIndex() == 0 && arrivals != null) {
+      arrivals.addRequest(attempt, booking);
     }
     if (attempt.last()) {
       addRequest(

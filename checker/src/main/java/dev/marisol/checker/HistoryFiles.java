@@ -1,5 +1,6 @@
 package dev.marisol.checker;
 
+import dev.marisol.checker.bound.LossBound;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.RiderHistoryFormat;
@@ -10,13 +11,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rider histories of one run.
  *
  * @param identified whether the event logs have a checksum for each history
  */
-record HistoryFiles(RunEvents events, List<Path> runDirectories, boolean identified) {
+record HistoryFiles(
+    RunEvents events, List<Path> runDirectories, boolean identified, @Nullable LossBound bound) {
   /** Reads all histories in parallel, and adds up their analyses. */
   HistoryAnalysis analyzeHistories(long shedLatencyFromNanos) {
     HistoryAnalysis total =
@@ -39,7 +42,9 @@ record HistoryFiles(RunEvents events, List<Path> runDirectories, boolean identif
   }
 
   private HistoryAnalysis analyzeHistory(int generator, long shedLatencyFromNanos) {
-    HistoryAnalysis analysis = new HistoryAnalysis(events, shedLatencyFromNanos);
+    HistoryAnalysis analysis =
+        new HistoryAnalysis(
+            events, shedLatencyFromNanos, bound == null ? null : bound.createArrivals());
     Optional<Path> file =
         runDirectories.stream()
             .map(directory -> RiderHistoryFormat.resolveFile(directory, generator))

@@ -1,5 +1,6 @@
 package dev.marisol.checker;
 
+import dev.marisol.checker.bound.LossBound;
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.explanation.Explainer;
 import dev.marisol.checker.history.HistoryFormatException;
@@ -37,8 +38,9 @@ public final class RunChecker {
   public static RunResult checkRun(List<Path> runDirectories) throws IOException {
     List<EventLog> logs = findLogs(runDirectories);
     RunEvents events = RunEvents.readLogs(logs);
+    LossBound bound = LossBound.fromEvents(events).orElse(null);
     HistoryFiles files =
-        new HistoryFiles(events, runDirectories, logs.get(0).identifiesHistories());
+        new HistoryFiles(events, runDirectories, logs.get(0).identifiesHistories(), bound);
     HistoryAnalysis history = files.analyzeHistories(0);
     List<String> invalidReasons = new ArrayList<>(events.logProblems());
     invalidReasons.addAll(history.problems);
@@ -109,6 +111,9 @@ public final class RunChecker {
         events.actions(),
         figures.measurePeriods(),
         loss,
+        bound != null && history.arrivals != null && loss.complete()
+            ? bound.computeLoss(history.arrivals)
+            : null,
         history.shedLatency.createFigures(),
         amplification.createFigures(),
         history.safety.createFigures(),

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.HostSample.class, name = "host_sample"),
   @JsonSubTypes.Type(value = Event.HostStall.class, name = "host_stall"),
   @JsonSubTypes.Type(value = Event.ProcessDied.class, name = "process_died"),
+  @JsonSubTypes.Type(value = Event.ChainDescribed.class, name = "chain_described"),
   @JsonSubTypes.Type(value = Event.RunEnded.class, name = "run_ended"),
   @JsonSubTypes.Type(value = Event.HistoryClosed.class, name = "history_closed")
 })
@@ -119,6 +120,13 @@ public sealed interface Event {
 
   /** The idle process of this host should have woken at {@code timeNanos}, and woke later. */
   record HostStall(long timeNanos, long durationNanos) implements Event {}
+
+  /** Recorded once by each host of a chain. Absent before version 3 of the format. */
+  record ChainDescribed(long timeNanos, ChainModel model) implements Event {
+    public ChainDescribed {
+      requireNonNull(model, "model");
+    }
+  }
 
   /** A node or generator ended although no fault stopped it. */
   record ProcessDied(long timeNanos, String name, String reason) implements Event {}

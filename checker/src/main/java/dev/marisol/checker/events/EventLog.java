@@ -99,6 +99,9 @@ public record EventLog(Path file, int formatVersion, int hostIndex, RunDescripti
       RunDescription.checkRange("latency_nanos", fault.latencyNanos(), 0, maxNanos);
       fault.nodes().forEach(this::checkNode);
       fault.fromNodes().forEach(this::checkNode);
+    } else if (event instanceof Event.ChainDescribed chain) {
+      RunDescription.checkRange(
+          "faults length", chain.model().faults().size(), run.faultCount(), run.faultCount());
     } else if (event instanceof Event.ActionStarted action) {
       RunDescription.checkRange("action_index", action.actionIndex(), 0, run.actionCount() - 1);
       action.restartedNodes().forEach(this::checkNode);

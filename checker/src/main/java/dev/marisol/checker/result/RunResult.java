@@ -7,6 +7,7 @@ import dev.marisol.checker.events.RunDescription;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the checker concludes about one run. A figure with no data is NaN.
@@ -17,6 +18,7 @@ import java.util.Objects;
  * @param actionRecoverySeconds the same from the first action; NaN without one
  * @param collapsedShards the shards that lost most reads or bookings after the recovery window
  * @param warnings what may make the run test less than its scenario intends
+ * @param minLoss null for a user's service, an incomplete record, or a run from before 0.3.0
  * @param timeline the figures of each whole second of the measured period
  */
 public record RunResult(
@@ -35,6 +37,7 @@ public record RunResult(
     List<Action> actions,
     Periods periods,
     Loss loss,
+    @Nullable MinLoss minLoss,
     Refusals refusals,
     Amplification amplification,
     Safety safety,
@@ -91,6 +94,9 @@ public record RunResult(
       Map<LossCause, Long> bookingsByCause,
       List<LossShare> shards,
       LossShare leastPopularKeys) {}
+
+  /** Lower bounds on what any controls lose to the run's arrivals and faults. */
+  public record MinLoss(long lostRequests, long lostBookings) {}
 
   /**
    * The attempts that got no answer. Latencies are those of refusals that are not exempt.

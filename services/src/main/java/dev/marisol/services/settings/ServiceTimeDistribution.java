@@ -24,6 +24,22 @@ public record ServiceTimeDistribution(Type type, double sigma, double share, dou
     BIMODAL
   }
 
+  /** Returns the standard deviation of {@link #drawMultiple}. */
+  public double getVariation() {
+    double uniformSquare = 13.0 / 12;
+    double meanSquare =
+        switch (type) {
+          case UNIFORM -> uniformSquare;
+          case EXPONENTIAL -> 2;
+          case LOGNORMAL -> Math.exp(sigma * sigma);
+          case BIMODAL ->
+              uniformSquare
+                  * (1 + share * (factor * factor - 1))
+                  / Math.pow(1 + share * (factor - 1), 2);
+        };
+    return Math.sqrt(meanSquare - 1);
+  }
+
   /** Returns a random multiple of the mean service time, whose own mean is 1. */
   public double drawMultiple(RandomGenerator random) {
     return switch (type) {

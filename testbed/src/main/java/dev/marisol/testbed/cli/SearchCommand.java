@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -87,19 +88,25 @@ final class SearchCommand implements Callable<Integer> {
   @Option(
       names = "--baseline",
       paramLabel = "SET",
-      description = "The control set that it must not do worse than. Default: off.")
-  private ControlSet baseline = ControlSet.OFF;
+      description =
+          "The control set that it must not do worse than. Default: off, or none for --controls off.")
+  private @Nullable ControlSet namedBaseline;
+
+  @Option(
+      names = "--no-baseline",
+      description = "Runs no baseline, which saves up to half of the time.")
+  private boolean skipsBaseline;
 
   @Option(
       names = "--top",
       paramLabel = "N",
-      description = "Prints the worst N incidents. Default: 10.")
-  private int listedCount = 10;
+      description = "Prints the worst N incidents of each class. Default: 5.")
+  private int listedCount = 5;
 
   @Option(
       names = "--shrink",
       paramLabel = "N",
-      description = "Shrinks the worst N incidents. Default: 3.")
+      description = "Shrinks N incidents, the worst of each class first. Default: 3.")
   private int shrunkCount = 3;
 
   @Mixin private JobsOption jobs = new JobsOption();
@@ -109,14 +116,14 @@ final class SearchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     Scenario scenario = scenarioOptions.loadDocument().resolve();
-    if (controls.equals(baseline)) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--baseline must differ from --controls, got " + baseline + " for both");
-    }
+    ControlSet baseline = selectBaseline();
     requireNames("--faults", faultTypeNames);
     requireNames("--patterns", patternNames);
-    ControlLists.validateSets(spec.commandLine(), List.of(baseline, controls), scenario, true);
+    ControlLists.validateSets(
+        spec.commandLine(),
+        baseline == null ? List.of(controls) : List.of(baseline, controls),
+        scenario,
+        true);
     IncidentGenerator generator =
         new IncidentGenerator(
             scenario,
@@ -154,6 +161,19 @@ final class SearchCommand implements Callable<Integer> {
       return ExitStatus.VIOLATED;
     }
     return worst == Severity.INCONCLUSIVE ? ExitStatus.INVALID : ExitStatus.EXPECTED;
+  }
+
+  private @Nullable ControlSet selectBaseline() {
+    if (namedBaseline == null) {
+      return skipsBaseline || controls.equals(ControlSet.OFF) ? null : ControlSet.OFF;
+    }
+    if (skipsBaseline || controls.equals(namedBaseline)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--baseline must differ from --controls, and excludes --no-baseline, got "
+              + namedBaseline);
+    }
+    return namedBaseline;
   }
 
   private void requireNames(String option, List<String> names) {

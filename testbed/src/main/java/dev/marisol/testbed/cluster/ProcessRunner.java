@@ -1,5 +1,7 @@
 package dev.marisol.testbed.cluster;
 
+import dev.marisol.checker.events.ChainModel;
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLogWriter;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.node.process.PortLease;
@@ -8,6 +10,7 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.hosts.NetworkHostGroup;
+import dev.marisol.testbed.phase.ChainModels;
 import dev.marisol.testbed.phase.ChainUnderTest;
 import dev.marisol.testbed.phase.RunContext;
 import dev.marisol.testbed.phase.RunDescriptions;
@@ -99,6 +102,11 @@ public final class ProcessRunner implements ChainRunner {
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
       Duration startupTime = startProcesses(cluster, load);
       RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
+      ChainModel model = ChainModels.describeProcesses(scenario);
+      context
+          .recorder()
+          .runAtStart(
+              () -> context.recorder().recordEvent(time -> new Event.ChainDescribed(time, model)));
       List<WarmUpStep> warmUpSteps = new WarmUpPlan(group::sumCpuNanos).listSteps();
       runSequence(
           context,

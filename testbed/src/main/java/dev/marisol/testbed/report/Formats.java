@@ -25,6 +25,13 @@ final class Formats {
     return result.loss().complete() ? formatCount(count) : NO_DATA;
   }
 
+  static String formatMinLoss(RunResult result) {
+    RunResult.MinLoss loss = result.minLoss();
+    return loss == null
+        ? NO_DATA
+        : formatCount(loss.lostRequests()) + " (" + formatCount(loss.lostBookings()) + ")";
+  }
+
   static String formatNumber(double value, int decimals, String unit) {
     return Double.isFinite(value)
         ? String.format(Locale.ROOT, "%,." + decimals + "f%s", value, unit)

@@ -81,6 +81,7 @@ final class ReportPage {
                 "lost requests", Formats.formatLoss(result, result.loss().lostRequests())),
             new Page.KeyFigure(
                 "lost bookings", Formats.formatLoss(result, result.loss().lostBookings())),
+            new Page.KeyFigure("least possible loss (bookings)", Formats.formatMinLoss(result)),
             new Page.KeyFigure(
                 "lost after over 50 ms",
                 Formats.formatLoss(result, result.loss().slowLostRequests())),

@@ -58,6 +58,9 @@ final class ResultFile {
     entry.put("request_count", complete ? result.loss().requestCount() : null);
     entry.put("lost_requests", complete ? result.loss().lostRequests() : null);
     entry.put("lost_bookings", complete ? result.loss().lostBookings() : null);
+    RunResult.MinLoss minLoss = result.minLoss();
+    entry.put("min_lost_requests", minLoss == null ? null : minLoss.lostRequests());
+    entry.put("min_lost_bookings", minLoss == null ? null : minLoss.lostBookings());
     entry.put("slow_lost_requests", complete ? result.loss().slowLostRequests() : null);
     entry.put("max_p99_latency_ms", complete ? result.getMaxP99LatencyMs() : null);
     entry.put("late_failures", complete ? result.refusals().lateFailures() : null);

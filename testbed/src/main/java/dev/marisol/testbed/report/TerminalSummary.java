@@ -91,6 +91,7 @@ final class TerminalSummary {
     table.addRow("requests", result -> formatLoss(result, result.loss().requestCount()));
     table.addRow("lost requests", result -> formatLoss(result, result.loss().lostRequests()));
     table.addRow("lost bookings", result -> formatLoss(result, result.loss().lostBookings()));
+    table.addRow("least possible loss (bookings)", Formats::formatMinLoss);
     table.addRow(
         "requests lost after over 50 ms",
         result -> formatLoss(result, result.loss().slowLostRequests()));

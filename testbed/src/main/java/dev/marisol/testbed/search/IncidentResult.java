@@ -4,30 +4,35 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one incident cost. One row of {@code search.json}.
  *
+ * @param verdict null after a crash
  * @param problems why the run crashed or is invalid, and each promise that failed or is unknown
  * @param minBaselineLostRequests the baseline's loss if that is below {@code lostRequests}, and
- *     otherwise a lower bound on it
+ *     otherwise a lower bound on it; null without a baseline
  */
 public record IncidentResult(
     long seed,
     Severity severity,
+    @Nullable Verdict verdict,
     List<String> faults,
     List<Promise> brokenPromises,
     List<String> problems,
     Counts counts,
-    long minBaselineLostRequests) {
+    @Nullable Long minBaselineLostRequests) {
   static final Comparator<IncidentResult> WORST_FIRST =
       Comparator.comparing(IncidentResult::severity)
-          .thenComparingInt(result -> -result.brokenPromises.size())
-          .thenComparingLong(result -> -result.getExcessLoss())
+          .thenComparing(result -> !result.failsToRecover())
+          .thenComparingLong(result -> -result.counts.computeAvoidableLoss())
           .thenComparingLong(result -> -result.counts.lostRequests())
           .thenComparingLong(IncidentResult::seed);
 
@@ -39,15 +44,26 @@ public record IncidentResult(
       long requests,
       long lostRequests,
       long lostBookings,
+      long minLostRequests,
+      long minLostBookings,
+      long slowLostRequests,
       long lateFailures,
       long exemptLateFailures) {
-    static final Counts ZERO = new Counts(0, 0, 0, 0, 0);
+    static final Counts ZERO = new Counts(0, 0, 0, 0, 0, 0, 0, 0);
+
+    /** Returns the lost requests above the least possible loss. */
+    long computeAvoidableLoss() {
+      return lostRequests - minLostRequests;
+    }
 
     Counts plus(Counts other) {
       return new Counts(
           requests + other.requests,
           lostRequests + other.lostRequests,
           lostBookings + other.lostBookings,
+          minLostRequests + other.minLostRequests,
+          minLostBookings + other.minLostBookings,
+          slowLostRequests + other.slowLostRequests,
           lateFailures + other.lateFailures,
           exemptLateFailures + other.exemptLateFailures);
     }
@@ -57,14 +73,16 @@ public record IncidentResult(
     return new IncidentResult(
         incident.seed(),
         Severity.CRASH,
+        null,
         incident.formatFaults(),
         List.of(),
         List.of(message),
         Counts.ZERO,
-        0);
+        null);
   }
 
-  static IncidentResult fromRun(Incident incident, RunResult run, long minBaselineLostRequests) {
+  static IncidentResult fromRun(
+      Incident incident, RunResult run, @Nullable Long minBaselineLostRequests) {
     List<Promise> brokenPromises = new ArrayList<>();
     List<String> problems = new ArrayList<>(run.invalidReasons());
     for (Promise promise : Promise.values()) {
@@ -77,19 +95,36 @@ public record IncidentResult(
         problems.add(promise.name().toLowerCase(Locale.ROOT) + ": " + result.summary());
       }
     }
+    if (failsToRecover(run.verdict()) && !brokenPromises.contains(Promise.RECOVERY)) {
+      problems.add(
+          "The run stayed %s. %s"
+              .formatted(
+                  run.verdict().name().toLowerCase(Locale.ROOT),
+                  run.getPromise(Promise.RECOVERY).summary()));
+    }
+    RunResult.MinLoss minLoss =
+        Objects.requireNonNullElse(run.minLoss(), new RunResult.MinLoss(0, 0));
     Counts counts =
         new Counts(
             run.loss().requestCount(),
             run.loss().lostRequests(),
             run.loss().lostBookings(),
+            minLoss.lostRequests(),
+            minLoss.lostBookings(),
+            run.loss().slowLostRequests(),
             run.refusals().lateFailures(),
             run.refusals().exemptLateFailures());
     Severity severity =
         classifyResult(
-            brokenPromises, !problems.isEmpty(), counts.lostRequests(), minBaselineLostRequests);
+            brokenPromises,
+            run.verdict(),
+            !problems.isEmpty(),
+            counts.lostRequests(),
+            minBaselineLostRequests);
     return new IncidentResult(
         incident.seed(),
         severity,
+        run.verdict(),
         incident.formatFaults(),
         brokenPromises,
         problems,
@@ -99,16 +134,21 @@ public record IncidentResult(
 
   static Severity classifyResult(
       List<Promise> brokenPromises,
+      Verdict verdict,
       boolean hasProblems,
       long lostRequests,
-      long baselineLostRequests) {
+      @Nullable Long baselineLostRequests) {
     if (!brokenPromises.isEmpty()) {
       return brokenPromises.stream().anyMatch(Promise::isSafety)
           ? Severity.BROKEN_SAFETY
           : Severity.BROKEN_PROMISE;
     }
-    if (lostRequests
-        > BASELINE_TOLERANCE_FACTOR * baselineLostRequests + BASELINE_TOLERANCE_REQUESTS) {
+    if (failsToRecover(verdict)) {
+      return Severity.NOT_RECOVERED;
+    }
+    if (baselineLostRequests != null
+        && lostRequests
+            > BASELINE_TOLERANCE_FACTOR * baselineLostRequests + BASELINE_TOLERANCE_REQUESTS) {
       return Severity.WORSE_THAN_BASELINE;
     }
     if (hasProblems) {
@@ -117,8 +157,11 @@ public record IncidentResult(
     return lostRequests > 0 ? Severity.LOSS : Severity.NO_LOSS;
   }
 
-  /** Returns the requests lost beyond those that the baseline lost. */
-  long getExcessLoss() {
-    return Math.max(0, counts.lostRequests() - minBaselineLostRequests);
+  static boolean failsToRecover(@Nullable Verdict verdict) {
+    return verdict == Verdict.COLLAPSED || verdict == Verdict.DEGRADED;
+  }
+
+  boolean failsToRecover() {
+    return failsToRecover(verdict);
   }
 }

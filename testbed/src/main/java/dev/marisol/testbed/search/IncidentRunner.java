@@ -1,8 +1,6 @@
 package dev.marisol.testbed.search;
 
 import dev.marisol.checker.RunChecker;
-import dev.marisol.checker.result.Promise;
-import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ChainRunner;
@@ -18,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Simulates and checks incidents, with no more virtual time than their ranking needs. Thread-safe.
@@ -28,7 +27,7 @@ public record IncidentRunner(
     IncidentGenerator generator,
     ChainRunner runner,
     ControlSet controls,
-    ControlSet baseline,
+    @Nullable ControlSet baseline,
     Path scratchDirectory) {
   /** Only an incident that has not recovered by then is repeated with the scenario's window. */
   private static final Duration FIRST_RECOVERY_WINDOW = Duration.ofSeconds(3);
@@ -44,11 +43,12 @@ public record IncidentRunner(
             : complete;
     try {
       RunResult run = checkScenario(scenario, controls, ProgressListener.SILENT).orElseThrow();
-      if (isShortened && run.getPromise(Promise.RECOVERY).status() == PromiseStatus.FAIL) {
+      if (isShortened && IncidentResult.failsToRecover(run.verdict())) {
         scenario = complete;
         run = checkScenario(scenario, controls, ProgressListener.SILENT).orElseThrow();
       }
-      long baselineLoss = measureBaselineLoss(scenario, run.loss().lostRequests());
+      Long baselineLoss =
+          baseline == null ? null : measureLoss(scenario, baseline, run.loss().lostRequests());
       return new Trial(incident, scenario, IncidentResult.fromRun(incident, run, baselineLoss));
     } catch (SimulationException e) {
       return new Trial(
@@ -59,13 +59,13 @@ public record IncidentRunner(
   /**
    * Stops at {@code sufficientLoss}, since a collapse takes far longer to simulate than the rest.
    */
-  private long measureBaselineLoss(Scenario scenario, long sufficientLoss)
+  private long measureLoss(Scenario scenario, ControlSet controlSet, long sufficientLoss)
       throws IOException, InterruptedException {
     if (sufficientLoss == 0) {
       return 0;
     }
     LossLimit limit = new LossLimit(sufficientLoss);
-    return checkScenario(scenario, baseline, limit)
+    return checkScenario(scenario, controlSet, limit)
         .map(run -> run.loss().lostRequests())
         .orElse(limit.lostRequests);
   }

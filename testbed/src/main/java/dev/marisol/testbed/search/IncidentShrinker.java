@@ -63,7 +63,9 @@ record IncidentShrinker(
   private boolean reproducesOriginal(IncidentResult result) {
     return result.severity() == original.severity()
         && result.brokenPromises().containsAll(original.brokenPromises())
+        && result.failsToRecover() == original.failsToRecover()
         && (original.severity() != Severity.LOSS
-            || 2 * result.counts().lostRequests() > original.counts().lostRequests());
+            || 2 * result.counts().computeAvoidableLoss()
+                >= original.counts().computeAvoidableLoss());
   }
 }

@@ -86,7 +86,6 @@ final class ScheduleGenerator {
     List<String> siblings = targets.drawSiblings(tier);
     int end = random.drawBoolean(0.6) ? siblings.size() : random.drawInteger(2, siblings.size());
     Duration duration = drawLongDuration();
-    // Replica 0 is the initial leader of its shard.
     return Stream.of(siblings.subList(0, 1), siblings.subList(1, end))
         .map(
             names -> drawDefect(tier, duration, random.drawBoolean(0.5)).withValue("target", names))

@@ -5,8 +5,11 @@ import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -24,11 +27,14 @@ public final class Search {
   /**
    * The size of a search.
    *
-   * @param listedCount the worst incidents to print
-   * @param shrunkCount the worst incidents to shrink
+   * @param listedCount the worst incidents of each class to print
+   * @param shrunkCount the incidents to shrink: the worst of each class, then the second worst
    */
   public record Options(
       long firstSeed, int incidentCount, int listedCount, int shrunkCount, int jobCount) {}
+
+  /** {@code rank} counts from 1 within the trial's class. */
+  private record RankedTrial(int rank, Trial trial) {}
 
   public Search(IncidentRunner runner, Options options, PrintWriter out) {
     this.runner = runner;
@@ -47,29 +53,45 @@ public final class Search {
       List<Trial> trials = runIncidents(jobs);
       List<IncidentResult> results = trials.stream().map(Trial::result).toList();
       SearchSummary summary =
-          SearchSummary.fromResults(runner.controls().name(), runner.baseline().name(), results);
+          SearchSummary.fromResults(runner.controls(), runner.baseline(), results);
       files.writeSummary(summary);
       printer.printTotals(summary);
-      for (int index = 0; index < trials.size(); index++) {
-        Trial trial = trials.get(index);
-        if (index < options.listedCount() && trial.result().severity() != Severity.NO_LOSS) {
-          printer.printTrial(index + 1, trial, files.writeScenario(trial.scenario(), ""));
-        } else if (trial.result().severity().compareTo(Severity.LOSS) < 0) {
+      List<RankedTrial> ranked = rankWithinClasses(trials);
+      for (RankedTrial entry : ranked) {
+        Trial trial = entry.trial();
+        if (entry.rank() <= options.listedCount()) {
+          printer.printTrial(entry.rank(), trial, files.writeScenario(trial.scenario(), ""));
+        } else if (trial.result().severity() != Severity.LOSS) {
           files.writeScenario(trial.scenario(), "");
         }
       }
-      List<Trial> worst =
-          trials.stream()
+      List<RankedTrial> worst =
+          ranked.stream()
+              .sorted(Comparator.comparingInt(RankedTrial::rank))
               .limit(options.shrunkCount())
-              .filter(trial -> trial.result().severity() != Severity.NO_LOSS)
               .toList();
-      List<CompletableFuture<Trial>> shrunk = startShrinking(worst, jobs);
+      List<CompletableFuture<Trial>> shrunk =
+          startShrinking(worst.stream().map(RankedTrial::trial).toList(), jobs);
       for (int index = 0; index < shrunk.size(); index++) {
         Trial minimal = jobs.awaitResult(shrunk.get(index));
-        printer.printTrial(index + 1, minimal, files.writeScenario(minimal.scenario(), "-minimal"));
+        printer.printTrial(
+            worst.get(index).rank(), minimal, files.writeScenario(minimal.scenario(), "-minimal"));
       }
       return results;
     }
+  }
+
+  /** Leaves out the incidents that lost nothing. */
+  private static List<RankedTrial> rankWithinClasses(List<Trial> worstFirst) {
+    Map<Severity, Integer> counts = new EnumMap<>(Severity.class);
+    List<RankedTrial> ranked = new ArrayList<>();
+    for (Trial trial : worstFirst) {
+      Severity severity = trial.result().severity();
+      if (severity != Severity.NO_LOSS) {
+        ranked.add(new RankedTrial(counts.merge(severity, 1, Integer::sum), trial));
+      }
+    }
+    return ranked;
   }
 
   private List<Trial> runIncidents(JobPool jobs) throws IOException, InterruptedException {

@@ -6,6 +6,8 @@ public enum Severity {
   /** A node threw an exception, or a phase of the run did not finish. */
   CRASH("crashed"),
   BROKEN_PROMISE("broke another promise"),
+  /** The run did not recover, in conditions to which the promise of recovery does not apply. */
+  NOT_RECOVERED("broke no promise, but did not recover"),
   WORSE_THAN_BASELINE("lost more than the baseline allows"),
   /** The run is invalid, or a promise is unknown. */
   INCONCLUSIVE("inconclusive"),

@@ -34,13 +34,19 @@ record TargetGenerator(Topology topology, RandomStream random) {
         + (topology.replicas() > 1 && random.drawBoolean(0.25) ? "-follower" : "-leader");
   }
 
-  /** Returns the nodes that can replace each other: a tier's, or the replicas of one shard. */
+  /**
+   * Returns the nodes that can replace each other: a tier's, or the replicas of one shard with its
+   * initial leader first.
+   */
   List<String> drawSiblings(Tier tier) {
     int shard = random.drawInteger(0, topology.storeShards() - 1);
-    return listNames(
-        node ->
-            topology.getTier(node) == tier
-                && (tier != Tier.STORE || topology.getShard(node) == shard));
+    if (tier != Tier.STORE) {
+      return listNames(node -> topology.getTier(node) == tier);
+    }
+    return IntStream.range(shard, shard + topology.replicas())
+        .map(replica -> topology.getStoreIndex(shard, replica % topology.replicas()))
+        .mapToObj(topology::getNodeName)
+        .toList();
   }
 
   /** Returns the nodes of {@code tiers} on each machine that has any. */

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 /** The nodes of the chain in a simulated world, under the operations of the fault injector. */
 final class SimulatedCluster implements ClusterControl {
   /** Stands for the time that a restarted JVM needs to start and warm up before it listens. */
-  private static final long RESTART_NANOS = SECONDS.toNanos(1);
+  static final long RESTART_NANOS = SECONDS.toNanos(1);
 
   private final SimulatedWorld world;
 

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.simulation;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLogWriter;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.RiderHistoryWriter;
@@ -8,6 +9,7 @@ import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.load.CachePreload;
+import dev.marisol.testbed.phase.ChainModels;
 import dev.marisol.testbed.phase.ChainUnderTest;
 import dev.marisol.testbed.phase.RunContext;
 import dev.marisol.testbed.phase.RunDescriptions;
@@ -56,13 +58,14 @@ public final class SimulatedRunner implements ChainRunner {
       SimulatedWorld world =
           new SimulatedWorld(scenario.seed(), scenario.topology().countNodes() + 1);
       RunRecorder recorder = new RunRecorder(world.getLoop(), events::writeEvent);
+      CachePreload preload = new CachePreload(scenario, controls);
+      events.writeEvent(
+          new Event.ChainDescribed(
+              0,
+              ChainModels.describeSimulation(scenario, preload, SimulatedCluster.RESTART_NANOS)));
       SimulatedCluster cluster =
           new SimulatedCluster(
-              world,
-              scenario.toChainSettings(controls),
-              new CachePreload(scenario, controls),
-              hooks,
-              recorder::recordSample);
+              world, scenario.toChainSettings(controls), preload, hooks, recorder::recordSample);
       cluster.startAllNodes();
       SimulatedLoad load = new SimulatedLoad(world, scenario, controls, history, hooks);
       RunContext context = new RunContext(world.getLoop(), load, HostGroup.SINGLE_HOST, recorder);

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.search;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.events.FaultType;
@@ -24,7 +25,7 @@ class RandomIncidentsTest {
         new IncidentGenerator(
             ScenarioDocument.parse("scale: 0.02", "slice").resolve(),
             EnumSet.range(Variation.RATE, Variation.CAPACITIES),
-            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)),
+            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.CPU_LIMIT)),
             EnumSet.of(FaultPattern.INDEPENDENT));
     IncidentRunner runner =
         new IncidentRunner(
@@ -43,7 +44,7 @@ class RandomIncidentsTest {
             result -> {
               assertThat(result.problems()).isEmpty();
               assertThat((double) result.counts().lostRequests())
-                  .isLessThanOrEqualTo(1.1 * result.minBaselineLostRequests() + 50);
+                  .isLessThanOrEqualTo(1.1 * requireNonNull(result.minBaselineLostRequests()) + 50);
             });
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.Verdict;
 import dev.marisol.runtime.Environment;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cli.MarisolCommand;
@@ -77,6 +79,60 @@ class SearchTest {
   }
 
   @Test
+  void controlsOffNeedNoBaselineAndEachClassIsListed() throws Exception {
+    StringWriter out = new StringWriter();
+
+    runCommand(
+        out,
+        "--controls",
+        "off",
+        "--incidents",
+        "8",
+        "--top",
+        "1",
+        "--shrink",
+        "0",
+        "--faults",
+        "slowdown,error");
+
+    SearchSummary summary =
+        JsonFiles.readFile(directory.resolve("search.json"), SearchSummary.class);
+    assertThat(summary.baseline()).isNull();
+    assertThat(summary.totals().slowLostRequests()).isPositive();
+    assertThat(summary.totals().minLostRequests()).isBetween(0L, summary.totals().lostRequests());
+    assertThat(out.toString().lines().filter(line -> line.startsWith("1. Seed")).count())
+        .isEqualTo(
+            summary.incidents().stream()
+                .map(IncidentResult::severity)
+                .filter(severity -> severity != Severity.NO_LOSS)
+                .distinct()
+                .count());
+  }
+
+  @Test
+  void incidentThatNeverRecoversIsAViolationEvenIfThePromiseDoesNotApply() throws Exception {
+    IncidentRunner runner = createRunner(new SimulatedRunner());
+
+    IncidentResult result =
+        runner
+            .runIncident(
+                new Incident(
+                    1,
+                    Set.of(),
+                    List.of(
+                        FaultEntry.of(FaultType.KILL, Duration.ofSeconds(5))
+                            .withValue("target", "booking"))))
+            .result();
+
+    assertThat(result.brokenPromises()).doesNotContain(Promise.RECOVERY);
+    assertThat(result.failsToRecover()).isTrue();
+    assertThat(result.severity().isViolation()).isTrue();
+    assertThat(result.problems()).anyMatch(problem -> problem.startsWith("The run stayed"));
+    assertThat(IncidentResult.classifyResult(List.of(), Verdict.DEGRADED, true, 9, 9L))
+        .isEqualTo(Severity.NOT_RECOVERED);
+  }
+
+  @Test
   void stoppedBaselineReportsALowerBoundOnItsLoss() throws Exception {
     IncidentRunner runner = createRunner(new SimulatedRunner());
 
@@ -133,7 +189,8 @@ class SearchTest {
     "1151, 1000, WORSE_THAN_BASELINE"
   })
   void allowsATenthMoreThanTheBaselinePlusFifty(long lost, long baselineLost, Severity expected) {
-    assertThat(IncidentResult.classifyResult(List.of(), false, lost, baselineLost))
+    assertThat(
+            IncidentResult.classifyResult(List.of(), Verdict.RECOVERED, false, lost, baselineLost))
         .isEqualTo(expected);
   }
 

@@ -1,0 +1,159 @@
+package dev.marisol.checker.bound;
+
+import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.history.Outcome;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The requests of one or more histories, divided into those that no path can answer in time and the
+ * demand of the others on each resource. No reply of the chain affects them.
+ */
+public final class Arrivals {
+  private static final long NONE = Long.MAX_VALUE;
+
+  /** The bins of the reads and of the bookings that need one shard. */
+  record ShardDemand(IntArrayList firstReads, IntArrayList bookings) {}
+
+  /** The arrivals of one key that can be classified only once all of them are known. */
+  private static final class KeyArrivals {
+    final int shard;
+    final LongArrayList bookings = new LongArrayList();
+    final LongArrayList strandedBookings = new LongArrayList();
+
+    /** Reads of an uncached key whose own query could not be answered in time. */
+    final LongArrayList blockedReads = new LongArrayList();
+
+    long firstRequestNanos = NONE;
+    long firstOpenReadNanos = NONE;
+
+    KeyArrivals(int shard) {
+      this.shard = shard;
+    }
+  }
+
+  final int[] readCounts;
+  final int[] bookingCounts;
+  final List<ShardDemand> shards;
+  long unreachableReads;
+  long unreachableBookings;
+
+  private final LossBound chain;
+  private final long timeoutNanos;
+  private final Long2ObjectOpenHashMap<KeyArrivals> arrivalsByKey = new Long2ObjectOpenHashMap<>();
+
+  Arrivals(LossBound chain) {
+    this.chain = chain;
+    timeoutNanos = chain.run.riderTimeoutNanos();
+    readCounts = new int[chain.bins.count()];
+    bookingCounts = new int[chain.bins.count()];
+    shards =
+        Stream.generate(() -> new ShardDemand(new IntArrayList(), new IntArrayList()))
+            .limit(chain.shardCount)
+            .toList();
+  }
+
+  /** Counts the request of {@code first}, its original attempt. */
+  public void addRequest(Attempt first, boolean booking) {
+    long arrivalNanos = first.arrivalNanos();
+    long key = chain.getKey(first);
+    KeyArrivals keyArrivals = null;
+    if (booking || chain.isUncached(key)) {
+      keyArrivals = arrivalsByKey.computeIfAbsent(key, unused -> new KeyArrivals(first.shard()));
+      keyArrivals.firstRequestNanos = Math.min(keyArrivals.firstRequestNanos, arrivalNanos);
+      if (booking) {
+        (isStranded(first) ? keyArrivals.strandedBookings : keyArrivals.bookings).add(arrivalNanos);
+        return;
+      }
+    }
+    long deadlineNanos = arrivalNanos + timeoutNanos;
+    if (isStranded(first)
+        || chain.routes.getCachedReadEnd(first.shard(), arrivalNanos) > deadlineNanos) {
+      unreachableReads++;
+    } else if (keyArrivals != null
+        && chain.routes.getQueryEnd(first.shard(), arrivalNanos) > deadlineNanos) {
+      keyArrivals.blockedReads.add(arrivalNanos);
+    } else {
+      readCounts[chain.bins.getIndex(arrivalNanos)]++;
+      if (keyArrivals != null) {
+        keyArrivals.firstOpenReadNanos = Math.min(keyArrivals.firstOpenReadNanos, arrivalNanos);
+      }
+    }
+  }
+
+  /** Classifies the remaining requests. All requests of a key are in one history. */
+  public void finishHistory() {
+    for (KeyArrivals key : arrivalsByKey.values()) {
+      classifyReads(key);
+      classifyBookings(key);
+    }
+    arrivalsByKey.clear();
+  }
+
+  public void addAll(Arrivals other) {
+    Arrays.setAll(readCounts, bin -> readCounts[bin] + other.readCounts[bin]);
+    Arrays.setAll(bookingCounts, bin -> bookingCounts[bin] + other.bookingCounts[bin]);
+    for (int shard = 0; shard < shards.size(); shard++) {
+      shards.get(shard).firstReads().addAll(other.shards.get(shard).firstReads());
+      shards.get(shard).bookings().addAll(other.shards.get(shard).bookings());
+    }
+    unreachableReads += other.unreachableReads;
+    unreachableBookings += other.unreachableBookings;
+  }
+
+  /**
+   * Returns whether an uncooperative rider fails before any control can act: it waits out its
+   * timeout at a silent gateway, or uses up its retries while every gateway is down.
+   */
+  private boolean isStranded(Attempt first) {
+    if (chain.run.cooperativeRiders()) {
+      return false;
+    }
+    long arrivalNanos = first.arrivalNanos();
+    return first.outcome() == Outcome.CONNECTION_ERROR
+        ? chain.routes.getFirstConnection(arrivalNanos) > arrivalNanos + chain.retrySpanNanos
+        : first.outcome() == Outcome.TIMED_OUT
+            && chain.routes.getFirstReply(first.gateway(), arrivalNanos)
+                > arrivalNanos + timeoutNanos;
+  }
+
+  private void classifyReads(KeyArrivals key) {
+    long firstAnswerNanos = chain.routes.getQueryEnd(key.shard, key.firstRequestNanos);
+    for (long arrivalNanos : key.blockedReads) {
+      if (firstAnswerNanos > arrivalNanos + timeoutNanos) {
+        unreachableReads++;
+      } else {
+        readCounts[chain.bins.getIndex(arrivalNanos)]++;
+      }
+    }
+    if (key.firstOpenReadNanos == key.firstRequestNanos) {
+      shards.get(key.shard).firstReads().add(chain.bins.getIndex(key.firstRequestNanos));
+    }
+  }
+
+  private void classifyBookings(KeyArrivals key) {
+    unreachableBookings += key.strandedBookings.size();
+    LongArrayList all = key.strandedBookings;
+    all.addAll(key.bookings);
+    all.unstableSort(null);
+    int seatCount = chain.run.seatCount();
+    long firstConflictNanos = all.size() > seatCount ? all.getLong(seatCount) : NONE;
+    for (long arrivalNanos : key.bookings) {
+      long deadlineNanos = arrivalNanos + timeoutNanos;
+      boolean needsStore = deadlineNanos < firstConflictNanos;
+      if (chain.routes.getBookingEnd(key.shard, arrivalNanos, needsStore) > deadlineNanos) {
+        unreachableBookings++;
+        continue;
+      }
+      int bin = chain.bins.getIndex(arrivalNanos);
+      bookingCounts[bin]++;
+      if (needsStore) {
+        shards.get(key.shard).bookings().add(bin);
+      }
+    }
+  }
+}

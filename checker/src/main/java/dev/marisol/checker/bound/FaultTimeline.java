@@ -1,0 +1,170 @@
+package dev.marisol.checker.bound;
+
+import dev.marisol.checker.events.ChainModel;
+import dev.marisol.checker.events.Event.FaultStarted;
+import dev.marisol.checker.events.Fault;
+import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.events.Interval;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * When each fault is certain to be in effect: from shortly after its start event to its scheduled
+ * end. The confirmed end can be later, and depends on the controls. Immutable.
+ */
+final class FaultTimeline {
+  /** Stands for the riders where a node index is expected. */
+  static final int RIDERS = -1;
+
+  /** The {@code factor} of one fault on one node, as in {@link FaultStarted}. */
+  record Effect(Interval period, double factor) {}
+
+  private record Entry(
+      FaultStarted start,
+      ChainModel.ScheduledFault schedule,
+      Set<Integer> nodes,
+      Set<Integer> fromNodes,
+      Interval period) {
+    boolean dropsMessages(int sender, int receiver) {
+      return receiver != RIDERS
+          && ((schedule.dropsOutbound() && isCrossing(sender, receiver))
+              || (schedule.dropsInbound() && isCrossing(receiver, sender)));
+    }
+
+    boolean delaysMessages(int sender, int receiver) {
+      return nodes.contains(sender) && (fromNodes.isEmpty() || fromNodes.contains(receiver));
+    }
+
+    private boolean isCrossing(int target, int other) {
+      return nodes.contains(target)
+          && (fromNodes.isEmpty() ? !nodes.contains(other) : fromNodes.contains(other));
+    }
+  }
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final long lagNanos;
+
+  FaultTimeline(List<FaultStarted> starts, ChainModel model) {
+    lagNanos = model.faultLagNanos();
+    var startsByIndex =
+        starts.stream()
+            .collect(
+                Collectors.groupingBy(FaultStarted::faultIndex, TreeMap::new, Collectors.toList()));
+    for (List<FaultStarted> shares : startsByIndex.values()) {
+      FaultStarted start = shares.get(0);
+      ChainModel.ScheduledFault schedule = model.faults().get(start.faultIndex());
+      var times = shares.stream().mapToLong(FaultStarted::timeNanos).summaryStatistics();
+      long endNanos =
+          switch (start.type()) {
+            case KILL -> Fault.NOT_REMOVED;
+            case RESTART -> times.getMin() + schedule.durationNanos() + model.startupNanos();
+            default -> times.getMin() + schedule.durationNanos();
+          };
+      // A factor under 1 is a speedup, so its longest possible period is the safe one.
+      boolean isSpeedup = start.type() == FaultType.SLOWDOWN && start.factor() < 1;
+      entries.add(
+          new Entry(
+              start,
+              schedule,
+              Set.copyOf(start.nodes()),
+              Set.copyOf(start.fromNodes()),
+              isSpeedup
+                  ? new Interval(Long.MIN_VALUE / 2, Fault.NOT_REMOVED)
+                  : new Interval(times.getMax() + lagNanos, endNanos)));
+    }
+  }
+
+  /** Returns the periods in which {@code node} is down or paused, ordered by start. */
+  List<Interval> listStops(int node) {
+    return listPeriods(node, FaultType.KILL, FaultType.RESTART, FaultType.PAUSE);
+  }
+
+  /** Returns the periods in which {@code node} refuses connections, ordered by start. */
+  List<Interval> listDowntimes(int node) {
+    return listPeriods(node, FaultType.KILL, FaultType.RESTART);
+  }
+
+  List<Effect> listEffects(FaultType type, int node) {
+    return streamEntries(type, node)
+        .map(entry -> new Effect(getPeriodAt(entry, node), entry.start().factor()))
+        .toList();
+  }
+
+  /** Returns the link of a message that an {@code error} fault does not fail. */
+  Link createLink(int sender, int receiver) {
+    return createLink(sender, receiver, Stream.empty());
+  }
+
+  Link createRequestLink(int sender, int receiver) {
+    return createLink(
+        sender,
+        receiver,
+        listEffects(FaultType.ERROR, receiver).stream()
+            .filter(errors -> errors.factor() >= 1)
+            .map(Effect::period));
+  }
+
+  private Link createLink(int sender, int receiver, Stream<Interval> receiverFailures) {
+    List<Interval> stops = listStops(sender);
+    Stream<Interval> partitions =
+        streamEntries(FaultType.PARTITION)
+            .filter(entry -> sender != RIDERS && entry.dropsMessages(sender, receiver))
+            .map(entry -> getPeriodAt(entry, sender));
+    return new Link(
+        stops,
+        listDelays(
+            streamEntries(FaultType.DELAY).filter(entry -> entry.delaysMessages(sender, receiver)),
+            sender),
+        sortPeriods(Stream.concat(stops.stream(), partitions)),
+        sortPeriods(Stream.concat(listStops(receiver).stream(), receiverFailures)));
+  }
+
+  /** Returns the route of one disk sync of {@code replica}. */
+  Link createSync(int replica) {
+    return new Link(
+        List.of(),
+        listDelays(streamEntries(FaultType.SLOW_DISK, replica), replica),
+        List.of(),
+        List.of());
+  }
+
+  private List<Link.Delay> listDelays(Stream<Entry> faults, int node) {
+    return faults
+        .map(entry -> new Link.Delay(getPeriodAt(entry, node), entry.start().latencyNanos()))
+        .toList();
+  }
+
+  /** A node that is paused when a fault starts applies it only after it has resumed. */
+  private Interval getPeriodAt(Entry entry, int node) {
+    long startNanos = entry.period().startNanos();
+    long resumeNanos = Link.skipOutages(listPeriods(node, FaultType.PAUSE), startNanos);
+    return resumeNanos == startNanos
+        ? entry.period()
+        : new Interval(resumeNanos + lagNanos, entry.period().endNanos());
+  }
+
+  private List<Interval> listPeriods(int node, FaultType... types) {
+    return sortPeriods(
+        Stream.of(types).flatMap(type -> streamEntries(type, node)).map(Entry::period));
+  }
+
+  private Stream<Entry> streamEntries(FaultType type) {
+    return entries.stream().filter(entry -> entry.start().type() == type);
+  }
+
+  private Stream<Entry> streamEntries(FaultType type, int node) {
+    return streamEntries(type).filter(entry -> entry.nodes().contains(node));
+  }
+
+  private static List<Interval> sortPeriods(Stream<Interval> periods) {
+    return periods
+        .filter(period -> period.startNanos() < period.endNanos())
+        .sorted(Comparator.comparingLong(Interval::startNanos))
+        .toList();
+  }
+}

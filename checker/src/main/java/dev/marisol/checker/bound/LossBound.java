@@ -1,0 +1,122 @@
+package dev.marisol.checker.bound;
+
+import dev.marisol.checker.bound.Resource.Overload;
+import dev.marisol.checker.events.ChainModel;
+import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.events.RunDescription.Tier;
+import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.verdict.RunEvents;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A lower bound on what any controls lose to a run's arrivals and faults: the requests that no path
+ * can answer in time, plus those of the others that the scarcest resource cannot serve. The
+ * assumptions are in docs/least-loss.md. Immutable.
+ */
+public final class LossBound {
+  final RunDescription run;
+  final TimeBins bins;
+  final FaultTimeline faults;
+  final ChainRoutes routes;
+  final int shardCount;
+  final boolean gatewayCaches;
+  final long retrySpanNanos;
+
+  private final ChainModel model;
+  private final BitSet uncachedKeys;
+
+  private LossBound(RunEvents events, ChainModel model) {
+    this.model = model;
+    run = events.run();
+    bins = TimeBins.covering(events.endNanos() + run.riderTimeoutNanos());
+    faults = new FaultTimeline(events.findEvents(Event.FaultStarted.class), model);
+    gatewayCaches = model.gatewayCaches();
+    retrySpanNanos = model.retrySpanNanos();
+    routes = new ChainRoutes(run, faults, gatewayCaches);
+    shardCount = run.countGroups(Tier.STORE);
+    uncachedKeys = BitSet.valueOf(model.uncachedKeys());
+  }
+
+  /** Returns empty for a user's service, a damaged log, or a log from before version 0.3.0. */
+  public static Optional<LossBound> fromEvents(RunEvents events) {
+    return events.findEvents(Event.ChainDescribed.class).stream()
+        .findFirst()
+        .filter(event -> events.logProblems().isEmpty())
+        .map(event -> new LossBound(events, event.model()));
+  }
+
+  /** Returns an empty collector for one history. */
+  public Arrivals createArrivals() {
+    return new Arrivals(this);
+  }
+
+  /** Computes the bound for the {@code arrivals} of all histories. */
+  public RunResult.MinLoss computeLoss(Arrivals arrivals) {
+    OverloadTable requests = new OverloadTable();
+    OverloadTable bookings = new OverloadTable();
+    int[] noReads = new int[bins.count()];
+    for (Tier tier : List.of(Tier.GATEWAY, Tier.BOOKING)) {
+      int[] reads = tier == Tier.BOOKING && gatewayCaches ? noReads : arrivals.readCounts;
+      for (Resource resource : listResources(tier, run.findNodes(tier))) {
+        requests.addAlternative(resource.findLostRequests(reads, arrivals.bookingCounts));
+        bookings.addAlternative(resource.findLostBookings(arrivals.bookingCounts));
+      }
+    }
+    List<Overload> storeRequests = new ArrayList<>();
+    List<Overload> storeBookings = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      int[] reads = countBins(arrivals.shards.get(shard).firstReads());
+      int[] shardBookings = countBins(arrivals.shards.get(shard).bookings());
+      OverloadTable ownRequests = new OverloadTable();
+      OverloadTable ownBookings = new OverloadTable();
+      for (Resource resource : listResources(Tier.STORE, run.findReplicas(shard))) {
+        ownRequests.addAlternative(resource.findLostRequests(reads, shardBookings));
+        ownBookings.addAlternative(resource.findLostBookings(shardBookings));
+      }
+      storeRequests.addAll(ownRequests.mergeOverloads());
+      storeBookings.addAll(ownBookings.mergeOverloads());
+    }
+    requests.addAlternative(storeRequests);
+    bookings.addAlternative(storeBookings);
+    long lostBookings = bookings.sumLosses();
+    return new RunResult.MinLoss(
+        arrivals.unreachableReads
+            + arrivals.unreachableBookings
+            + Math.max(lostBookings, requests.sumLosses()),
+        arrivals.unreachableBookings + lostBookings);
+  }
+
+  long getKey(Attempt attempt) {
+    return (long) attempt.train() * model.dayCount() + attempt.day();
+  }
+
+  boolean isUncached(long key) {
+    return key < uncachedKeys.length() && uncachedKeys.get((int) key);
+  }
+
+  private List<Resource> listResources(Tier tier, List<Integer> nodes) {
+    List<Resource> resources = new ArrayList<>();
+    for (RunDescription.TierSettings settings : run.tiers()) {
+      for (ChainModel.TierCosts costs : model.tiers()) {
+        if (settings.tier() == tier && costs.tier() == tier) {
+          resources.addAll(
+              new TierResources(this, tier, new NodeCapacities(this, settings, costs))
+                  .createResources(nodes));
+        }
+      }
+    }
+    return resources;
+  }
+
+  private int[] countBins(IntList arrivalBins) {
+    int[] counts = new int[bins.count()];
+    arrivalBins.forEach(bin -> counts[bin]++);
+    return counts;
+  }
+}

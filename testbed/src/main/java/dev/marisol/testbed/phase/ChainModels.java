@@ -1,0 +1,102 @@
+package dev.marisol.testbed.phase;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.checker.events.ChainModel;
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.services.availability.CacheLayout;
+import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.CostModel;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.testbed.load.CachePreload;
+import dev.marisol.testbed.scenario.Fault;
+import dev.marisol.testbed.scenario.Scenario;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Gives the checker the facts of a scenario that bound its loss, whatever the controls. */
+public final class ChainModels {
+  private static final long SIMULATED_FAULT_LAG_NANOS = MILLISECONDS.toNanos(1);
+
+  /** Covers signals, commands to the nodes and the offsets between the clocks of hosts. */
+  private static final long REAL_FAULT_LAG_NANOS = MILLISECONDS.toNanos(250);
+
+  private ChainModels() {}
+
+  /** {@code startupNanos} is the time that a simulated node takes to start. */
+  public static ChainModel describeSimulation(
+      Scenario scenario, CachePreload preload, long startupNanos) {
+    return describeChain(
+        scenario,
+        preload,
+        SIMULATED_FAULT_LAG_NANOS,
+        startupNanos,
+        tier -> ChainModel.CpuCosts.UNKNOWN);
+  }
+
+  /** What a request costs a real CPU depends on the machine, so CPU limits bound nothing. */
+  public static ChainModel describeProcesses(Scenario scenario) {
+    CachePreload preload = new CachePreload(scenario, ControlSet.OFF);
+    return describeChain(
+        scenario, preload, REAL_FAULT_LAG_NANOS, 0, tier -> ChainModel.CpuCosts.UNKNOWN);
+  }
+
+  private static ChainModel describeChain(
+      Scenario scenario,
+      CachePreload preload,
+      long faultLagNanos,
+      long startupNanos,
+      Function<Tier, ChainModel.CpuCosts> cpuOfTier) {
+    ChainSettings settings = scenario.toChainSettings(ControlSet.ON);
+    Scenario.Calls rider = scenario.rider().calls();
+    Map<String, String> parameters = scenario.controlParameters();
+    return new ChainModel(
+        scenario.inventory().days(),
+        findUncachedKeys(scenario, preload).toByteArray(),
+        CacheLayout.parseGatewayShare(parameters) > 0
+            || CacheLayout.parseGatewayFallback(parameters),
+        faultLagNanos,
+        startupNanos,
+        Math.min(
+            rider.timeout().toNanos(),
+            rider.retries()
+                * (rider.backoff().getMaxDelayNanos(rider.retries()) + 2 * faultLagNanos)),
+        Arrays.stream(Tier.values())
+            .map(
+                tier -> describeCosts(tier, settings.getStage(tier).costs(), cpuOfTier.apply(tier)))
+            .toList(),
+        scenario.faults().stream().map(ChainModels::describeFault).toList());
+  }
+
+  /** Near caches start with copies of the cache tier's keys, so only that tier counts. */
+  private static BitSet findUncachedKeys(Scenario scenario, CachePreload preload) {
+    BitSet keys = new BitSet();
+    keys.set(0, scenario.inventory().countKeys());
+    int firstNode = scenario.topology().getFirstIndex(Tier.CACHE);
+    for (int index = 0; index < scenario.topology().cacheNodes(); index++) {
+      preload.getState(firstNode + index).keys().forEach(keys::clear);
+    }
+    return keys;
+  }
+
+  private static ChainModel.TierCosts describeCosts(
+      Tier tier, CostModel costs, ChainModel.CpuCosts cpu) {
+    return new ChainModel.TierCosts(
+        RunDescription.Tier.valueOf(tier.name()),
+        costs.bookingCost(),
+        costs.distribution().getVariation(),
+        cpu);
+  }
+
+  private static ChainModel.ScheduledFault describeFault(Fault fault) {
+    Fault.Direction direction =
+        fault instanceof Fault.Partition partition ? partition.direction() : Fault.Direction.BOTH;
+    return new ChainModel.ScheduledFault(
+        fault.duration().toNanos(),
+        direction != Fault.Direction.OUTBOUND,
+        direction != Fault.Direction.INBOUND);
+  }
+}

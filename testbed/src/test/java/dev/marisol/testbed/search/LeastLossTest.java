@@ -1,0 +1,128 @@
+package dev.marisol.testbed.search;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.RunChecker;
+import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.run.ProgressListener;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.simulation.SimulatedRunner;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Run more incidents with {@code -DleastLoss.firstSeed=1000 -DleastLoss.incidents=500}. */
+class LeastLossTest {
+  /** With deadlines alone the chain is nearest to the queue that the bound computes. */
+  private static final List<String> CONTROL_SETS =
+      List.of("on", "off", "industry", "off-with-deadlines+deferred-expiry+retry-budget");
+
+  private static final String CHAIN =
+      """
+      topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
+      inventory: {trains: 60}
+      workload: {rate: 1000}
+      store: {capacity: 400}
+      duration: 1s
+      recovery_window: 1s
+      """;
+
+  @TempDir private Path directory;
+
+  static LongStream streamSeeds() {
+    long firstSeed = Long.getLong("leastLoss.firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("leastLoss.incidents", 15));
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void noControlSetLosesLess(long seed) throws Exception {
+    IncidentGenerator generator =
+        new IncidentGenerator(
+            ScenarioDocument.parse("{scale: 0.03, recovery_window: 1s}", "chain").resolve(),
+            EnumSet.allOf(Variation.class),
+            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)),
+            EnumSet.allOf(FaultPattern.class));
+    Incident incident = generator.drawIncident(seed);
+    List<RunResult.MinLoss> bounds = new ArrayList<>();
+
+    for (String controls : CONTROL_SETS) {
+      RunResult result = simulate(generator.createDocument(incident), controls);
+      RunResult.MinLoss bound = requireNonNull(result.minLoss());
+      assertThat(result.loss().lostRequests())
+          .as("%s with %s", controls, incident)
+          .isGreaterThanOrEqualTo(bound.lostRequests());
+      assertThat(result.loss().lostBookings())
+          .as("%s with %s", controls, incident)
+          .isGreaterThanOrEqualTo(bound.lostBookings());
+      bounds.add(bound);
+    }
+
+    // Which replica a role names depends on the controls.
+    if (!incident.formatFaults().toString().matches(".*-(leader|follower).*")) {
+      assertThat(bounds).as("%s", incident).containsOnly(bounds.get(0));
+    }
+  }
+
+  /** The expected losses are the rate times the seconds in which no request can be answered. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {type: pause, target: booking, duration: 3s}             |                          | 2000 | 20
+          {type: pause, target: booking-0, duration: 3s}           |                          | 0    | 0
+          {type: pause, target: gateway-0, duration: 3s}           | rider.cooperative=false  | 1000 | 10
+          {type: restart, target: gateway, duration: 3s}           |                          | 3000 | 30
+          {type: restart, target: gateway, duration: 3s}           | rider.cooperative=false  | 4000 | 40
+          {type: error, target: booking, duration: 3s}             |                          | 2000 | 20
+          {type: delay, target: gateway, latency: 600ms, duration: 3s} |                      | 2000 | 20
+          {type: delay, target: gateway, latency: 400ms, duration: 3s} |                      | 0    | 0
+          {type: partition, target: gateway, direction: inbound, duration: 3s} |              | 2000 | 20
+          {type: pause, target: [store-0-1, store-0-2], duration: 6s} |                       | 3020 | 50
+          {type: partition, target: store, from: booking, duration: 6s} |                     | 50   | 50
+          {type: slow_disk, target: store, latency: 1500ms, duration: 6s} |                   | 50   | 50
+          {type: slowdown, target: booking, factor: 4, duration: 4s} | booking.capacity=2000  | 880  | 0
+          {type: slowdown, target: store, factor: 8, duration: 8s} | workload.booking_share=0.2 | 950 | 950
+          """)
+  void boundIsNearTheComputedLoss(String fault, String setting, long requests, long bookings)
+      throws Exception {
+    ScenarioDocument document =
+        ScenarioDocument.parse(CHAIN + "faults: [{at: 2s, " + fault.substring(1) + "]", "chain");
+    if (setting != null) {
+      document = document.withValue(setting.split("=", 2)[0], setting.split("=", 2)[1], "test");
+    }
+
+    RunResult result = simulate(document, "on");
+
+    RunResult.MinLoss bound = requireNonNull(result.minLoss());
+    assertNear(bound.lostRequests(), requests, result.loss().lostRequests());
+    assertNear(bound.lostBookings(), bookings, result.loss().lostBookings());
+  }
+
+  private static void assertNear(long bound, long expected, long actualLoss) {
+    double tolerance = 4 * Math.sqrt((double) expected) + 0.05 * expected;
+    assertThat((double) bound).isBetween(expected - tolerance, expected + tolerance);
+    assertThat(bound).isLessThanOrEqualTo(actualLoss);
+  }
+
+  private RunResult simulate(ScenarioDocument document, String controls) throws Exception {
+    Path runDirectory = Files.createTempDirectory(directory, "run");
+    new SimulatedRunner()
+        .run(document.resolve(), ControlSet.parse(controls), runDirectory, ProgressListener.SILENT);
+    RunResult result = RunChecker.checkRun(List.of(runDirectory));
+    PathUtils.deleteDirectory(runDirectory);
+    return result;
+  }
+}
