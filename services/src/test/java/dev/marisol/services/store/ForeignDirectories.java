@@ -83,8 +83,8 @@ final class ForeignDirectories {
     if (image != null && image.hasForeignBooking()) {
       assertThat(shard.getDisk(replica).copyFiles())
           .as("the foreign files of replica %d", replica)
-          .usingRecursiveComparison()
-          .isEqualTo(image.files());
+          .containsOnlyKeys(image.files().keySet())
+          .allSatisfy((name, bytes) -> assertThat(bytes).isEqualTo(image.files().get(name)));
     }
   }
 
