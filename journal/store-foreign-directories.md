@@ -37,3 +37,9 @@ term is recorded: a stale log with a later term may legitimately lack an entry t
 One state stays ambiguous: a fork with a later term, one replica with a booking whose commit it never saw, and one that
 lags. A stale leader, an old backup and the real leader leave the same three disks. Waiting there would stop a shard
 after the loss of a single disk, so the later term wins, and `docs/store.md` lists the case.
+
+## Tests
+
+With the comparison removed, 256 of 300 `FOREIGN` seeds fail with three replicas, and 294 with five. The random schedule
+does not find the removal of two narrower rules in 300 seeds of each size: that a later term must hold every recorded commit, and
+that unknown terms are dropped. Each has a directed test that fails without it.

@@ -143,6 +143,36 @@ class ForeignDirectoryTest {
   }
 
   @Test
+  void copyStoppedAtItsElectionDoesNotOutrankLaterBooking() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.waitForLeader();
+    Map<String, byte[]> foreign = electInCopy(shard);
+    shard.restart(1, files -> foreign);
+    shard.waitUntil("an open gate", 1000, () -> shard.invariants.isRecovered(1));
+    shard.isolate(1);
+    bookAlice(shard).getNode(0).kill();
+    shard.healLinks();
+    assertSeatIsAlices(shard);
+  }
+
+  @Test
+  void stopsIfLaterTermOfCopySkipsCommitOfOneReplica() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.waitForLeader();
+    Map<String, byte[]> foreign = electInCopy(shard);
+    shard.isolate(2);
+    List<Map<String, byte[]>> disks = copyDisks(bookAlice(shard), false);
+    disks.set(1, foreign);
+    shard.healLinks();
+    shard.restartAll(disks);
+    assertNoLeader(shard);
+    assertRefused(shard, 1, disks, DirectoryConflict.UNDECIDED);
+
+    shard.restart(1, files -> Map.of());
+    assertSeatIsAlices(shard);
+  }
+
+  @Test
   void stopsIfEmptyReplicaCannotDecideBetweenTwoHistories() {
     List<Map<String, byte[]>> foreign = runChain(new SimulatedShard(2, 3), 5, false);
     SimulatedShard shard = bookAlice(new SimulatedShard(1, 3));
@@ -195,6 +225,13 @@ class ForeignDirectoryTest {
     SimulatedShard copy = new SimulatedShard(2, shard.replicaCount);
     copy.restartAll(shard.copyDisks());
     return copy;
+  }
+
+  /** Returns the files of replica 1 of a copy, with a new term whose commit it has not seen. */
+  private static Map<String, byte[]> electInCopy(SimulatedShard shard) {
+    SimulatedShard copy = createCopy(shard);
+    copy.waitUntil("a leader", 10_000, () -> copy.findLeader() >= 0);
+    return copy.getDisk(1).copyFiles();
   }
 
   private static void restartAndElect(SimulatedShard shard) {
