@@ -56,5 +56,10 @@ public enum Figure {
   GATEWAY_FAILURE_RATE,
   /** The mean time that the gateways took to answer. */
   GATEWAY_ANSWER_LATENCY_MS,
-  GATEWAY_FAILURE_LATENCY_MS
+  GATEWAY_FAILURE_LATENCY_MS,
+  /** The CPU of all processes of a tier. */
+  GATEWAY_CPU_CORES,
+  BOOKING_CPU_CORES,
+  CACHE_CPU_CORES,
+  STORE_CPU_CORES
 }

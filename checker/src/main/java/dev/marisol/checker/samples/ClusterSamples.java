@@ -165,6 +165,17 @@ public final class ClusterSamples {
     return sum == 0 ? Double.NaN : sum;
   }
 
+  /** Returns the CPU that the processes of {@code tier} used together, or NaN without samples. */
+  public double getCores(Tier tier, Interval interval) {
+    double sum = getNodes(tier).stream().mapToDouble(node -> getCores(node, interval)).sum();
+    return sum == 0 ? Double.NaN : sum;
+  }
+
+  /** Returns the CPU that the process of {@code node} used. */
+  public double getCores(int node, Interval interval) {
+    return Nanos.toSeconds(cpuNanos.get(node).getIncrease(interval)) / interval.getLengthSeconds();
+  }
+
   /** Returns the resident memory of all node processes, or NaN if none was sampled. */
   public double sumResidentBytes(long timeNanos) {
     long sum = residentBytes.stream().mapToLong(series -> series.getLevel(timeNanos)).sum();

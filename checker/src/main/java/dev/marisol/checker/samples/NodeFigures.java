@@ -54,6 +54,10 @@ public final class NodeFigures {
     figures.put(
         Figure.CPU_CORES,
         Nanos.toSeconds(samples.sumCpuNanos(interval)) / interval.getLengthSeconds());
+    figures.put(Figure.GATEWAY_CPU_CORES, samples.getCores(Tier.GATEWAY, interval));
+    figures.put(Figure.BOOKING_CPU_CORES, samples.getCores(Tier.BOOKING, interval));
+    figures.put(Figure.CACHE_CPU_CORES, samples.getCores(Tier.CACHE, interval));
+    figures.put(Figure.STORE_CPU_CORES, samples.getCores(Tier.STORE, interval));
     figures.put(Figure.RESIDENT_MIB, samples.sumResidentBytes(interval.endNanos()) / BYTES_PER_MIB);
     addGatewayFigures(figures, interval);
     addCacheFigures(figures, interval);

@@ -7,6 +7,7 @@ import dev.marisol.peers.PeerPreset;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.booking.BookingControls;
@@ -27,6 +28,7 @@ import dev.marisol.services.tier.NodeStage;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.StaticPool;
 import java.time.Duration;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The one place that picks each policy's implementation, and builds a node from them. */
@@ -74,8 +76,18 @@ public final class NodeAssembly {
   /** Builds a node and starts it listening. Call it on the node's event loop. */
   public static RunningNode startNode(
       ChainSettings settings, int nodeIndex, Environment environment) {
+    return startNode(settings, nodeIndex, environment, node -> node);
+  }
+
+  /** Starts a node whose incoming calls first pass the handler that {@code frontEnd} returns. */
+  public static RunningNode startNode(
+      ChainSettings settings,
+      int nodeIndex,
+      Environment environment,
+      Function<RunningNode, RequestHandler> frontEnd) {
     RunningNode node = new RunningNode(settings, nodeIndex, environment);
-    new RpcServer(environment.loop(), node, node::getBacklogNanos).listen(environment.transport());
+    new RpcServer(environment.loop(), frontEnd.apply(node), node::getBacklogNanos)
+        .listen(environment.transport());
     return node;
   }
 

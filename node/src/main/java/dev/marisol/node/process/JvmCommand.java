@@ -75,6 +75,15 @@ public final class JvmCommand {
     return command;
   }
 
+  /** Returns whether the nodes of {@code tier} use the C2 compiler, when all run on one host. */
+  public static boolean usesOptimizingCompiler(
+      ChainSettings settings, Tier tier, double requestRate) {
+    return !JvmProfile.selectProfile(
+            settings, tier, requestRate, settings.topology().countNodes(), /* isRescued= */ false)
+        .listOptions()
+        .contains("-XX:TieredStopAtLevel=1");
+  }
+
   /** Returns the command that starts a load generator. */
   public static List<String> buildGeneratorCommand(Class<?> mainClass) {
     List<String> options = new ArrayList<>(JvmProfile.LARGE_HEAP.listOptions());

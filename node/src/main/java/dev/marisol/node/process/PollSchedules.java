@@ -20,6 +20,9 @@ public final class PollSchedules {
   private static final long DEFAULT_PERIOD_MICROS = 2000;
   private static final long MAX_PERIOD_MICROS = 10_000;
 
+  /** The schedules without {@value #PERIOD_VARIABLE}. */
+  public static final PollSchedules DEFAULT = parsePeriod(null);
+
   private final long periodNanos;
 
   private PollSchedules(long periodNanos) {
@@ -46,7 +49,7 @@ public final class PollSchedules {
     return createSchedule(1, 0.53, 0.7, 0.9);
   }
 
-  PollSchedule getSchedule(Tier tier) {
+  public PollSchedule getSchedule(Tier tier) {
     return switch (tier) {
       case GATEWAY -> createSchedule(1, 0, 0.4);
       case BOOKING -> createSchedule(1, 0.19);

@@ -1,6 +1,5 @@
 package dev.marisol.runtime.netty;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.Timer;
@@ -21,24 +20,15 @@ import org.jspecify.annotations.Nullable;
  * request handler ends the loop and reaches the thread's uncaught exception handler.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-  /** Long, since a thousand idle processes pay for each wake-up. */
-  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(60);
-
-  /** A loop that is over half busy skips polls for up to this long, since batches are cheaper. */
-  private static final long MAX_STRETCHED_CYCLE_NANOS = MILLISECONDS.toNanos(3);
-
   /** Tasks that submit tasks may not keep the loop from its sockets. */
-  private static final int MAX_NESTED_TASKS = 1024;
+  public static final int MAX_NESTED_TASKS = 1024;
 
   /** Keeps an iteration short when hundreds of connections have a backlog. */
   private static final int REQUEST_BYTES_PER_POLL = 256 << 10;
 
-  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
-
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
-  private final PollSchedule pollSchedule;
-  private final TrafficMeter traffic;
+  private final LoopPacer pacer;
   private final ReceiveBufferAllocator requestBuffers =
       new ReceiveBufferAllocator(REQUEST_BYTES_PER_POLL, this::recordPartialRead);
   private final ReceiveBufferAllocator replyBuffers =
@@ -49,22 +39,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Queue<Runnable> tasksAfterPoll = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private @Nullable Throwable failure;
-  private boolean waiting;
-  private boolean isPollRequested;
-  private boolean hasUnreadInput;
   private int acceptCount;
-  private long carriedLagNanos;
-  private long plannedWakeNanos;
-  private long wakeNanos = System.nanoTime();
-  private long lastWorkNanos;
-  private long lagNanos;
-  private long busyNanos;
 
   private NettyEventLoop(String threadName, PollSchedule schedule) {
     thread = new FastThreadLocalThread(this::runIterations, threadName);
     ioLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
-    pollSchedule = schedule;
-    traffic = new TrafficMeter(schedule);
+    pacer = new LoopPacer(schedule, PollSchedule.WALL_CLOCK_OFFSET_NANOS, System.nanoTime());
   }
 
   /** Starts a loop that follows {@code schedule} under steady traffic. */
@@ -102,12 +82,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public long getLagNanos() {
-    return lagNanos;
+    return pacer.getLagNanos();
   }
 
   @Override
   public long getBusyNanos() {
-    return waiting ? busyNanos : busyNanos + nanoTime() - wakeNanos;
+    return pacer.getBusyNanos(nanoTime());
   }
 
   /** Runs {@code task} on this loop and returns its result. Called from another thread. */
@@ -122,15 +102,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Must precede the handling of each message read from a socket. */
   public void recordInput() {
-    traffic.recordEvents(1);
+    pacer.recordEvents(1);
     endWait();
   }
 
   /** Adds a stall within the current iteration to its lag, which is otherwise set at the poll. */
   public void detectStall(long nowNanos) {
-    if (!waiting && nowNanos - wakeNanos > MIN_STALL_NANOS) {
-      lagNanos = Math.max(lagNanos, nowNanos - wakeNanos);
-    }
+    pacer.detectStall(nowNanos);
   }
 
   /** Ends the loop with {@code cause}. For callbacks whose exceptions Netty would only log. */
@@ -165,8 +143,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Starts the next iteration without a wait, since the connection's first input may be there. */
   void recordAccept() {
     recordInput();
-    isPollRequested = true;
-    hasUnreadInput |= ++acceptCount >= Sockets.MAX_ACCEPTS_PER_POLL;
+    pacer.requestPoll();
+    if (++acceptCount >= Sockets.MAX_ACCEPTS_PER_POLL) {
+      pacer.recordUnreadInput();
+    }
   }
 
   void addFlush(Runnable flush) {
@@ -174,8 +154,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private void recordPartialRead() {
-    hasUnreadInput = true;
-    isPollRequested = true;
+    pacer.recordUnreadInput();
   }
 
   private void runIterations() {
@@ -197,7 +176,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** A method of its own, since the JIT would take minutes to replace the running loop. */
   private void runIteration() {
     pollSockets();
-    traffic.recordEvents(timers.runDueTasks(nanoTime()));
+    pacer.recordEvents(timers.runDueTasks(nanoTime()));
     runTasks();
     flushConnections();
     if (failure != null) {
@@ -206,49 +185,36 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private void pollSockets() {
-    long nowNanos = nanoTime();
-    lastWorkNanos = nowNanos - wakeNanos;
-    busyNanos += lastWorkNanos;
-    waiting = true;
-    carriedLagNanos = hasUnreadInput ? lagNanos : 0;
-    hasUnreadInput = false;
     acceptCount = 0;
     requestBuffers.startPoll();
     while (!tasksAfterPoll.isEmpty()) {
       tasks.add(tasksAfterPoll.remove());
     }
-    if (isPollRequested || !tasks.isEmpty() || !flushes.isEmpty()) {
-      isPollRequested = false;
-      plannedWakeNanos = nowNanos;
-      ioLoop.runNow();
-    } else if (traffic.isDense(nowNanos)) {
-      long earliestNanos = wakeNanos + Math.min(2 * lastWorkNanos, MAX_STRETCHED_CYCLE_NANOS);
-      plannedWakeNanos = Math.max(nowNanos, pollSchedule.getNextPollNanos(earliestNanos));
-      LockSupport.parkNanos(plannedWakeNanos - nowNanos);
-      endWait();
-      ioLoop.runNow();
-    } else {
-      long nextNanos = Math.min(timers.getNextDeadlineNanos(), nowNanos + MAX_WAIT_NANOS);
-      plannedWakeNanos = Math.max(nowNanos, nextNanos);
-      ioLoop.run(plannedWakeNanos > nowNanos ? plannedWakeNanos - nowNanos : -1);
+    long nowNanos = nanoTime();
+    boolean hasWork = !tasks.isEmpty() || !flushes.isEmpty();
+    LoopPacer.Wait wait = pacer.beginWait(nowNanos, hasWork, timers.getNextDeadlineNanos());
+    long waitNanos = pacer.getPlannedWakeNanos() - nowNanos;
+    switch (wait) {
+      case NONE -> ioLoop.runNow();
+      case SLEEP -> {
+        LockSupport.parkNanos(waitNanos);
+        endWait();
+        ioLoop.runNow();
+      }
+      case BLOCK -> ioLoop.run(waitNanos > 0 ? waitNanos : -1);
     }
     endWait();
   }
 
   private void endWait() {
-    if (waiting) {
-      waiting = false;
-      long waitStartNanos = wakeNanos + lastWorkNanos;
-      wakeNanos = nanoTime();
-      // Input that arrived during the last iteration's work would have ended the wait at once.
-      long workLagNanos = wakeNanos - waitStartNanos < lastWorkNanos ? lastWorkNanos : 0;
-      lagNanos = carriedLagNanos + workLagNanos + Math.max(0, wakeNanos - plannedWakeNanos);
+    if (pacer.isWaiting()) {
+      pacer.endWait(nanoTime());
     }
   }
 
   private void runTasks() {
     for (int budget = tasks.size() + MAX_NESTED_TASKS; budget > 0 && !tasks.isEmpty(); budget--) {
-      if (!pollSchedule.isBatching()) {
+      if (!pacer.isBatching()) {
         flushConnections();
       }
       tasks.remove().run();

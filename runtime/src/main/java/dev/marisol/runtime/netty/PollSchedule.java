@@ -15,7 +15,7 @@ public record PollSchedule(long periodNanos, List<Long> phaseNanos) {
   /** Handles each event at once, and writes all output before each task, which may then block. */
   public static final PollSchedule IMMEDIATE = new PollSchedule(1, List.of());
 
-  private static final long WALL_CLOCK_OFFSET_NANOS = measureWallClockOffsetNanos();
+  static final long WALL_CLOCK_OFFSET_NANOS = measureWallClockOffsetNanos();
 
   public PollSchedule {
     phaseNanos = List.copyOf(phaseNanos);
@@ -33,9 +33,9 @@ public record PollSchedule(long periodNanos, List<Long> phaseNanos) {
     return !phaseNanos.isEmpty();
   }
 
-  /** Returns the time of the first poll after {@code timeNanos}. */
+  /** Returns the time of the first poll after {@code timeNanos}, on the wall clock. */
   long getNextPollNanos(long timeNanos) {
-    long offsetNanos = Math.floorMod(timeNanos + WALL_CLOCK_OFFSET_NANOS, periodNanos);
+    long offsetNanos = Math.floorMod(timeNanos, periodNanos);
     for (long nanos : phaseNanos) {
       if (nanos > offsetNanos) {
         return timeNanos + nanos - offsetNanos;

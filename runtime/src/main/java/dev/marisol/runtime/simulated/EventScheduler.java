@@ -3,8 +3,9 @@ package dev.marisol.runtime.simulated;
 /**
  * The virtual clock. Events run on whole microseconds, in order of time and then of submission.
  *
- * <p>A task takes no virtual time, except in a blocking call. {@link #blockTask} advances the clock
- * for the rest of that task only, so other loops still run during the blocked interval.
+ * <p>A task takes no virtual time, except for blocking calls and CPU charges. {@link #blockTask}
+ * advances the clock for the rest of that task only, so other loops still run during the blocked
+ * interval.
  */
 final class EventScheduler {
   private static final long TICK_NANOS = 1_000;
@@ -49,7 +50,9 @@ final class EventScheduler {
     if (event == null) {
       return false;
     }
-    event.loop.dispatchEvent(event);
+    if (!event.loop.isStopped()) {
+      event.loop.dispatchEvent(event);
+    }
     return true;
   }
 

@@ -4,6 +4,8 @@ import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Frame;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +14,20 @@ final class SimulatedConnection implements Connection {
   private final EventScheduler scheduler;
   private final SimulatedTransport transport;
   private final SimulatedConnection remote;
+  private final Queue<Input> socketBuffer = new ArrayDeque<>();
+  private final Queue<Frame> unsentFrames = new ArrayDeque<>();
+  private final Runnable flushTask = this::flushFrames;
   private @Nullable ConnectionHandler handler;
   private Runnable onFailure = () -> {};
   private long lastArrivalNanos;
   private boolean closed;
 
-  private final class FrameArrival extends Event {
+  private final class FrameArrival extends Input {
     private final Frame frame;
     private final long sentAtNanos = scheduler.nanoTime();
 
     FrameArrival(Frame frame) {
-      super(remote.transport.loop);
+      super(remote.transport.loop, remote.socketBuffer);
       this.frame = frame;
     }
 
@@ -84,10 +89,12 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void close() {
+    if (!transport.loop.isStopped()) {
+      flushFrames();
+    }
     if (markClosed()) {
       transport.loop.execute(this::notifyHandler);
-      remote.transport.loop.schedule(
-          drawArrivalNanos() - scheduler.nanoTime(), remote::onRemoteClosed);
+      sendSignal(remote::onRemoteClosed);
     }
   }
 
@@ -96,8 +103,7 @@ final class SimulatedConnection implements Connection {
     if (transport.faults.isBlocked(remote.transport.node.getIndex())) {
       return false;
     }
-    remote.transport.loop.schedule(
-        drawArrivalNanos() - scheduler.nanoTime(),
+    sendSignal(
         () -> {
           if (!remote.closed) {
             onArrival.run();
@@ -106,9 +112,37 @@ final class SimulatedConnection implements Connection {
     return true;
   }
 
+  private void sendSignal(Runnable onArrival) {
+    scheduler.add(
+        drawArrivalNanos(),
+        new Input(remote.transport.loop, remote.socketBuffer) {
+          @Override
+          void run() {
+            onArrival.run();
+          }
+        });
+  }
+
   private void transmitFrame(Frame frame) {
-    if (!closed) {
+    if (closed) {
+      return;
+    }
+    if (transport.loop instanceof PollingLoop loop && loop.isExecuting()) {
+      if (unsentFrames.isEmpty()) {
+        loop.addFlush(flushTask);
+      }
+      unsentFrames.add(frame);
+    } else {
       scheduler.add(drawArrivalNanos(), new FrameArrival(frame));
+    }
+  }
+
+  private void flushFrames() {
+    if (!closed && !unsentFrames.isEmpty()) {
+      long arrivalNanos = drawArrivalNanos();
+      while (!unsentFrames.isEmpty()) {
+        scheduler.add(arrivalNanos, new FrameArrival(unsentFrames.remove()));
+      }
     }
   }
 

@@ -2,31 +2,23 @@ package dev.marisol.runtime.simulated;
 
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One thread of a simulated process. While it is paused or blocked, its events wait in order. */
-final class SimulatedLoop implements EventLoop {
-  private static final long NEVER = Long.MAX_VALUE;
+/** One thread of a simulated process. */
+abstract sealed class SimulatedLoop implements EventLoop permits InstantLoop, PollingLoop {
+  static final long NEVER = Long.MAX_VALUE;
 
-  private final EventScheduler scheduler;
+  final EventScheduler scheduler;
+
   private final long clockOffsetNanos;
   private final Consumer<RuntimeException> crashHandler;
-  private final ArrayDeque<Event> backlog = new ArrayDeque<>();
-  private final Task wakeUp = new Task(this, null);
-  private boolean paused;
-  private boolean blocked;
   private long stoppedAtNanos = NEVER;
-  private long suspendedAtNanos;
-  private long wokenAtNanos = NEVER;
-  private long lagNanos;
-  private long busyNanos;
   private boolean isInTask;
   private int readingsUntilPause;
   private long pauseNanos;
 
-  private static final class Task extends Event implements Timer {
+  static final class Task extends Event implements Timer {
     private @Nullable Runnable action;
 
     Task(SimulatedLoop loop, @Nullable Runnable action) {
@@ -45,6 +37,10 @@ final class SimulatedLoop implements EventLoop {
     public void cancel() {
       action = null;
     }
+
+    boolean isCancelled() {
+      return action == null;
+    }
   }
 
   SimulatedLoop(
@@ -55,7 +51,7 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
-  public long nanoTime() {
+  public final long nanoTime() {
     if (readingsUntilPause > 0 && isInTask && --readingsUntilPause == 0) {
       scheduler.blockTask(pauseNanos);
     }
@@ -63,7 +59,7 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
-  public Timer schedule(long delayNanos, Runnable task) {
+  public final Timer schedule(long delayNanos, Runnable task) {
     Task event = new Task(this, task);
     long nowNanos = scheduler.nanoTime();
     scheduler.add(nowNanos + Math.min(Math.max(0, delayNanos), NEVER - nowNanos), event);
@@ -75,69 +71,20 @@ final class SimulatedLoop implements EventLoop {
     schedule(0, task);
   }
 
-  @Override
-  public long getLagNanos() {
-    return scheduler.nanoTime() == wokenAtNanos ? lagNanos : 0;
-  }
-
-  /** Returns the time spent in blocking calls. Computation takes no virtual time. */
-  @Override
-  public long getBusyNanos() {
-    return busyNanos;
-  }
-
   /** Returns whether the loop was still running at {@code timeNanos} on the world's clock. */
-  boolean wasRunningAt(long timeNanos) {
+  final boolean wasRunningAt(long timeNanos) {
     return timeNanos <= stoppedAtNanos;
   }
 
-  void stop() {
+  final boolean isStopped() {
+    return stoppedAtNanos != NEVER;
+  }
+
+  final void stop() {
     stoppedAtNanos = scheduler.nanoTime();
-    backlog.clear();
   }
 
-  void pause() {
-    if (!paused && !blocked) {
-      suspendedAtNanos = scheduler.nanoTime();
-    }
-    paused = true;
-  }
-
-  void pauseBeforeReading(int readingNumber, long durationNanos) {
-    readingsUntilPause = readingNumber;
-    pauseNanos = durationNanos;
-  }
-
-  void resume() {
-    if (paused && !blocked) {
-      blockUntil(scheduler.nanoTime());
-    }
-    paused = false;
-  }
-
-  void dispatchEvent(Event event) {
-    if (stoppedAtNanos != NEVER) {
-      return;
-    }
-    if (event == wakeUp) {
-      runBacklog();
-    } else if (paused || blocked) {
-      backlog.add(event);
-    } else {
-      runTask(event);
-    }
-  }
-
-  private void runBacklog() {
-    blocked = false;
-    wokenAtNanos = scheduler.nanoTime();
-    lagNanos = wokenAtNanos - suspendedAtNanos;
-    while (!paused && !blocked && !backlog.isEmpty()) {
-      runTask(backlog.remove());
-    }
-  }
-
-  private void runTask(Event event) {
+  final void runGuarded(Event event) {
     isInTask = true;
     try {
       event.run();
@@ -145,17 +92,17 @@ final class SimulatedLoop implements EventLoop {
       crashHandler.accept(e);
     }
     isInTask = false;
-    long endNanos = scheduler.nanoTime();
-    long startNanos = scheduler.endTask();
-    if (endNanos > startNanos) {
-      busyNanos += endNanos - startNanos;
-      suspendedAtNanos = startNanos;
-      blockUntil(endNanos);
-    }
   }
 
-  private void blockUntil(long timeNanos) {
-    blocked = true;
-    scheduler.add(timeNanos, wakeUp);
+  final void pauseBeforeReading(int readingNumber, long durationNanos) {
+    readingsUntilPause = readingNumber;
+    pauseNanos = durationNanos;
   }
+
+  abstract void pause();
+
+  abstract void resume();
+
+  /** Takes an event that is due, unless the loop has stopped. */
+  abstract void dispatchEvent(Event event);
 }

@@ -1,10 +1,12 @@
 package dev.marisol.runtime.simulated;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.runtime.netty.PollSchedule;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +32,8 @@ public final class SimulatedNode {
   private @Nullable SimulatedTransport queryPort;
   private @Nullable SimulatedTransport replicationPort;
   private List<SimulatedTransport> ports = List.of();
+  private @Nullable CpuModel cpuModel;
+  private @Nullable SimulatedCpu cpu;
 
   SimulatedNode(
       SimulatedWorld world, EventScheduler scheduler, int index, SplittableRandom random) {
@@ -101,6 +105,27 @@ public final class SimulatedNode {
             links.delayNanos(), links.delayNanosByDestination(), Set.copyOf(nodeIndexes)));
   }
 
+  /** Makes each process that starts from now on pay for its CPU. By default computation is free. */
+  public void setCpuModel(CpuModel newCpuModel) {
+    cpuModel = newCpuModel;
+  }
+
+  /** Limits the current process, which must have a CPU model. {@code cores} may be infinite. */
+  public void setCpuLimit(double cores) {
+    requireNonNull(cpu).setLimit(cores);
+    ports.forEach(port -> ((PollingLoop) port.loop).retrySuspendedWork());
+  }
+
+  /** Makes the running task of the current process use {@code durationNanos} of CPU. */
+  public void chargeCpu(long durationNanos) {
+    requireNonNull(cpu).chargeTime(durationNanos);
+  }
+
+  /** Returns the CPU time of the latest process. */
+  public long getCpuNanos() {
+    return requireNonNull(cpu).getUsedNanos();
+  }
+
   public SimulatedDisk getDisk() {
     return disk;
   }
@@ -118,15 +143,20 @@ public final class SimulatedNode {
       throw new IllegalStateException("node " + index + " is already running");
     }
     long clockOffsetNanos = random.nextLong(MAX_CLOCK_OFFSET_NANOS);
+    cpu = cpuModel == null ? null : new SimulatedCpu(scheduler, cpuModel);
+    PollSchedule schedule = cpuModel == null ? PollSchedule.IMMEDIATE : cpuModel.schedule();
     SimulatedTransport queries =
-        openPort(clockOffsetNanos, remote -> world.getNode(remote).queryPort);
+        openPort(clockOffsetNanos, schedule, remote -> world.getNode(remote).queryPort);
     queryPort = queries;
     if (!replicated) {
       ports = List.of(queries);
       return new Environment(queries.loop, queries, random.split(), null);
     }
     SimulatedTransport replication =
-        openPort(clockOffsetNanos, remote -> world.getNode(remote).replicationPort);
+        openPort(
+            clockOffsetNanos,
+            PollSchedule.IMMEDIATE,
+            remote -> world.getNode(remote).replicationPort);
     replicationPort = replication;
     ports = List.of(queries, replication);
     return new Environment(
@@ -137,8 +167,13 @@ public final class SimulatedNode {
   }
 
   private SimulatedTransport openPort(
-      long clockOffsetNanos, IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {
-    SimulatedLoop loop = new SimulatedLoop(scheduler, clockOffsetNanos, this::handleCrash);
+      long clockOffsetNanos,
+      PollSchedule schedule,
+      IntFunction<@Nullable SimulatedTransport> portsByNodeIndex) {
+    SimulatedLoop loop =
+        cpu == null
+            ? new InstantLoop(scheduler, clockOffsetNanos, this::handleCrash)
+            : new PollingLoop(scheduler, clockOffsetNanos, this::handleCrash, cpu, schedule);
     SimulatedTransport port = new SimulatedTransport(scheduler, this, loop, portsByNodeIndex);
     port.faults.setConditions(links);
     return port;

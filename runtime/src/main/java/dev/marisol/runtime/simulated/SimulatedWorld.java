@@ -15,7 +15,7 @@ public final class SimulatedWorld {
   private final EventScheduler scheduler = new EventScheduler();
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final SimulatedLoop controlLoop =
-      new SimulatedLoop(
+      new InstantLoop(
           scheduler,
           0,
           exception -> {

@@ -43,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SweepCommand.class,
       SearchCommand.class,
       BenchmarkCommand.class,
+      CalibrateCommand.class,
       AutoComplete.GenerateCompletion.class,
       CommandLine.HelpCommand.class
     },

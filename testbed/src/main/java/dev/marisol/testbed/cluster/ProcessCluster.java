@@ -21,8 +21,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -44,6 +46,7 @@ public final class ProcessCluster implements ClusterControl {
   private final boolean isRescued;
   private final StartLimiter restarts;
   private final Map<Integer, ChildProcess> processesByNode = new ConcurrentSkipListMap<>();
+  private final Map<Integer, CpuLimiter> limitersByNode = new HashMap<>();
   private ChainSettings settings;
 
   /** Creates a cluster that keeps its data and {@code cluster.json} in {@code directory}. */
@@ -145,16 +148,23 @@ public final class ProcessCluster implements ClusterControl {
 
   @Override
   public void pause(int node, Runnable onPaused) {
+    applyToLimiter(node, limiter -> limiter.setPaused(true));
     applyIfLocal(node, onPaused, process -> process.sendSignal("STOP", onPaused));
   }
 
   @Override
   public void resume(int node, Runnable onResumed) {
-    applyIfLocal(node, onResumed, process -> process.sendSignal("CONT", onResumed));
+    Runnable resumeLimiter =
+        () -> {
+          applyToLimiter(node, limiter -> limiter.setPaused(false));
+          onResumed.run();
+        };
+    applyIfLocal(node, onResumed, process -> process.sendSignal("CONT", resumeLimiter));
   }
 
   @Override
   public void setConditions(int node, NodeConditions conditions, Runnable onApplied) {
+    applyToLimiter(node, limiter -> limiter.setLimit(conditions.cpuLimit()));
     sendCommand(node, new NodeCommand.SetConditions(conditions), onApplied);
   }
 
@@ -216,11 +226,22 @@ public final class ProcessCluster implements ClusterControl {
             List.of(
                 new NodeCommand.SetConditions(conditions),
                 new NodeCommand.SetWarmUp(isChainWarmingUp)));
-    process.sendLine(NodeProtocol.LAUNCH.encode(launch), onReady);
+    limitersByNode.put(
+        node, new CpuLimiter(process.getPid(), group.getLimiterTimer(), localNodeCount));
+    process.sendLine(
+        NodeProtocol.LAUNCH.encode(launch),
+        () -> {
+          applyToLimiter(node, limiter -> limiter.setLimit(conditions.cpuLimit()));
+          onReady.run();
+        });
     process.readEvents(
         NodeProtocol.EVENTS::decode,
         event -> handleEvent(node, process, event),
-        () -> group.getRecorder().getLatestSamples().removeSample(node));
+        () -> {
+          applyToLimiter(node, limiter -> limiter.setLimit(Double.POSITIVE_INFINITY));
+          limitersByNode.remove(node);
+          group.getRecorder().getLatestSamples().removeSample(node);
+        });
   }
 
   private void handleEvent(int node, ChildProcess process, NodeEvent event) {
@@ -249,6 +270,10 @@ public final class ProcessCluster implements ClusterControl {
     } else {
       operation.accept(process);
     }
+  }
+
+  private void applyToLimiter(int node, Consumer<CpuLimiter> operation) {
+    Optional.ofNullable(limitersByNode.get(node)).ifPresent(operation);
   }
 
   private ClusterFile.Node describeNode(int node, long pid) {

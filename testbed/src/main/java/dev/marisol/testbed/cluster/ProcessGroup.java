@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -41,6 +42,8 @@ public final class ProcessGroup implements AutoCloseable {
   private final RunRecorder recorder;
   private final ChildProcess monitor;
   private final ExecutorService workers = Executors.newCachedThreadPool();
+  private final ScheduledExecutorService limiterTimer =
+      Executors.newSingleThreadScheduledExecutor();
   private final List<Process> processes = new ArrayList<>();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final Thread shutdownHook = new Thread(this::killProcesses, "kill-children");
@@ -138,6 +141,10 @@ public final class ProcessGroup implements AutoCloseable {
     }
   }
 
+  ScheduledExecutorService getLimiterTimer() {
+    return limiterTimer;
+  }
+
   Executor getWorkers() {
     return workers;
   }
@@ -146,6 +153,7 @@ public final class ProcessGroup implements AutoCloseable {
   public void close() throws InterruptedException {
     killProcesses();
     loop.close();
+    limiterTimer.shutdownNow();
     workers.shutdownNow();
     var unused = workers.awaitTermination(THREAD_EXIT_TIMEOUT_SECONDS, SECONDS);
     Runtime.getRuntime().removeShutdownHook(shutdownHook);

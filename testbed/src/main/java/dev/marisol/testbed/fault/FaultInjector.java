@@ -7,6 +7,7 @@ import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.fault.NodeFaultState.Impairment;
 import dev.marisol.testbed.scenario.Fault;
@@ -22,7 +23,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.LongFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -87,6 +91,20 @@ public final class FaultInjector {
         .thenCombine(
             resolver.resolveTargets("fault/" + faultIndex + "/from", fault.from()),
             (targetNodes, fromNodes) -> startFault(faultIndex, fault, targetNodes, fromNodes));
+  }
+
+  /** Holds each process to the cores of its tier from now on, across faults and restarts. */
+  public CompletableFuture<Void> limitTiers(ToDoubleFunction<Tier> coresByTier) {
+    IntToDoubleFunction cores = node -> coresByTier.applyAsDouble(topology.getTier(node));
+    Effect effect =
+        impairNodes(
+            IntStream.range(0, nodes.size())
+                .filter(node -> Double.isFinite(cores.applyAsDouble(node)))
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new)),
+            Duration.ZERO,
+            node -> NodeConditions.ofCpuLimit(cores.applyAsDouble(node)));
+    return Futures.runAll(effect.nodes(), effect.apply());
   }
 
   /** Completes when every shard has a leader; {@code key} names this wait on every host. */

@@ -104,6 +104,7 @@ public final class ChainUnderTest implements SystemUnderTest {
                 nodes.commandNodes(
                     IntStream.range(0, scenario.topology().getFirstIndex(Tier.STORE)),
                     cluster::preloadCache))
+        .thenCompose(done -> injector.limitTiers(scenario::getCpuLimit))
         .thenCompose(done -> context.hosts().waitForHosts("start"));
   }
 

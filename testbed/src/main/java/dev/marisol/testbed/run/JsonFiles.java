@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,13 @@ public final class JsonFiles {
 
   public static <T> T readFile(Path file, Class<T> type) throws IOException {
     return MAPPER.readValue(file.toFile(), type);
+  }
+
+  /** Reads the resource {@code name} of the package of {@code type}. */
+  public static <T> T readResource(Class<T> type, String name) throws IOException {
+    try (InputStream input = type.getResourceAsStream(name)) {
+      return MAPPER.readValue(input, type);
+    }
   }
 
   /** Writes {@code file} in place, which keeps its permissions. */

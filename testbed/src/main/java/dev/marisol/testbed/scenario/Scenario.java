@@ -178,6 +178,11 @@ public record Scenario(
     return cpuLimits.getOrDefault(tier, Double.POSITIVE_INFINITY);
   }
 
+  /** Returns whether a tier or a fault limits the CPU of any process. */
+  public boolean hasCpuLimit() {
+    return !cpuLimits.isEmpty() || faults.stream().anyMatch(Fault.CpuLimit.class::isInstance);
+  }
+
   /** Returns the settings of every node for a run with {@code controls}. */
   public ChainSettings toChainSettings(ControlSet controls) {
     return new ChainSettings(

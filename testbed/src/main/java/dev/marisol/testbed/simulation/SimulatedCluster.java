@@ -2,21 +2,26 @@ package dev.marisol.testbed.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.node.assembly.RunningNode;
+import dev.marisol.node.process.JvmCommand;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.DiskImage;
-import dev.marisol.testbed.fault.LatestSamples.Sample;
 import dev.marisol.testbed.load.CachePreload;
+import dev.marisol.testbed.phase.RunRecorder;
+import dev.marisol.testbed.scenario.Scenario;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The nodes of the chain in a simulated world, under the operations of the fault injector. */
@@ -28,22 +33,36 @@ final class SimulatedCluster implements ClusterControl {
 
   private final CachePreload preload;
   private final SimulationHooks hooks;
-  private final Consumer<Sample> sampleSink;
+  private final RunRecorder recorder;
+
+  /** Empty in a scenario without a CPU limit, where computation is free. */
+  private final Map<Integer, CpuMeter> meters = new TreeMap<>();
+
   private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
   private final Map<Integer, Map<String, byte[]>> savedDisks = new HashMap<>();
   private ChainSettings settings;
 
   SimulatedCluster(
       SimulatedWorld world,
-      ChainSettings settings,
+      Scenario scenario,
+      ControlSet controls,
       CachePreload preload,
       SimulationHooks hooks,
-      Consumer<Sample> sampleSink) {
+      RunRecorder recorder) {
     this.world = world;
-    this.settings = settings;
-    this.preload = preload;
     this.hooks = hooks;
-    this.sampleSink = sampleSink;
+    this.recorder = recorder;
+    settings = scenario.toChainSettings(controls);
+    this.preload = preload;
+    if (scenario.hasCpuLimit()) {
+      double requestRate = scenario.workload().rateProfile().getMaxRate();
+      for (int node = 0; node < settings.topology().countNodes(); node++) {
+        Tier tier = settings.topology().getTier(node);
+        boolean isOptimized = JvmCommand.usesOptimizingCompiler(settings, tier, requestRate);
+        meters.put(node, new CpuMeter(world.getNode(node), node, tier, isOptimized, hooks));
+      }
+      recorder.runAtStart(this::sampleCpuTimes);
+    }
   }
 
   void startAllNodes() {
@@ -94,6 +113,9 @@ final class SimulatedCluster implements ClusterControl {
   public void setConditions(int node, NodeConditions conditions, Runnable onApplied) {
     world.getNode(node).setLinkConditions(conditions.links());
     world.getNode(node).getDisk().setAddedLatency(conditions.diskLatencyNanos());
+    if (meters.containsKey(node)) {
+      world.getNode(node).setCpuLimit(conditions.cpuLimit());
+    }
     runCommand(node, running -> running.setConditions(conditions), onApplied);
   }
 
@@ -141,8 +163,21 @@ final class SimulatedCluster implements ClusterControl {
             settings,
             node,
             hooks.decorateEnvironment(node, environment),
+            meters.get(node),
             world.getLoop(),
-            sampleSink));
+            recorder::recordSample));
+  }
+
+  private void sampleCpuTimes() {
+    meters.forEach(
+        (node, meter) -> {
+          long incarnation = getProcess(node).getIncarnation();
+          if (world.getNode(node).isRunning()) {
+            recorder.recordEvent(
+                time -> new Event.ProcessSample(time, node, incarnation, meter.getCpuNanos(), 0));
+          }
+        });
+    world.getLoop().schedule(SECONDS.toNanos(1), this::sampleCpuTimes);
   }
 
   // A hook may have killed the node without the fault injector's knowledge.

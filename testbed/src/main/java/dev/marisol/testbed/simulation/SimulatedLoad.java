@@ -3,6 +3,7 @@ package dev.marisol.testbed.simulation;
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.settings.ControlSet;
@@ -35,9 +36,12 @@ final class SimulatedLoad implements LoadControl {
         hooks.decorateEnvironment(nodeIndex, world.getNode(nodeIndex).start());
     riderLoop = environment.loop();
     clockOffsetNanos = riderLoop.nanoTime() - world.nanoTime();
-    List<RpcClient> gateways =
+    boolean isHttp1 =
+        scenario.hasCpuLimit() && scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1;
+    List<Caller> gateways =
         IntStream.range(0, scenario.topology().gateways())
             .mapToObj(gateway -> new RpcClient(environment, gateway))
+            .<Caller>map(client -> isHttp1 ? new SimulatedHttp1Client(client) : client)
             .toList();
     generator =
         new LoadGenerator(riderLoop, gateways, scenario, controls, KeyPartition.ALL_KEYS, history);

@@ -7,11 +7,13 @@ import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of a node. Commands and samples cross between the runner's loop and the node's,
@@ -31,6 +33,7 @@ final class SimulatedProcess {
   private final long incarnation;
   private final long sampleIntervalNanos;
   private final Consumer<Sample> sampleSink;
+  private final @Nullable CpuMeter meter;
   private final RunningNode node;
   private final Queue<Runnable> pendingConfirmations = new ArrayDeque<>();
 
@@ -38,11 +41,13 @@ final class SimulatedProcess {
       ChainSettings settings,
       int nodeIndex,
       Environment environment,
+      @Nullable CpuMeter meter,
       EventLoop runnerLoop,
       Consumer<Sample> sampleSink) {
     this.runnerLoop = runnerLoop;
     this.nodeIndex = nodeIndex;
     this.sampleSink = sampleSink;
+    this.meter = meter;
     nodeLoop = environment.loop();
     Environment.Replication replication = environment.replication();
     commandExecutor =
@@ -52,8 +57,20 @@ final class SimulatedProcess {
     incarnation = runnerLoop.nanoTime();
     sampleIntervalNanos =
         environment.replication() == null ? SAMPLE_INTERVAL_NANOS : STORE_SAMPLE_INTERVAL_NANOS;
-    node = NodeAssembly.startNode(settings, nodeIndex, environment);
+    Tier tier = settings.topology().getTier(nodeIndex);
+    node =
+        meter == null
+            ? NodeAssembly.startNode(settings, nodeIndex, environment)
+            : NodeAssembly.startNode(
+                settings,
+                nodeIndex,
+                MeteredEnvironment.decorate(environment, tier, meter),
+                running -> tier == Tier.GATEWAY ? new SimulatedFrontEnd(running, meter) : running);
     nodeLoop.execute(this::reportSample);
+  }
+
+  long getIncarnation() {
+    return incarnation;
   }
 
   void runCommand(Consumer<RunningNode> command, Runnable onConfirmed) {
@@ -72,6 +89,9 @@ final class SimulatedProcess {
   }
 
   private void reportSample() {
+    if (meter != null) {
+      meter.chargeWork(Work.SAMPLE);
+    }
     Sample sample =
         new Sample(nodeIndex, incarnation, runnerLoop.nanoTime(), node.getMetrics().takeSnapshot());
     runnerLoop.execute(() -> sampleSink.accept(sample));

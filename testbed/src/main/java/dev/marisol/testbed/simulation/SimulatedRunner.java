@@ -64,8 +64,7 @@ public final class SimulatedRunner implements ChainRunner {
               0,
               ChainModels.describeSimulation(scenario, preload, SimulatedCluster.RESTART_NANOS)));
       SimulatedCluster cluster =
-          new SimulatedCluster(
-              world, scenario.toChainSettings(controls), preload, hooks, recorder::recordSample);
+          new SimulatedCluster(world, scenario, controls, preload, hooks, recorder);
       cluster.startAllNodes();
       SimulatedLoad load = new SimulatedLoad(world, scenario, controls, history, hooks);
       RunContext context = new RunContext(world.getLoop(), load, HostGroup.SINGLE_HOST, recorder);

@@ -18,4 +18,12 @@ public interface SimulationHooks {
 
   /** Called at time zero of the measured period, on the loop of {@code world}. */
   default void onMeasuredPeriodStart(SimulatedWorld world) {}
+
+  /** Returns what nodes pay for their work in a scenario with a CPU limit. */
+  default CpuCosts getCpuCosts() {
+    return CpuCosts.SHIPPED;
+  }
+
+  /** Called for each charge to {@code node}. */
+  default void onWork(int node, Work work, int unitCount) {}
 }

@@ -92,6 +92,7 @@ public final class InteractiveCluster {
             Futures.runAll(
                 cluster.listLocalNodes(),
                 node -> Futures.call(done -> cluster.setWarmUp(node, false, done))));
+    group.runOnLoop(() -> injector.limitTiers(scenario::getCpuLimit));
 
     ConsoleHandler handler =
         new ConsoleHandler(

@@ -1,0 +1,130 @@
+package dev.marisol.runtime.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Decides how an event loop waits between iterations, and measures its lag and busy time. Real and
+ * simulated loops share it, so that controls get the same signals from both.
+ */
+public final class LoopPacer {
+  /** Long, since a thousand idle processes pay for each wake-up. */
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(60);
+
+  /** A loop that is over half busy skips polls for up to this long, since batches are cheaper. */
+  private static final long MAX_STRETCHED_CYCLE_NANOS = MILLISECONDS.toNanos(3);
+
+  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** How the loop waits for its next poll. */
+  public enum Wait {
+    NONE,
+    /** Until the planned time, whatever input arrives. */
+    SLEEP,
+    /** Until the planned time or the first input. */
+    BLOCK
+  }
+
+  private final PollSchedule schedule;
+  private final long wallClockOffsetNanos;
+  private final TrafficMeter traffic;
+  private boolean isWaiting;
+  private boolean isPollRequested;
+  private boolean hasUnreadInput;
+  private long carriedLagNanos;
+  private long plannedWakeNanos;
+  private long wakeNanos;
+  private long lastWorkNanos;
+  private long lagNanos;
+  private long busyNanos;
+
+  /** {@code wallClockOffsetNanos} converts the loop's time to that of {@code schedule}. */
+  public LoopPacer(PollSchedule schedule, long wallClockOffsetNanos, long nowNanos) {
+    this.schedule = schedule;
+    this.wallClockOffsetNanos = wallClockOffsetNanos;
+    traffic = new TrafficMeter(schedule);
+    wakeNanos = nowNanos;
+  }
+
+  /** Ends an iteration. {@code hasWork} is whether tasks or output are left for the next one. */
+  public Wait beginWait(long nowNanos, boolean hasWork, long nextTimerNanos) {
+    lastWorkNanos = nowNanos - wakeNanos;
+    busyNanos += lastWorkNanos;
+    isWaiting = true;
+    carriedLagNanos = hasUnreadInput ? lagNanos : 0;
+    hasUnreadInput = false;
+    if (isPollRequested || hasWork) {
+      isPollRequested = false;
+      plannedWakeNanos = nowNanos;
+      return Wait.NONE;
+    }
+    if (traffic.isDense(nowNanos)) {
+      long earliestNanos = wakeNanos + Math.min(2 * lastWorkNanos, MAX_STRETCHED_CYCLE_NANOS);
+      long pollNanos =
+          schedule.getNextPollNanos(earliestNanos + wallClockOffsetNanos) - wallClockOffsetNanos;
+      plannedWakeNanos = Math.max(nowNanos, pollNanos);
+      return Wait.SLEEP;
+    }
+    plannedWakeNanos = Math.max(nowNanos, Math.min(nextTimerNanos, nowNanos + MAX_WAIT_NANOS));
+    return Wait.BLOCK;
+  }
+
+  public long getPlannedWakeNanos() {
+    return plannedWakeNanos;
+  }
+
+  /** Shortens the planned wait, for a timer that {@link #beginWait} was not told of. */
+  public void advancePlannedWake(long timeNanos) {
+    plannedWakeNanos = Math.min(plannedWakeNanos, timeNanos);
+  }
+
+  public boolean isWaiting() {
+    return isWaiting;
+  }
+
+  /** Begins an iteration. */
+  public void endWait(long nowNanos) {
+    isWaiting = false;
+    long waitStartNanos = wakeNanos + lastWorkNanos;
+    wakeNanos = nowNanos;
+    // Input that arrived during the last iteration's work would have ended the wait at once.
+    long workLagNanos = wakeNanos - waitStartNanos < lastWorkNanos ? lastWorkNanos : 0;
+    lagNanos = carriedLagNanos + workLagNanos + Math.max(0, wakeNanos - plannedWakeNanos);
+  }
+
+  /** Counts messages read and timers run. */
+  public void recordEvents(int eventCount) {
+    traffic.recordEvents(eventCount);
+  }
+
+  /** Starts the next iteration without a wait. */
+  public void requestPoll() {
+    isPollRequested = true;
+  }
+
+  /** Records that this iteration has left input in a socket, which keeps its lag. */
+  public void recordUnreadInput() {
+    hasUnreadInput = true;
+    isPollRequested = true;
+  }
+
+  /** Adds a stall within the current iteration to its lag, which is otherwise set at the poll. */
+  public void detectStall(long nowNanos) {
+    if (!isWaiting && nowNanos - wakeNanos > MIN_STALL_NANOS) {
+      lagNanos = Math.max(lagNanos, nowNanos - wakeNanos);
+    }
+  }
+
+  public long getLagNanos() {
+    return lagNanos;
+  }
+
+  public long getBusyNanos(long nowNanos) {
+    return isWaiting ? busyNanos : busyNanos + nowNanos - wakeNanos;
+  }
+
+  /** Returns whether output is collected until the end of the iteration. */
+  public boolean isBatching() {
+    return schedule.isBatching();
+  }
+}

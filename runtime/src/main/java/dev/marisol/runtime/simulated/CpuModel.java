@@ -1,0 +1,23 @@
+package dev.marisol.runtime.simulated;
+
+import dev.marisol.runtime.netty.PollSchedule;
+import java.util.function.ToLongFunction;
+
+/**
+ * Makes a simulated process pay for its CPU. Its loops then run in iterations, as real ones do.
+ *
+ * @param schedule of the loop that serves requests
+ * @param overheadNanos is called once for each occurrence, and returns its CPU time
+ */
+public record CpuModel(PollSchedule schedule, ToLongFunction<Overhead> overheadNanos) {
+  /** What a process pays for besides its messages. */
+  public enum Overhead {
+    WAKE_UP,
+    /** A wake-up after so long a sleep that the core has lost all its caches. */
+    COLD_WAKE_UP,
+    /** A poll without a wait, or one read or write of a connection. */
+    SOCKET_CALL,
+    /** Being stopped at the limit and resumed. */
+    THROTTLING
+  }
+}

@@ -1,0 +1,286 @@
+package dev.marisol.runtime.simulated;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.runtime.netty.LoopPacer;
+import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.netty.PollSchedule;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A loop that pays for its CPU. It iterates as a {@link NettyEventLoop} does: it reads each
+ * connection once, runs due timers and tasks, and then writes. Input waits meanwhile. A pause or
+ * the CPU limit can suspend it between any two events.
+ */
+final class PollingLoop extends SimulatedLoop {
+  /** One read of 64 KiB, in frames of 64 bytes. */
+  private static final int MAX_FRAMES_PER_READ = 1024;
+
+  /** How far the loop's clock may run ahead of the world's before other loops get their turn. */
+  private static final long MAX_CLOCK_LEAD_NANOS = MICROSECONDS.toNanos(200);
+
+  private static final long MIN_COLD_SLEEP_NANOS = MILLISECONDS.toNanos(5);
+
+  private enum Phase {
+    WAIT,
+    READ,
+    TIMERS,
+    TASKS,
+    FLUSH
+  }
+
+  private final SimulatedCpu cpu;
+  private final LoopPacer pacer;
+  private final Queue<Queue<Input>> readableSockets = new ArrayDeque<>();
+  private final Queue<Event> dueTimers = new ArrayDeque<>();
+  private final Queue<Event> tasks = new ArrayDeque<>();
+  private final Queue<Event> tasksAfterPoll = new ArrayDeque<>();
+  private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private final Queue<Input> readInput = new ArrayDeque<>();
+  private Phase phase = Phase.FLUSH;
+  private LoopPacer.Wait wait = LoopPacer.Wait.NONE;
+
+  /** The sockets, timers or tasks that the current phase has still to take. */
+  private int remainingCount;
+
+  /** The event that continues the loop. Any earlier one that is still queued is void. */
+  private @Nullable Event continuation;
+
+  private long continuationNanos;
+  private long waitStartNanos;
+  private boolean isPaused;
+  private boolean isExecuting;
+
+  PollingLoop(
+      EventScheduler scheduler,
+      long clockOffsetNanos,
+      Consumer<RuntimeException> crashHandler,
+      SimulatedCpu cpu,
+      PollSchedule schedule) {
+    super(scheduler, clockOffsetNanos, crashHandler);
+    this.cpu = cpu;
+    pacer = new LoopPacer(schedule, 0, scheduler.nanoTime());
+    continueAt(scheduler.nanoTime());
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (isExecuting) {
+      tasks.add(new Task(this, task));
+    } else {
+      super.execute(task);
+    }
+  }
+
+  @Override
+  public void executeAfterPoll(Runnable task) {
+    tasksAfterPoll.add(new Task(this, task));
+  }
+
+  @Override
+  public long getLagNanos() {
+    return pacer.getLagNanos();
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return pacer.getBusyNanos(scheduler.nanoTime());
+  }
+
+  /** Returns whether the running code is this loop's, whose output waits for {@link #addFlush}. */
+  boolean isExecuting() {
+    return isExecuting;
+  }
+
+  void addFlush(Runnable flush) {
+    flushes.add(flush);
+  }
+
+  @Override
+  void pause() {
+    isPaused = true;
+  }
+
+  @Override
+  void resume() {
+    isPaused = false;
+    retrySuspendedWork();
+  }
+
+  /** Continues as soon as neither a pause nor the CPU limit prevents it. */
+  void retrySuspendedWork() {
+    if (continuationNanos != NEVER) {
+      continueAt(continuationNanos);
+    }
+  }
+
+  @Override
+  void dispatchEvent(Event event) {
+    if (event == continuation) {
+      continuation = null;
+      runUntilSuspended();
+      return;
+    }
+    boolean isBlocked = phase == Phase.WAIT && wait == LoopPacer.Wait.BLOCK;
+    if (event instanceof Input input) {
+      if (input.socketBuffer.isEmpty()) {
+        readableSockets.add(input.socketBuffer);
+      }
+      input.socketBuffer.add(input);
+    } else if (((Task) event).isCancelled()) {
+      return;
+    } else {
+      dueTimers.add(event);
+      if (isBlocked) {
+        pacer.advancePlannedWake(scheduler.nanoTime());
+      }
+    }
+    if (isBlocked && continuationNanos == NEVER) {
+      continuationNanos = scheduler.nanoTime();
+      runUntilSuspended();
+    }
+  }
+
+  private void runUntilSuspended() {
+    setExecuting(true);
+    while (!isPaused && !isStopped()) {
+      long runnableNanos = cpu.getRunnableNanos();
+      if (runnableNanos - scheduler.getEventNanos() > MAX_CLOCK_LEAD_NANOS
+          || runnableNanos > scheduler.nanoTime()) {
+        continueAt(runnableNanos);
+        // A higher limit may let the loop continue sooner.
+        continuationNanos = scheduler.nanoTime();
+        break;
+      }
+      if (!runStep()) {
+        break;
+      }
+    }
+    setExecuting(false);
+    scheduler.endTask();
+  }
+
+  private void setExecuting(boolean newIsExecuting) {
+    isExecuting = newIsExecuting;
+    cpu.setOnLoop(newIsExecuting);
+  }
+
+  /** Returns false once the loop waits. */
+  private boolean runStep() {
+    switch (phase) {
+      case WAIT -> beginIteration();
+      case READ -> readInput();
+      case TIMERS -> runTimer();
+      case TASKS -> runTask();
+      case FLUSH -> {
+        // Input that arrived during this iteration has to be dispatched before the loop can wait.
+        if (flushes.isEmpty() && scheduler.nanoTime() == scheduler.getEventNanos()) {
+          return beginWait();
+        }
+        flushConnections();
+        continueAt(scheduler.nanoTime());
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void beginIteration() {
+    pacer.endWait(scheduler.nanoTime());
+    if (wait == LoopPacer.Wait.NONE) {
+      cpu.chargeOverhead(CpuModel.Overhead.SOCKET_CALL);
+    } else if (scheduler.nanoTime() - waitStartNanos < MIN_COLD_SLEEP_NANOS) {
+      cpu.chargeOverhead(CpuModel.Overhead.WAKE_UP);
+    } else {
+      cpu.chargeOverhead(CpuModel.Overhead.COLD_WAKE_UP);
+    }
+    beginPhase(Phase.READ, readableSockets.size());
+  }
+
+  private void readInput() {
+    if (!readInput.isEmpty()) {
+      runGuarded(readInput.remove());
+    } else if (remainingCount-- > 0) {
+      readSocket(readableSockets.remove());
+    } else {
+      beginPhase(Phase.TIMERS, dueTimers.size());
+    }
+  }
+
+  private void readSocket(Queue<Input> socketBuffer) {
+    cpu.chargeOverhead(CpuModel.Overhead.SOCKET_CALL);
+    pacer.detectStall(scheduler.nanoTime());
+    while (!socketBuffer.isEmpty() && readInput.size() < MAX_FRAMES_PER_READ) {
+      readInput.add(socketBuffer.remove());
+    }
+    pacer.recordEvents(readInput.size());
+    if (!socketBuffer.isEmpty()) {
+      readableSockets.add(socketBuffer);
+      pacer.recordUnreadInput();
+    }
+  }
+
+  private void runTimer() {
+    if (remainingCount-- > 0) {
+      pacer.recordEvents(1);
+      runGuarded(dueTimers.remove());
+    } else {
+      beginPhase(Phase.TASKS, tasks.size() + NettyEventLoop.MAX_NESTED_TASKS);
+    }
+  }
+
+  private void runTask() {
+    if (remainingCount-- > 0 && !tasks.isEmpty()) {
+      if (!pacer.isBatching()) {
+        flushConnections();
+      }
+      runGuarded(tasks.remove());
+    } else {
+      beginPhase(Phase.FLUSH, 0);
+    }
+  }
+
+  private void flushConnections() {
+    while (!flushes.isEmpty()) {
+      cpu.chargeOverhead(CpuModel.Overhead.SOCKET_CALL);
+      flushes.remove().run();
+    }
+  }
+
+  /** Returns true if the next iteration begins at once. */
+  private boolean beginWait() {
+    long nowNanos = scheduler.nanoTime();
+    while (!tasksAfterPoll.isEmpty()) {
+      tasks.add(tasksAfterPoll.remove());
+    }
+    phase = Phase.WAIT;
+    waitStartNanos = nowNanos;
+    wait = pacer.beginWait(nowNanos, !tasks.isEmpty(), dueTimers.isEmpty() ? NEVER : nowNanos);
+    boolean isOver =
+        pacer.getPlannedWakeNanos() == nowNanos
+            || (wait == LoopPacer.Wait.BLOCK && !readableSockets.isEmpty());
+    if (isOver) {
+      wait = LoopPacer.Wait.NONE;
+    } else if (wait == LoopPacer.Wait.SLEEP) {
+      continueAt(pacer.getPlannedWakeNanos());
+    } else {
+      continuationNanos = NEVER;
+    }
+    return isOver;
+  }
+
+  private void beginPhase(Phase newPhase, int itemCount) {
+    phase = newPhase;
+    remainingCount = itemCount;
+  }
+
+  private void continueAt(long timeNanos) {
+    continuationNanos = Math.max(timeNanos, scheduler.nanoTime());
+    continuation = new Task(this, null);
+    scheduler.add(continuationNanos, continuation);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.marisol.runtime.simulated;
+
+import dev.marisol.runtime.fault.CpuQuota;
+
+/** The CPU account of one simulated process. Its loops each have a core, and share its limit. */
+final class SimulatedCpu {
+  private final EventScheduler scheduler;
+  private final CpuModel model;
+  private final CpuQuota quota;
+  private long usedNanos;
+
+  /** Whether the current event is work of this process, and not of the runner that calls it. */
+  private boolean isOnLoop;
+
+  SimulatedCpu(EventScheduler scheduler, CpuModel model) {
+    this.scheduler = scheduler;
+    this.model = model;
+    quota = new CpuQuota(scheduler.nanoTime());
+  }
+
+  void setLimit(double cores) {
+    quota.setLimit(cores, scheduler.nanoTime());
+  }
+
+  void setOnLoop(boolean newIsOnLoop) {
+    isOnLoop = newIsOnLoop;
+  }
+
+  long getUsedNanos() {
+    return usedNanos;
+  }
+
+  void chargeOverhead(CpuModel.Overhead overhead) {
+    chargeTime(model.overheadNanos().applyAsLong(overhead));
+  }
+
+  /** Advances the clock of the running task by {@code durationNanos}, at the process's expense. */
+  void chargeTime(long durationNanos) {
+    if (isOnLoop) {
+      scheduler.blockTask(durationNanos);
+    }
+    usedNanos += durationNanos;
+    boolean wasThrottled = quota.isThrottled();
+    quota.recordUse(durationNanos, scheduler.nanoTime());
+    if (quota.isThrottled() && !wasThrottled) {
+      chargeOverhead(CpuModel.Overhead.THROTTLING);
+    }
+  }
+
+  /** Returns the earliest time at which the process may run. */
+  long getRunnableNanos() {
+    if (quota.isThrottled()) {
+      quota.recordUse(0, scheduler.nanoTime());
+    }
+    return quota.isThrottled() ? quota.getResumeNanos() : scheduler.nanoTime();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.marisol.testbed.cli;
+
+import dev.marisol.testbed.calibration.Calibration;
+import dev.marisol.testbed.calibration.CostFit;
+import dev.marisol.testbed.calibration.Observation;
+import dev.marisol.testbed.run.ExitStatus;
+import dev.marisol.testbed.run.JobPool;
+import dev.marisol.testbed.run.JsonFiles;
+import dev.marisol.testbed.run.OutputDirectory;
+import dev.marisol.testbed.run.PlannedRun;
+import dev.marisol.testbed.simulation.CpuCosts;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.file.PathUtils;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code marisol calibrate}. */
+@Command(
+    name = "calibrate",
+    description =
+        "Measures what each kind of work costs a real node on this machine, and writes the costs"
+            + " that a simulation would charge to "
+            + CpuCosts.FILE_NAME
+            + ". Needs an idle machine.")
+final class CalibrateCommand implements Callable<Integer> {
+  private static final int CORES_PER_WORKLOAD = 6;
+
+  @Spec private CommandSpec spec;
+  @Mixin private OutputOption output = new OutputOption();
+
+  @Option(
+      names = "--jobs",
+      paramLabel = "N",
+      description = "Workloads at a time. Default: one per " + CORES_PER_WORKLOAD + " cores.")
+  private int jobCount =
+      Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_WORKLOAD);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    OptionRanges.requireInRange(spec, "--jobs", jobCount, 1, 100);
+    PrintWriter out = spec.commandLine().getOut();
+    Path directory = output.createDirectory("calibrate");
+    List<Observation> observations = observeWorkloads(directory, out);
+    CpuCosts costs = CostFit.fitCosts(observations, CpuCosts.SHIPPED);
+    String columns = "%-34s %-8s %8s %8s %8s%n";
+    out.printf(columns, "cores used by workload", "tier", "real", "shipped", "fitted");
+    for (Observation each : observations) {
+      out.printf(
+          columns,
+          each.workload(),
+          each.tier().getName(),
+          formatCores(each.cores()),
+          formatCores(each.predictCores(CpuCosts.SHIPPED)),
+          formatCores(each.predictCores(costs)));
+    }
+    JsonFiles.writeFile(directory.resolve("observations.json"), observations);
+    JsonFiles.writeFile(directory.resolve(CpuCosts.FILE_NAME), costs);
+    out.println("Wrote " + directory.resolve(CpuCosts.FILE_NAME));
+    return ExitStatus.EXPECTED;
+  }
+
+  private List<Observation> observeWorkloads(Path directory, PrintWriter out)
+      throws IOException, InterruptedException {
+    List<PlannedRun> workloads = Calibration.listWorkloads();
+    out.printf("Running %d workloads of about 45 s, %d at a time.%n", workloads.size(), jobCount);
+    Path runs = OutputDirectory.createUnique(directory, "workloads");
+    List<Observation> observations = new ArrayList<>();
+    try (JobPool pool = new JobPool(jobCount)) {
+      List<CompletableFuture<List<Observation>>> results =
+          workloads.stream()
+              .map(workload -> pool.submitJob(() -> Calibration.observeWorkload(workload, runs)))
+              .toList();
+      pool.awaitResult(JobPool.collectAll(results)).forEach(observations::addAll);
+    }
+    PathUtils.deleteDirectory(runs);
+    return observations;
+  }
+
+  private static String formatCores(double cores) {
+    return "%.3f".formatted(cores);
+  }
+}

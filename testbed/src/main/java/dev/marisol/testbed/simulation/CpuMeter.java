@@ -1,0 +1,58 @@
+package dev.marisol.testbed.simulation;
+
+import dev.marisol.node.process.PollSchedules;
+import dev.marisol.runtime.simulated.CpuModel;
+import dev.marisol.runtime.simulated.SimulatedNode;
+import dev.marisol.services.settings.Tier;
+import java.util.Arrays;
+
+/** Charges the processes of one simulated node for their {@link Work}. */
+@SuppressWarnings("EnumOrdinal") // The ordinals index arrays that never leave this class.
+final class CpuMeter {
+  private final SimulatedNode host;
+  private final int nodeIndex;
+  private final SimulationHooks hooks;
+  private final double[] nanosByWork;
+
+  /** Makes each later process of {@code host} pay. {@code isOptimized} if it would use C2. */
+  CpuMeter(
+      SimulatedNode host, int nodeIndex, Tier tier, boolean isOptimized, SimulationHooks hooks) {
+    this.host = host;
+    this.nodeIndex = nodeIndex;
+    this.hooks = hooks;
+    CpuCosts costs = hooks.getCpuCosts();
+    nanosByWork =
+        Arrays.stream(Work.values())
+            .mapToDouble(work -> costs.getNanos(work, isOptimized))
+            .toArray();
+    host.setCpuModel(new CpuModel(PollSchedules.DEFAULT.getSchedule(tier), this::countOverhead));
+  }
+
+  void chargeWork(Work work) {
+    chargeWork(work, 1);
+  }
+
+  void chargeWork(Work work, int unitCount) {
+    host.chargeCpu(countWork(work, unitCount));
+  }
+
+  long getCpuNanos() {
+    return host.getCpuNanos();
+  }
+
+  private long countOverhead(CpuModel.Overhead overhead) {
+    return countWork(
+        switch (overhead) {
+          case WAKE_UP -> Work.WAKE_UP;
+          case COLD_WAKE_UP -> Work.COLD_WAKE_UP;
+          case SOCKET_CALL -> Work.SOCKET_CALL;
+          case THROTTLING -> Work.THROTTLING;
+        },
+        1);
+  }
+
+  private long countWork(Work work, int unitCount) {
+    hooks.onWork(nodeIndex, work, unitCount);
+    return (long) (unitCount * nanosByWork[work.ordinal()]);
+  }
+}

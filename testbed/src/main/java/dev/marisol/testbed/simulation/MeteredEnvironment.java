@@ -1,0 +1,178 @@
+package dev.marisol.testbed.simulation;
+
+import dev.marisol.runtime.Connection;
+import dev.marisol.runtime.ConnectionHandler;
+import dev.marisol.runtime.Environment;
+import dev.marisol.runtime.Frame;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.Storage;
+import dev.marisol.runtime.Transport;
+import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.CacheMessage;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RelayMessage;
+import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.StoreMessage;
+import dev.marisol.services.settings.Tier;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Charges a node for each frame that it exchanges with other nodes, and for its disk. The {@link
+ * SimulatedFrontEnd} charges a gateway for its riders.
+ */
+final class MeteredEnvironment {
+  private final Tier tier;
+  private final CpuMeter meter;
+
+  private MeteredEnvironment(Tier tier, CpuMeter meter) {
+    this.tier = tier;
+    this.meter = meter;
+  }
+
+  static Environment decorate(Environment environment, Tier tier, CpuMeter meter) {
+    MeteredEnvironment prices = new MeteredEnvironment(tier, meter);
+    Consumer<Frame> chargeReplication = frame -> meter.chargeWork(Work.REPLICATION_MESSAGE);
+    Environment.Replication replication = environment.replication();
+    return new Environment(
+        environment.loop(),
+        new MeteredTransport(
+            environment.transport(),
+            prices::chargeClient,
+            tier == Tier.GATEWAY ? frame -> {} : prices::chargeServer),
+        environment.random(),
+        replication == null
+            ? null
+            : new Environment.Replication(
+                replication.loop(),
+                new MeteredTransport(replication.transport(), chargeReplication, chargeReplication),
+                new MeteredStorage(replication.storage(), meter)));
+  }
+
+  private void chargeClient(Frame frame) {
+    if (isRiderWork(frame.message())) {
+      meter.chargeWork(Work.CALL);
+    } else {
+      chargePing(frame.message());
+    }
+  }
+
+  private void chargeServer(Frame frame) {
+    Message message = frame.message();
+    if (!isRiderWork(message)) {
+      chargePing(message);
+    } else if (frame instanceof Frame.Request) {
+      meter.chargeWork(Work.REQUEST);
+    } else if (!isRefusal(message)) {
+      Work storeWork = message instanceof Availability ? Work.STORE_READ : Work.STORE_BOOKING;
+      meter.chargeWork(tier == Tier.STORE ? storeWork : Work.ANSWER);
+    }
+  }
+
+  private void chargePing(Message message) {
+    meter.chargeWork(Work.PING);
+    if (message instanceof StoreMessage.Changes changes) {
+      meter.chargeWork(Work.FEED_SALE, changes.sales().size());
+    } else if (message instanceof RelayMessage.RelayedChanges relayed) {
+      relayed
+          .shards()
+          .forEach(shard -> meter.chargeWork(Work.FEED_SALE, shard.changes().sales().size()));
+    }
+  }
+
+  private static boolean isRiderWork(Message message) {
+    return message instanceof Availability
+        || message instanceof RiderRequest
+        || message instanceof CacheMessage
+        || message instanceof BookingResult
+        || message instanceof StoreMessage.SoldOutConflict
+        || isRefusal(message);
+  }
+
+  private static boolean isRefusal(Message message) {
+    return message instanceof Refusal || message instanceof StoreMessage.NotLeader;
+  }
+
+  /** Passes each frame of the connections that it opens, or accepts, to one of two consumers. */
+  private record MeteredTransport(
+      Transport transport, Consumer<Frame> chargeClient, Consumer<Frame> chargeServer)
+      implements Transport {
+    @Override
+    public void listen(Function<Connection, ConnectionHandler> acceptor) {
+      transport.listen(meterConnection(acceptor, chargeServer));
+    }
+
+    @Override
+    public void connect(
+        int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
+      transport.connect(nodeIndex, meterConnection(onOpen, chargeClient), onFailure);
+    }
+
+    private static Function<Connection, ConnectionHandler> meterConnection(
+        Function<Connection, ConnectionHandler> onOpen, Consumer<Frame> charge) {
+      return connection ->
+          new MeteredHandler(onOpen.apply(new MeteredConnection(connection, charge)), charge);
+    }
+  }
+
+  private record MeteredConnection(Connection connection, Consumer<Frame> charge)
+      implements Connection {
+    @Override
+    public void send(Frame frame) {
+      charge.accept(frame);
+      connection.send(frame);
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+    }
+  }
+
+  private record MeteredHandler(ConnectionHandler handler, Consumer<Frame> charge)
+      implements ConnectionHandler {
+    @Override
+    public void onFrame(Frame frame) {
+      charge.accept(frame);
+      handler.onFrame(frame);
+    }
+
+    @Override
+    public void onClose() {
+      handler.onClose();
+    }
+  }
+
+  private record MeteredStorage(Storage storage, CpuMeter meter) implements Storage {
+    @Override
+    public List<String> listFiles() throws IOException {
+      return storage.listFiles();
+    }
+
+    @Override
+    public byte[] readFile(String name) throws IOException {
+      return storage.readFile(name);
+    }
+
+    @Override
+    public void append(String name, byte[] bytes) throws IOException {
+      meter.chargeWork(Work.LOG_BYTE, bytes.length);
+      storage.append(name, bytes);
+    }
+
+    @Override
+    public void sync(String name) throws IOException {
+      meter.chargeWork(Work.SYNC);
+      storage.sync(name);
+    }
+
+    @Override
+    public void replaceFile(String name, byte[] contents) throws IOException {
+      meter.chargeWork(Work.SYNC);
+      storage.replaceFile(name, contents);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.marisol.testbed.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.node.assembly.RunningNode;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.RequestHandler;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.Refusal;
+
+/** Stands for a gateway's HTTP server: it takes the same decisions, and pays for the same work. */
+record SimulatedFrontEnd(RunningNode node, CpuMeter meter) implements RequestHandler {
+  /** The server asks whether the client has closed a connection only of input this old. */
+  private static final long MIN_ABANDONED_AGE_NANOS = MILLISECONDS.toNanos(50);
+
+  @Override
+  public void handle(Message message, RequestContext context, Responder responder) {
+    if (!(message instanceof SimulatedHttp1Client.Request request)) {
+      decodeRequest(message, context, responder);
+      return;
+    }
+    if (request.opensConnection()) {
+      meter.chargeWork(Work.CONNECTION);
+    }
+    if (context.deadline().getRemainingNanos() > 0
+        || context.deadline().getElapsedNanos() <= MIN_ABANDONED_AGE_NANOS) {
+      meter.chargeWork(Work.HTTP1_REQUEST);
+      decodeRequest(request.message(), context, responder);
+    }
+  }
+
+  private void decodeRequest(Message request, RequestContext context, Responder responder) {
+    meter.chargeWork(Work.RIDER_REQUEST);
+    node.handle(
+        request,
+        context,
+        reply -> {
+          if (!(reply instanceof Refusal)) {
+            meter.chargeWork(Work.RIDER_ANSWER);
+          }
+          responder.reply(reply);
+        });
+  }
+}

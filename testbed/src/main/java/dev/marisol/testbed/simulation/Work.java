@@ -1,0 +1,53 @@
+package dev.marisol.testbed.simulation;
+
+/** What a simulated node pays CPU for. {@link CpuCosts} has the price of one unit of each. */
+public enum Work {
+  /** A sleep of a loop, and the cache misses after it. */
+  WAKE_UP(false),
+  /** The same after a long sleep. */
+  COLD_WAKE_UP(false),
+  /** A poll, or one read or write of a connection. */
+  SOCKET_CALL(false),
+  /** One stop at the CPU limit. */
+  THROTTLING(false),
+  /** One report of the node's metrics, with the JVM's background work since the last. */
+  SAMPLE(false),
+  /** Decoding a rider's request, and refusing it. */
+  RIDER_REQUEST(true),
+  /** What an answer to a rider costs more than a refusal. */
+  RIDER_ANSWER(true),
+  /** What a request costs more over HTTP/1.1 than over h2c. */
+  HTTP1_REQUEST(false),
+  /** Accepting and closing a rider's connection. */
+  CONNECTION(false),
+  /** Sending a read or a booking to the next tier, or receiving its reply. */
+  CALL(true),
+  /** Decoding a read or a booking in an inner tier, and refusing it. */
+  REQUEST(true),
+  /** What an answer costs a booking or cache node more than a refusal. */
+  ANSWER(true),
+  /** The same for a read at the store. */
+  STORE_READ(true),
+  /** The same for a booking at the store. */
+  STORE_BOOKING(true),
+  /** Sending or receiving a ping, a poll of the change feed, or the like, or its reply. */
+  PING(false),
+  /** Sending or receiving one sale of the change feed. */
+  FEED_SALE(true),
+  /** Sending or receiving a Raft message. */
+  REPLICATION_MESSAGE(true),
+  /** Encoding, storing and applying one byte of a replica's log. */
+  LOG_BYTE(true),
+  SYNC(false);
+
+  private final boolean isOptimizable;
+
+  Work(boolean isOptimizable) {
+    this.isOptimizable = isOptimizable;
+  }
+
+  /** Returns whether it is mostly hot Java code, which the C2 compiler makes cheaper. */
+  public boolean isOptimizable() {
+    return isOptimizable;
+  }
+}

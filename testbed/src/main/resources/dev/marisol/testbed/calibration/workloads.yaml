@@ -1,0 +1,56 @@
+# The workloads of marisol calibrate. Each variant keeps one mix of work steady from 1 s to 15 s,
+# and none saturates a node. A surge raises the rate without changing a node's compiler.
+duration: 15s
+recovery_window: 1s
+trigger: {at: 1s, duration: 1s}
+topology: {gateways: 1, booking_nodes: 1, cache_nodes: 2, store_shards: 1, replicas: 3}
+inventory: {trains: 100, days: 30, seats: 4000}
+workload: {rate: 3000}
+rider: {retries: 0}
+gateway: {cpu: 1000, retries: 0}   # The limit is never reached. It makes the simulation count work.
+booking: {retries: 0, max_concurrency: 8192}
+store: {capacity: 40000, service_time: 2ms}
+variants:
+  - {name: idle, controls: "on", set: {workload.rate: 10}}
+  - {name: throttled, controls: "on", set: {workload.rate: 10}}
+  - {name: sparse reads, controls: "on", set: {workload.rate: 300}}
+  - {name: reads, controls: "on"}
+  - name: reads in a surge
+    controls: "on"
+    set: {faults: [{at: 1s, type: surge, factor: 10, duration: 14s}]}
+  - name: reads in a surge without controls
+    controls: "off"
+    set: {faults: [{at: 1s, type: surge, factor: 10, duration: 14s}]}
+  - {name: busy reads, controls: "on", set: {workload.rate: 10000}}
+  - {name: very busy reads, controls: "on", set: {workload.rate: 50000}}
+  - {name: very busy reads without controls, controls: "off", set: {workload.rate: 50000}}
+  - {name: misses, controls: "off", set: {workload.rate: 3500, cache.ttl: 1ms}}
+  - name: misses in a surge
+    controls: "off"
+    set: {cache.ttl: 1ms, faults: [{at: 1s, type: surge, factor: 5, duration: 14s}]}
+  - {name: sparse bookings, controls: "on", set: {workload.rate: 200, workload.booking_share: 1}}
+  - {name: bookings, controls: "on", set: {workload.booking_share: 1, workload.train_skew: 0}}
+  - name: bookings in a surge
+    controls: "off"
+    set:
+      workload: {booking_share: 1, train_skew: 0}
+      faults: [{at: 1s, type: surge, factor: 4, duration: 14s}]
+  - name: refusals at the gateway
+    controls: "off"
+    set:
+      faults:
+        - {at: 1s, type: surge, factor: 10, duration: 14s}
+        - {at: 1s, type: error, target: gateway, duration: 14s}
+  - name: refusals at the booking node
+    controls: "off"
+    set:
+      faults:
+        - {at: 1s, type: surge, factor: 10, duration: 14s}
+        - {at: 1s, type: error, target: booking, duration: 14s}
+  - {name: http1, controls: "on", set: {rider.protocol: http1}}
+  - {name: busy http1, controls: "on", set: {rider.protocol: http1, workload.rate: 12000}}
+  - name: http1 connections
+    controls: "off"
+    set:
+      rider: {protocol: http1, timeout: 50ms}
+      faults: [{at: 1s, type: delay, target: gateway, latency: 100ms, duration: 14s}]
