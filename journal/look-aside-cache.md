@@ -39,3 +39,28 @@ Simulated at full scale with an 8 s recovery window, lost requests before and af
 | `store-slowdown` | without `deferred-expiry` | 20,906 | 20,991 |
 | `surge` | without `deferred-expiry` | 49,109 | 49,232 |
 | `cache-restart` | without both | 5,519 | 5,279 |
+
+## Wrong values
+
+A deleted row was served until `maxStaleness`, since a failed refresh and an absent row were the same event. The fallback
+wrote old copies back after a `DEL`, and an expired fallback entry beat a fresher one in the main store.
+
+Choosing the fresher of two stores was not enough: a lost write, or another instance's slow load, puts an older value in the
+main store itself. So each key has a *floor*, the earliest date that an entry may have. Invalidations and returned values
+raise it. Lookups and stores check it, and reads share a load only if they have the same floor. Invalidations are kept
+exactly, in two generations; a hashed table was rejected, since at 10,000 writes/s its collisions would end every entry
+within seconds. `CacheModelTest` checks two instances against a model of the rows.
+
+## Shedding without evidence
+
+The estimate above shed 39 of 50 cold keys from an idle pool: it multiplied the burst by an interval measured on sequential
+calls. It now needs evidence first, 32 consecutive slow calls in *start* order. Latencies in the order of completion cannot
+give it, since the tail of any burst looks like a queue. `HealthyLoadTest`, run with 2,000 random sources of 1 ms to 30 s
+and up to 2,000 concurrent loads:
+
+| unloaded latency | sources with a shed load |
+|---|--:|
+| From the first call to end; lowered to the mean of probes | 6 |
+| From four calls; lowered to twice the mean of probes | 2 |
+
+Those two have exponential latencies, and lost 53 and 434 of 4,000 loads. The likely cause is a first sample that is fast by chance.

@@ -41,7 +41,11 @@ public final class CaffeineCacheStore<K, V> implements CacheStore<K, V> {
         .merge(key, entry, (stored, added) -> stored.isFresherThan(added) ? stored : added);
   }
 
-  /** Removes the entry of {@code key}. A load that is in progress may store it again. */
+  /**
+   * Removes the entry of {@code key}. Unlike the cache's own method, it lets a load in progress
+   * store it again.
+   */
+  @Override
   public void invalidate(K key) {
     entries.invalidate(key);
   }

@@ -15,7 +15,7 @@ import java.util.Objects;
 public record CacheEntry<V>(V value, NanoClock clock, long currentAtNanos, long expiresAtNanos) {
   /** Rejects a null {@code value}. */
   public CacheEntry {
-    Objects.requireNonNull(value, "value must not be null; use Optional for an absent one");
+    Objects.requireNonNull(value, "value");
   }
 
   /** Returns an upper bound on the time since the value was current. */
@@ -26,6 +26,11 @@ public record CacheEntry<V>(V value, NanoClock clock, long currentAtNanos, long 
   /** Returns the time until the entry expires; zero or negative once it has. */
   public long ttlNanos() {
     return expiresAtNanos - clock.nanoTime();
+  }
+
+  /** Returns this entry as one that is due to be loaded again. */
+  CacheEntry<V> asExpired() {
+    return new CacheEntry<>(value, clock, currentAtNanos, currentAtNanos - 1);
   }
 
   /** Returns whether this entry was current later than {@code other}, which has the same clock. */

@@ -10,6 +10,8 @@ public enum CacheEvent {
   COALESCED,
   /** A lookup was answered by an entry past its TTL. */
   EXPIRY_DEFERRED,
+  /** The reload of an expired entry failed, so the entry stays in use. */
+  REFRESH_FAILED,
   /** A load was withheld because of the source's backlog. */
   LOAD_PACED,
   /** A call to the store failed or timed out. */

@@ -10,13 +10,16 @@ import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +37,17 @@ final class CacheFiller<K, V> {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Consumer<CacheEvent> listener;
+  private final FreshnessFloors<K> floors;
+  private final Predicate<? super Throwable> isAbsence;
+  private final AtomicBoolean isRefreshFailing = new AtomicBoolean();
   private final Set<K> refreshingKeys = ConcurrentHashMap.newKeySet();
 
-  CacheFiller(LookAsideCacheBuilder<K, V> builder, CacheStore<K, V> store) {
+  CacheFiller(
+      LookAsideCacheBuilder<K, V> builder, CacheStore<K, V> store, FreshnessFloors<K> floors) {
     BacklogSource measured = new MeasuredBacklog(builder.scheduler);
     this.store = store;
+    this.floors = floors;
+    this.isAbsence = builder.isAbsence;
     this.loader = builder.loader;
     this.backlogs = builder.backlogs == null ? key -> measured : builder.backlogs;
     this.limit = builder.queueDelayLimit;
@@ -59,14 +68,38 @@ final class CacheFiller<K, V> {
 
   /** Starts a load of a key that can still be served, or returns null if one is in progress. */
   @Nullable CompletableFuture<CacheEntry<V>> tryRefresh(K key, RequestContext context) {
+
     if (!refreshingKeys.add(key)) {
       return null;
     }
     CompletableFuture<CacheEntry<V>> refresh =
         fill(key, context.withPriority(Priority.BACKGROUND), /* failsAtDeadline= */ true);
+    CompletableFuture<CacheEntry<V>> recorded = new CompletableFuture<>();
     Stages.subscribe(
-        refresh, entry -> refreshingKeys.remove(key), failure -> refreshingKeys.remove(key));
-    return refresh;
+        refresh,
+        entry -> {
+          refreshingKeys.remove(key);
+          isRefreshFailing.set(false);
+          recorded.complete(entry);
+        },
+        failure -> {
+          refreshingKeys.remove(key);
+          try {
+            if (meansAbsence(failure)) {
+              store.invalidate(key);
+            } else {
+              reportFailedRefresh(failure);
+            }
+          } finally {
+            recorded.completeExceptionally(failure);
+          }
+        });
+    return recorded;
+  }
+
+  /** Returns whether {@code failure} is the source's answer that the key has no value. */
+  boolean meansAbsence(Throwable failure) {
+    return failure instanceof NoSuchElementException || isAbsence.test(failure);
   }
 
   /**
@@ -81,13 +114,18 @@ final class CacheFiller<K, V> {
       listener.accept(CacheEvent.LOAD_PACED);
       return failedFuture(new ShedException(ShedReason.QUEUE_DELAY));
     }
-    long startNanos = scheduler.nanoTime();
+    long startNanos = floors.dateLoad(key);
     CompletableFuture<CacheEntry<V>> loaded = new CompletableFuture<>();
-    backlog.recordStart();
+    BacklogSource.Call call = backlog.recordStart();
     Stages.subscribe(
         Stages.start(() -> startLoad(key, context)),
         value -> loaded.complete(storeValue(key, value, startNanos)),
-        loaded::completeExceptionally);
+        failure -> {
+          if (meansAbsence(failure)) {
+            floors.recordValue(key, startNanos);
+          }
+          loaded.completeExceptionally(failure);
+        });
     if (failsAtDeadline) {
       Stages.runIfIncomplete(
           loaded,
@@ -99,11 +137,11 @@ final class CacheFiller<K, V> {
     Stages.subscribe(
         loaded,
         entry -> {
-          backlog.recordEnd(scheduler.nanoTime() - startNanos, true);
+          call.recordEnd(true);
           recorded.complete(entry);
         },
         failure -> {
-          backlog.recordEnd(scheduler.nanoTime() - startNanos, false);
+          call.recordEnd(meansAbsence(failure));
           recorded.completeExceptionally(failure);
         });
     return recorded;
@@ -116,7 +154,19 @@ final class CacheFiller<K, V> {
     }
   }
 
-  private CacheEntry<V> storeValue(K key, V value, long startNanos) {
+  /** Logs only the first failure of a series. A shed or late load is overload, not an error. */
+  private void reportFailedRefresh(Throwable failure) {
+    listener.accept(CacheEvent.REFRESH_FAILED);
+    if (!(failure instanceof ShedException) && !isRefreshFailing.getAndSet(true)) {
+      System.getLogger(LookAsideCache.class.getName())
+          .log(System.Logger.Level.WARNING, "a refresh failed; serving the expired entry", failure);
+    }
+  }
+
+  private CacheEntry<V> storeValue(K key, @Nullable V value, long startNanos) {
+    if (value == null) {
+      throw new NoSuchElementException("the loader has no value for the key");
+    }
     // Without jitter, the entries of a refill would expire together.
     double factor = ttlJitter == 0 ? 1 : random.nextDouble(1 - ttlJitter, 1 + ttlJitter);
     CacheEntry<V> entry =
@@ -125,7 +175,14 @@ final class CacheFiller<K, V> {
             scheduler,
             currentAtNanos == null ? startNanos : currentAtNanos.applyAsLong(value),
             scheduler.nanoTime() + (long) (factor * (double) ttlNanos.applyAsLong(value)));
-    store.put(key, entry);
+    if (floors.mayStore(key, entry.currentAtNanos())) {
+      floors.recordValue(key, entry.currentAtNanos());
+      store.put(key, entry);
+      if (!floors.mayStore(key, entry.currentAtNanos())) {
+        // Another thread's invalidation or later value may have reached the store before this one.
+        store.invalidate(key);
+      }
+    }
     return entry;
   }
 }

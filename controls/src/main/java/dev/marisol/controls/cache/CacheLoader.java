@@ -7,6 +7,7 @@ import dev.marisol.controls.admission.ShedReason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a value from its source, such as a database.
@@ -19,13 +20,13 @@ public interface CacheLoader<K, V> {
   /** A read that blocks its thread. */
   @FunctionalInterface
   interface Blocking<K, V> {
-    /** Returns the current value of {@code key}, which must not be null. */
-    V load(K key) throws Exception;
+    /** Returns the current value of {@code key}, or null if it has none. */
+    @Nullable V load(K key) throws Exception;
   }
 
   /**
    * Starts a read of {@code key} without blocking. {@code context} is that of the load, which
-   * several callers may share.
+   * several callers may share. The stage completes with null if {@code key} has no value.
    */
   CompletionStage<V> load(K key, RequestContext context);
 

@@ -20,7 +20,7 @@ final class CacheRead<K, V> {
   record Shared<K, V>(
       CacheStore<K, V> store,
       CacheFiller<K, V> filler,
-      StalenessBound bound,
+      StalenessBound<K> bound,
       Expiry expiry,
       LoadContexts contexts,
       LoadRanker ranker,
@@ -89,14 +89,20 @@ final class CacheRead<K, V> {
     } else if (entry.ttlNanos() > 0) {
       finishRead(new Result<>(entry, true));
     } else {
-      Stages.subscribe(resolveExpired(entry), this::finishRead, result::completeExceptionally);
+      Stages.subscribe(
+          resolveExpired(entry),
+          this::finishRead,
+          failure -> {
+            shared.listener().accept(CacheEvent.MISS);
+            result.completeExceptionally(failure);
+          });
     }
   }
 
   private @Nullable CacheEntry<V> findServable(CacheLookup<V> lookup) {
     return shared.expiry() == Expiry.STRICT
-        ? shared.bound().findHit(lookup, context)
-        : shared.bound().findEntry(lookup, context);
+        ? shared.bound().findHit(key, lookup, context)
+        : shared.bound().findEntry(key, lookup, context);
   }
 
   /**
@@ -109,7 +115,10 @@ final class CacheRead<K, V> {
         retry,
         lookup -> {
           CacheEntry<V> entry = findServable(lookup);
-          isAnswered.complete(entry != null && result.complete(new Result<>(entry, true)));
+          if (entry != null) {
+            completeIfFresh(new Result<>(entry, true));
+          }
+          isAnswered.complete(entry != null);
         },
         result::completeExceptionally);
     loadValue(
@@ -158,7 +167,13 @@ final class CacheRead<K, V> {
     Stages.subscribe(
         refresh,
         entry -> choice.complete(new Result<>(entry, false)),
-        failure -> serveExpired.run());
+        failure -> {
+          if (shared.filler().meansAbsence(failure)) {
+            choice.completeExceptionally(failure);
+          } else {
+            serveExpired.run();
+          }
+        });
     long slackNanos =
         Math.min(
             callerContext.deadline().getRemainingNanos(),
@@ -178,6 +193,7 @@ final class CacheRead<K, V> {
 
   private void completeIfFresh(Result<V> outcome) {
     if (outcome.entry().ageNanos() <= shared.bound().maxNanos()) {
+      shared.bound().floors().recordValue(key, outcome.entry().currentAtNanos());
       result.complete(outcome);
     } else {
       result.completeExceptionally(new StaleValueException());

@@ -17,6 +17,18 @@ public interface CacheStore<K, V> {
   /** Stores {@code entry}, or drops it. */
   void put(K key, CacheEntry<V> entry);
 
+  /** Removes the entry of {@code key}. */
+  void invalidate(K key);
+
+  /**
+   * Returns whether the store applies the source's changes to its entries, as from a change feed.
+   * Its entries are then safe to copy into a store that has lost them, and their times are those of
+   * proofs, which do not order the values.
+   */
+  default boolean followsChanges() {
+    return false;
+  }
+
   /** Returns false while the store is known to be unable to keep and serve {@code key}. */
   default boolean isAvailable(K key) {
     return true;

@@ -6,11 +6,11 @@ import dev.marisol.controls.RequestContext;
 import java.util.concurrent.CompletionStage;
 
 /**
- * Keeps in a fallback store the entries that the primary store cannot take, and copies them back as
- * the primary misses them. A copy keeps the age and the expiry of its original.
+ * Keeps in a fallback store the entries that the primary store cannot take. A copy keeps the age
+ * and the expiry of its original.
  */
 record FailoverCacheStore<K, V>(
-    CacheStore<K, V> primary, CacheStore<K, V> fallback, StalenessBound bound)
+    CacheStore<K, V> primary, CacheStore<K, V> fallback, StalenessBound<K> bound)
     implements CacheStore<K, V> {
   @Override
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
@@ -18,30 +18,43 @@ record FailoverCacheStore<K, V>(
         .get(key, context)
         .thenCompose(
             lookup ->
-                bound.findHit(lookup, context) != null
+                bound.findHit(key, lookup, context) != null
                     ? completedFuture(lookup)
-                    : readFallback(key, context, lookup));
-  }
-
-  private CompletionStage<CacheLookup<V>> readFallback(
-      K key, RequestContext context, CacheLookup<V> primaryLookup) {
-
-    return fallback
-        .get(key, context)
-        .thenApply(
-            lookup -> {
-              CacheEntry<V> hit = bound.findHit(lookup, context);
-              if (hit != null
-                  && !(primaryLookup instanceof CacheLookup.Unavailable)
-                  && primary.isAvailable(key)) {
-                primary.put(key, hit);
-              }
-              return bound.findEntry(lookup, context) != null ? lookup : primaryLookup;
-            });
+                    : fallback
+                        .get(key, context)
+                        .thenApply(copy -> chooseLookup(key, context, lookup, copy)));
   }
 
   @Override
   public void put(K key, CacheEntry<V> entry) {
     (primary.isAvailable(key) ? primary : fallback).put(key, entry);
+  }
+
+  @Override
+  public void invalidate(K key) {
+    fallback.invalidate(key);
+    primary.invalidate(key);
+  }
+
+  private CacheLookup<V> chooseLookup(
+      K key, RequestContext context, CacheLookup<V> primaryLookup, CacheLookup<V> fallbackLookup) {
+    CacheEntry<V> copy = bound.findEntry(key, fallbackLookup, context);
+    if (copy == null) {
+      return primaryLookup;
+    }
+    if (primaryLookup instanceof CacheLookup.Unavailable) {
+      return fallbackLookup;
+    }
+    if (fallback.followsChanges()) {
+      if (copy.ttlNanos() > 0 && primary.isAvailable(key)) {
+        primary.put(key, copy);
+      }
+      return fallbackLookup;
+    }
+    // The primary may lack the key because it was deleted, so the copy only bridges an overload.
+    CacheEntry<V> original = bound.findEntry(key, primaryLookup, context);
+    return original == null || copy.isFresherThan(original)
+        ? CacheLookup.of(copy.asExpired())
+        : primaryLookup;
   }
 }

@@ -84,6 +84,12 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
         key, currentAtMillis + ":" + expiresAtMillis + ":" + encoder.apply(entry.value()));
   }
 
+  /** Overwrites the entry with text that is a miss. */
+  @Override
+  public void invalidate(K key) {
+    writer.accept(key, "invalidated");
+  }
+
   private @Nullable CacheEntry<V> parseEntry(String text) {
     Matcher header = HEADER.matcher(text);
     if (!header.lookingAt()) {

@@ -6,13 +6,19 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 
 /** Gives a load a deadline and a priority that do not depend on which caller came first. */
-record LoadContexts(long timeoutNanos, NanoClock clock) {
+record LoadContexts(long minTimeoutNanos, boolean extendsToCaller, NanoClock clock) {
 
   /**
    * Returns the context of work that others than {@code caller} benefit from. It has {@code
-   * timeoutNanos}, at least half of that left, and at least normal priority.
+   * minTimeoutNanos} or, with {@code extendsToCaller}, a longer timeout of the caller; at least
+   * half of that left; and at least normal priority.
    */
   RequestContext detach(RequestContext caller) {
+    long callerTimeoutNanos = caller.deadline().getTimeoutNanos();
+    long timeoutNanos =
+        extendsToCaller && callerTimeoutNanos != Deadline.NEVER
+            ? Math.max(minTimeoutNanos, callerTimeoutNanos)
+            : minTimeoutNanos;
     long nowNanos = clock.nanoTime();
     long elapsedNanos = caller.deadline().getElapsedNanos();
     Deadline deadline =

@@ -35,11 +35,11 @@ public final class LookAsideCache<K, V> {
   private final CacheRead.Shared<K, V> shared;
   private final @Nullable PopularityEstimator popularity;
   private final boolean isCoalescing;
-  private final RequestCoalescer<K, CacheRead.Result<V>> reads =
+  private final RequestCoalescer<Object, CacheRead.Result<V>> reads =
       new RequestCoalescer<>(MAX_WAITERS_PER_KEY);
 
   /** Apart, so that a critical read is never shed with the load of an ordinary one. */
-  private final RequestCoalescer<K, CacheRead.Result<V>> criticalReads =
+  private final RequestCoalescer<Object, CacheRead.Result<V>> criticalReads =
       new RequestCoalescer<>(MAX_WAITERS_PER_KEY);
 
   LookAsideCache(
@@ -62,6 +62,7 @@ public final class LookAsideCache<K, V> {
    * RequestContext#getCurrent() current context}. An unchecked exception of the loader is rethrown,
    * and a checked one is the cause of a {@link CompletionException}.
    *
+   * @throws java.util.NoSuchElementException if the loader returned null
    * @throws ShedException if the source has no room for the load, or no fresh value came in time
    * @throws CancellationException if the thread is interrupted; its interrupt status stays set
    */
@@ -101,8 +102,9 @@ public final class LookAsideCache<K, V> {
     }
     // Most reads end here, without the coalescer and its callbacks.
     CompletionStage<CacheLookup<V>> nearLookup = stores.near().get(key, context);
-    CacheEntry<V> hit = stores.findHitNow(nearLookup, context);
+    CacheEntry<V> hit = stores.findHitNow(key, nearLookup, context);
     if (hit != null) {
+      shared.bound().floors().recordValue(key, hit.currentAtNanos());
       shared.listener().accept(CacheEvent.HIT);
       return completedFuture(hit);
     }
@@ -111,6 +113,15 @@ public final class LookAsideCache<K, V> {
         context,
         requestCount,
         readContext -> stores.continueLookup(key, readContext, nearLookup));
+  }
+
+  /**
+   * Removes {@code key} from every store. No read of this cache that starts afterwards returns a
+   * value whose load started before, and no such load is stored. Call it after the change commits.
+   */
+  public void invalidate(K key) {
+    shared.bound().floors().invalidate(Objects.requireNonNull(key, "key"));
+    shared.store().invalidate(key);
   }
 
   private CompletableFuture<CacheEntry<V>> startRead(
@@ -122,7 +133,7 @@ public final class LookAsideCache<K, V> {
     CompletableFuture<CacheRead.Result<V>> result =
         isCoalescing
             ? (context.priority().isCritical() ? criticalReads : reads)
-                .joinOrStart(key, () -> read.start(lookup))
+                .joinOrStart(shared.bound().floors().getSharingKey(key), () -> read.start(lookup))
             : read.start(lookup);
     boolean hasJoined = !read.isStarted();
     CompletableFuture<CacheEntry<V>> entry = new CompletableFuture<>();

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -30,6 +31,7 @@ public final class LookAsideCacheBuilder<K, V> {
   final CacheLoader<K, V> loader;
   @Nullable ToLongFunction<? super V> ttlNanos;
   @Nullable ToLongFunction<? super V> currentAtNanos;
+  Predicate<? super Throwable> isAbsence = failure -> false;
   double ttlJitter = 0.15;
   boolean isPaced = true;
   @Nullable Function<? super K, ? extends BacklogSource> backlogs;
@@ -42,12 +44,12 @@ public final class LookAsideCacheBuilder<K, V> {
   private @Nullable CacheStore<K, V> fallback;
   private @Nullable CacheStore<K, V> near;
   private NearCacheMode nearCacheMode = NearCacheMode.READ_FIRST;
-  private @Nullable StalenessBound bound;
+  private long maxStalenessNanos;
   private Expiry expiry = Expiry.DEFERRED;
   private boolean isCoalescing = true;
   private Supplier<@Nullable PopularityEstimator> popularity =
       () -> new PopularityEstimator(DEFAULT_EXPECTED_KEY_COUNT);
-  private long loadTimeoutNanos = SECONDS.toNanos(10);
+  private OptionalLong loadTimeoutNanos = OptionalLong.empty();
   private OptionalLong storeTimeoutNanos = OptionalLong.of(MILLISECONDS.toNanos(100));
 
   LookAsideCacheBuilder(CacheStore<K, V> store, CacheLoader<K, V> loader) {
@@ -81,7 +83,7 @@ public final class LookAsideCacheBuilder<K, V> {
    * means, only the time between the TTL and this bound is available to bridge an overload.
    */
   public LookAsideCacheBuilder<K, V> maxStaleness(Duration maxStaleness) {
-    this.bound = new StalenessBound(toNanos("maxStaleness", maxStaleness));
+    this.maxStalenessNanos = toNanos("maxStaleness", maxStaleness);
     return this;
   }
 
@@ -91,6 +93,15 @@ public final class LookAsideCacheBuilder<K, V> {
    */
   public LookAsideCacheBuilder<K, V> currentAtNanos(ToLongFunction<? super V> currentAtNanos) {
     this.currentAtNanos = requireNonNull(currentAtNanos, "currentAtNanos");
+    return this;
+  }
+
+  /**
+   * Sets which of the loader's exceptions mean that the key has no value, as null and {@link
+   * java.util.NoSuchElementException} do. They remove an expired entry; others leave it in use.
+   */
+  public LookAsideCacheBuilder<K, V> absentOn(Predicate<? super Throwable> isAbsence) {
+    this.isAbsence = requireNonNull(isAbsence, "isAbsence");
     return this;
   }
 
@@ -129,10 +140,10 @@ public final class LookAsideCacheBuilder<K, V> {
 
   /**
    * Sets the timeout of a shared lookup and of a refresh, which should be the longest of the
-   * callers' timeouts. The default is 10 s.
+   * callers' timeouts. The default is 10 s, or the first caller's timeout if that is longer.
    */
   public LookAsideCacheBuilder<K, V> loadTimeout(Duration loadTimeout) {
-    this.loadTimeoutNanos = toNanos("loadTimeout", loadTimeout);
+    this.loadTimeoutNanos = OptionalLong.of(toNanos("loadTimeout", loadTimeout));
     return this;
   }
 
@@ -203,9 +214,13 @@ public final class LookAsideCacheBuilder<K, V> {
    * @throws IllegalStateException if {@code ttl} or {@code maxStaleness} is not set
    */
   public LookAsideCache<K, V> build() {
-    if (ttlNanos == null || bound == null) {
-      throw new IllegalStateException((bound == null ? "maxStaleness" : "ttl") + " must be set");
+    if (ttlNanos == null || maxStalenessNanos == 0) {
+      throw new IllegalStateException(
+          (maxStalenessNanos == 0 ? "maxStaleness" : "ttl") + " must be set");
     }
+    FreshnessFloors<K> floors =
+        new FreshnessFloors<>(scheduler, maxStalenessNanos, !store.followsChanges());
+    StalenessBound<K> bound = new StalenessBound<>(maxStalenessNanos, floors);
     // From the innermost store outward.
     CacheStore<K, V> stores = store;
     if (storeTimeoutNanos.isPresent()) {
@@ -222,10 +237,13 @@ public final class LookAsideCacheBuilder<K, V> {
     return new LookAsideCache<>(
         new CacheRead.Shared<>(
             stores,
-            new CacheFiller<>(this, stores),
+            new CacheFiller<>(this, stores, floors),
             bound,
             expiry,
-            new LoadContexts(loadTimeoutNanos, scheduler),
+            new LoadContexts(
+                loadTimeoutNanos.orElse(SECONDS.toNanos(10)),
+                loadTimeoutNanos.isEmpty(),
+                scheduler),
             new LoadRanker(random),
             counts == null ? null : new MissStreaks(counts),
             scheduler,

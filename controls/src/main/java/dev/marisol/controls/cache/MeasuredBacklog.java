@@ -1,80 +1,136 @@
 package dev.marisol.controls.cache;
 
 import dev.marisol.controls.NanoClock;
+import java.util.ArrayDeque;
 
 /**
  * The backlog of a server that reports none, estimated from this process's own calls. Thread-safe.
  *
- * <p>By Little's law, a new call takes {@code calls in flight * time between completions}. The
- * backlog is the excess of that over twice the unloaded latency, which leaves room for random
- * arrivals and for growth. The estimate rises with each call that starts, so it bounds a burst
- * before any slow reply has arrived. The unloaded latency is the lowest smoothed latency seen, and
- * follows the calls that start on a nearly idle server.
+ * <p>There is no backlog without evidence of a queue: 32 consecutive calls that each took over
+ * twice the unloaded latency. In a queue no call is fast, whereas a slow or uneven server that has
+ * room soon ends one in time. With that evidence, a new call takes {@code calls in flight * time
+ * between completions} by Little's law, and the backlog is the excess of that over twice the
+ * unloaded latency. See journal/look-aside-cache.md.
  */
 public final class MeasuredBacklog implements BacklogSource {
-  /** Fewer calls than this are no backlog, so a few slow queries never block the measurement. */
+  /** A call that joins fewer than this many measures the unloaded latency. */
   private static final int MIN_CONCURRENCY = 4;
 
-  private static final int SMOOTHING_COUNT = 32;
+  private static final int EVIDENCE_CALL_COUNT = 32;
+
+  /** A mean that becomes a moving average after {@code maxWeight} samples. */
+  private static final class Average {
+    private final int maxWeight;
+    private int weight;
+    private double nanos;
+
+    Average(int maxWeight) {
+      this.maxWeight = maxWeight;
+    }
+
+    void addSample(long sampleNanos) {
+      weight = Math.min(weight + 1, maxWeight);
+      nanos += ((double) sampleNanos - nanos) / weight;
+    }
+  }
 
   private final NanoClock clock;
-  private int inFlightCount;
-  private int sampleCount;
-  private long progressAtNanos;
-  private long queuedAtNanos;
-  private double intervalNanos;
-  private double latencyNanos;
+  private final Average interval = new Average(32);
+  private final Average unloadedLatency = new Average(MIN_CONCURRENCY);
 
-  /** Until a call has ended, a slow server cannot be told from a stalled one. */
-  private double unloadedLatencyNanos = 250e6;
+  /** Of one call at a time. A sample of the calls that end would favor the fast ones. */
+  private final Average probeLatency = new Average(8);
+
+  /** The start times of the calls after the last fast one that are not yet counted as slow. */
+  private final ArrayDeque<Long> startTimes = new ArrayDeque<>();
+
+  private int slowCallCount;
+  private int inFlightCount;
+  private int openUnloadedCount;
+  private boolean isProbing;
+  private long progressAtNanos;
+
+  /** Twice the unloaded latency. Until a call has ended, no call counts as slow. */
+  private long slowNanos = Long.MAX_VALUE;
 
   /** Creates a source that has measured nothing yet. */
   public MeasuredBacklog(NanoClock clock) {
     this.clock = clock;
-    this.queuedAtNanos = clock.nanoTime();
   }
 
   @Override
   public synchronized long getBacklogNanos() {
-    if (inFlightCount < MIN_CONCURRENCY) {
+    long nowNanos = clock.nanoTime();
+    countSlowCalls(nowNanos);
+    if (inFlightCount < MIN_CONCURRENCY || slowCallCount < EVIDENCE_CALL_COUNT) {
       return 0;
     }
-    double stalledNanos = (double) (clock.nanoTime() - progressAtNanos);
-    double predictedNanos = Math.max(inFlightCount * intervalNanos, stalledNanos);
-    return (long) Math.max(0, predictedNanos - 2 * unloadedLatencyNanos);
+    long predictedNanos =
+        Math.max((long) (inFlightCount * interval.nanos), nowNanos - progressAtNanos);
+    return Math.max(0, predictedNanos - slowNanos);
   }
 
   @Override
-  public synchronized void recordStart() {
+  public synchronized Call recordStart() {
+    long startNanos = clock.nanoTime();
+    boolean isUnloaded = inFlightCount < MIN_CONCURRENCY;
+    boolean isProbe = !isProbing;
     if (inFlightCount++ == 0) {
-      progressAtNanos = clock.nanoTime();
+      progressAtNanos = startNanos;
+      startTimes.clear();
+      slowCallCount = 0;
+      interval.weight = 0;
     }
+    isProbing = true;
+    openUnloadedCount += isUnloaded ? 1 : 0;
+    countSlowCalls(startNanos);
+    startTimes.add(startNanos);
+    return isAnswered -> recordEnd(startNanos, isUnloaded, isProbe, isAnswered);
   }
 
-  @Override
-  public synchronized void recordEnd(long callLatencyNanos, boolean isSuccess) {
+  private synchronized void recordEnd(
+      long startNanos, boolean isUnloaded, boolean isProbe, boolean isAnswered) {
     long nowNanos = clock.nanoTime();
-    if (inFlightCount-- > MIN_CONCURRENCY) {
-      queuedAtNanos = nowNanos;
+    long latencyNanos = nowNanos - startNanos;
+    inFlightCount--;
+    openUnloadedCount -= isUnloaded ? 1 : 0;
+    isProbing &= !isProbe;
+    if (latencyNanos <= slowNanos) {
+      slowCallCount = 0;
+      while (!startTimes.isEmpty() && startTimes.element() - startNanos <= 0) {
+        startTimes.remove();
+      }
     }
-    if (!isSuccess) {
+    if (!isAnswered) {
+      if (unloadedLatency.weight == 0 && inFlightCount >= EVIDENCE_CALL_COUNT) {
+        // The server has answered nothing, so its calls are timing out.
+        slowNanos = latencyNanos / 2;
+      }
       return;
     }
-    sampleCount = Math.min(sampleCount + 1, SMOOTHING_COUNT);
-    if (sampleCount > 1) {
-      intervalNanos += ((double) (nowNanos - progressAtNanos) - intervalNanos) / SMOOTHING_COUNT;
-    }
-    latencyNanos += ((double) callLatencyNanos - latencyNanos) / sampleCount;
+    // The first answer of a busy period measures a latency, not the time between completions.
+    interval.addSample(interval.weight == 0 ? 0 : nowNanos - progressAtNanos);
     progressAtNanos = nowNanos;
-    if (sampleCount == 1) {
-      unloadedLatencyNanos = latencyNanos;
-    } else if (nowNanos - queuedAtNanos >= callLatencyNanos) {
-      // A gradual rise would stop as soon as it admitted one call more than MIN_CONCURRENCY.
-      unloadedLatencyNanos =
-          Math.max(
-              unloadedLatencyNanos, Math.min((double) callLatencyNanos, 4 * unloadedLatencyNanos));
-      latencyNanos = Math.max(latencyNanos, unloadedLatencyNanos);
+    if (isProbe) {
+      probeLatency.addSample(latencyNanos);
     }
-    unloadedLatencyNanos = Math.min(unloadedLatencyNanos, latencyNanos);
+    if (isUnloaded) {
+      unloadedLatency.addSample(latencyNanos);
+      probeLatency.nanos = Math.max(probeLatency.nanos, unloadedLatency.nanos);
+    } else if (probeLatency.weight == probeLatency.maxWeight) {
+      // The factor keeps a run of fast probes from lowering it for good.
+      unloadedLatency.nanos = Math.min(unloadedLatency.nanos, 2 * probeLatency.nanos);
+    }
+    // The first of several calls to end is the fastest, and no sample of them.
+    if (unloadedLatency.weight >= (openUnloadedCount == 0 ? 1 : MIN_CONCURRENCY)) {
+      slowNanos = (long) (2 * unloadedLatency.nanos);
+    }
+  }
+
+  private void countSlowCalls(long nowNanos) {
+    while (!startTimes.isEmpty() && nowNanos - startTimes.element() > slowNanos) {
+      startTimes.remove();
+      slowCallCount = Math.min(slowCallCount + 1, EVIDENCE_CALL_COUNT);
+    }
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * and the expiry of its original.
  */
 record NearCacheStore<K, V>(
-    CacheStore<K, V> near, CacheStore<K, V> main, NearCacheMode mode, StalenessBound bound)
+    CacheStore<K, V> near, CacheStore<K, V> main, NearCacheMode mode, StalenessBound<K> bound)
     implements CacheStore<K, V> {
   @Override
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
@@ -22,11 +22,11 @@ record NearCacheStore<K, V>(
 
   /** Returns the entry of {@code nearLookup}, if it is already there and may be served. */
   @Nullable CacheEntry<V> findHitNow(
-      CompletionStage<CacheLookup<V>> nearLookup, RequestContext context) {
+      K key, CompletionStage<CacheLookup<V>> nearLookup, RequestContext context) {
     return nearLookup instanceof CompletableFuture<CacheLookup<V>> future
             && future.isDone()
             && !future.isCompletedExceptionally()
-        ? findHit(future.join(), context)
+        ? findHit(key, future.join(), context)
         : null;
   }
 
@@ -35,7 +35,7 @@ record NearCacheStore<K, V>(
       K key, RequestContext context, CompletionStage<CacheLookup<V>> nearLookup) {
     return nearLookup.thenCompose(
         lookup ->
-            findHit(lookup, context) != null
+            findHit(key, lookup, context) != null
                 ? completedFuture(lookup)
                 : readMain(key, context, lookup));
   }
@@ -46,8 +46,15 @@ record NearCacheStore<K, V>(
     main.put(key, entry);
   }
 
-  private @Nullable CacheEntry<V> findHit(CacheLookup<V> nearLookup, RequestContext context) {
-    return mode == NearCacheMode.READ_FIRST ? bound.findHit(nearLookup, context) : null;
+  @Override
+  public void invalidate(K key) {
+    near.invalidate(key);
+    main.invalidate(key);
+  }
+
+  private @Nullable CacheEntry<V> findHit(
+      K key, CacheLookup<V> nearLookup, RequestContext context) {
+    return mode == NearCacheMode.READ_FIRST ? bound.findHit(key, nearLookup, context) : null;
   }
 
   private CompletionStage<CacheLookup<V>> readMain(
@@ -55,23 +62,17 @@ record NearCacheStore<K, V>(
     return main.get(key, context)
         .thenApply(
             lookup -> {
-              CacheEntry<V> original = bound.findEntry(lookup, context);
+              CacheEntry<V> original = bound.findEntry(key, lookup, context);
               if (original != null) {
                 near.put(key, original);
                 return lookup;
               }
-              CacheEntry<V> copy = bound.findEntry(nearLookup, context);
+              CacheEntry<V> copy = bound.findEntry(key, nearLookup, context);
               if (copy == null) {
                 return lookup;
               }
-              return lookup instanceof CacheLookup.Unavailable
-                  ? CacheLookup.of(copy)
-                  : CacheLookup.of(
-                      new CacheEntry<>(
-                          copy.value(),
-                          copy.clock(),
-                          copy.currentAtNanos(),
-                          copy.currentAtNanos()));
+              return CacheLookup.of(
+                  lookup instanceof CacheLookup.Unavailable ? copy : copy.asExpired());
             });
   }
 }

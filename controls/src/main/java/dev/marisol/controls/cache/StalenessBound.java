@@ -3,8 +3,11 @@ package dev.marisol.controls.cache;
 import dev.marisol.controls.RequestContext;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether an entry will still be within {@code maxNanos} when it reaches the client. */
-record StalenessBound(long maxNanos) {
+/**
+ * Decides whether an entry will still be within {@code maxNanos} when it reaches the client, and is
+ * neither invalidated nor superseded.
+ */
+record StalenessBound<K>(long maxNanos, FreshnessFloors<K> floors) {
   /** The client adds its round trip, and the way back may take as long as the way here. */
   boolean isFreshEnough(CacheEntry<?> entry, RequestContext context) {
     long elapsedNanos = context.deadline().getElapsedNanos();
@@ -15,14 +18,16 @@ record StalenessBound(long maxNanos) {
   }
 
   /** Returns the entry of {@code lookup}, expired or not, if its age permits serving it. */
-  <V> @Nullable CacheEntry<V> findEntry(CacheLookup<V> lookup, RequestContext context) {
+  <V> @Nullable CacheEntry<V> findEntry(K key, CacheLookup<V> lookup, RequestContext context) {
     CacheEntry<V> entry = lookup.entry();
-    return entry != null && isFreshEnough(entry, context) ? entry : null;
+    return entry != null && isFreshEnough(entry, context) && floors.mayServe(key, entry)
+        ? entry
+        : null;
   }
 
   /** Returns the entry of {@code lookup}, if both its TTL and its age permit serving it. */
-  <V> @Nullable CacheEntry<V> findHit(CacheLookup<V> lookup, RequestContext context) {
-    CacheEntry<V> entry = findEntry(lookup, context);
+  <V> @Nullable CacheEntry<V> findHit(K key, CacheLookup<V> lookup, RequestContext context) {
+    CacheEntry<V> entry = findEntry(key, lookup, context);
     return entry != null && entry.ttlNanos() > 0 ? entry : null;
   }
 }

@@ -77,6 +77,16 @@ final class TimeoutCacheStore<K, V> implements CacheStore<K, V> {
     }
   }
 
+  /** Is tried even during a bypass, since other processes may still reach the store. */
+  @Override
+  public void invalidate(K key) {
+    try {
+      store.invalidate(key);
+    } catch (RuntimeException failure) {
+      recordFailure(failure);
+    }
+  }
+
   @Override
   public boolean isAvailable(K key) {
     return failureCount.get() == 0 && store.isAvailable(key);

@@ -11,18 +11,23 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.ShedException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class LookAsideCacheTest {
   private static final Duration TTL = Duration.ofSeconds(10);
@@ -197,7 +202,8 @@ class LookAsideCacheTest {
   }
 
   @Test
-  void bypassesASilentStoreAndRefillsItFromTheFallback() {
+  void bypassesASilentStoreAndRefillsItFromAFallbackThatFollowsChanges() {
+    local.followsChanges = true;
     builder.fallback(local);
     store.override = CompletableFuture::new;
     List<CompletableFuture<String>> reads = List.of(readKey("a"), readKey("b"), readKey("c"));
@@ -254,6 +260,89 @@ class LookAsideCacheTest {
     clock.advance(Duration.ofSeconds(1));
     assertThat(readKey("a")).isNotDone();
     assertThat(loads).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAbsences")
+  void deletedRowEndsItsExpiredEntry(Consumer<CompletableFuture<String>> answer) {
+    builder.nearCache(local).absentOn(FileNotFoundException.class::isInstance);
+    putExpiredEntry();
+
+    CompletableFuture<String> read = readKey("a");
+    answer.accept(loads.get(0).value());
+
+    assertThat(read).isCompletedExceptionally();
+    assertThat(events).containsExactly(CacheEvent.MISS);
+    assertThat(store.findEntry("a")).isNull();
+    assertThat(local.findEntry("a")).isNull();
+  }
+
+  static List<Consumer<CompletableFuture<String>>> listAbsences() {
+    return List.of(
+        load -> load.complete(null),
+        load -> load.completeExceptionally(new NoSuchElementException()),
+        load -> load.completeExceptionally(new FileNotFoundException()));
+  }
+
+  @Test
+  void reportsAFailedRefresh() {
+    putExpiredEntry();
+
+    CompletableFuture<String> read = readKey("a");
+    loads.get(0).value().completeExceptionally(new IOException());
+
+    assertThat(read).isCompletedWithValue("old");
+    assertThat(events).containsOnlyOnce(CacheEvent.REFRESH_FAILED);
+  }
+
+  @Test
+  void fallbackNeverRestoresAKeyThatTheMainStoreLacks() {
+    builder.fallback(local);
+    local.put("a", createEntry("old", 5, TTL.toNanos()));
+
+    CompletableFuture<String> read = readKey("a");
+    assertThat(store.findEntry("a")).isNull();
+    loads.get(0).value().complete("new");
+
+    assertThat(read).isCompletedWithValue("new");
+  }
+
+  @Test
+  void invalidationWinsAgainstALoadInTheSameTickOfTheClock() {
+    CompletableFuture<String> earlier = readKey("a");
+    getCache().invalidate("a");
+    CompletableFuture<String> later = readKey("a");
+    loads.get(1).value().complete("new");
+    loads.get(0).value().complete("old");
+
+    assertThat(earlier).isCompletedWithValue("old");
+    assertThat(later).isCompletedWithValue("new");
+    assertThat(readKey("a")).isCompletedWithValue("new");
+  }
+
+  @Test
+  void invalidationThatTheStoreMissedOutlastsAnyNumberOfOthers() {
+    store.put("a", createEntry("old", 5, TTL.toNanos()));
+    store.override = CompletableFuture::new;
+    getCache().invalidate("a");
+    store.override = null;
+
+    IntStream.range(0, 400_000).forEach(index -> getCache().invalidate("key" + index));
+
+    assertThat(readKey("a")).isNotDone();
+  }
+
+  @Test
+  void sharedLoadLastsAsLongAsItsFirstCallerWaitsByDefault() {
+    CompletableFuture<CacheEntry<String>> read =
+        getCache()
+            .getAsync(
+                "a",
+                RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(30))));
+    clock.advance(Duration.ofSeconds(25));
+    loads.get(0).value().complete("1");
+
+    assertThat(read).isCompleted();
   }
 
   @Test

@@ -60,9 +60,23 @@ class MeasuredBacklogTest {
   }
 
   @Test
-  void reportsAStallBeforeAnyCallHasEnded() {
-    IntStream.range(0, 10).forEach(index -> backlog.recordStart());
+  void reportsAStallBeforeAnyOfItsCallsHasEnded() {
+    BacklogSource.Call first = backlog.recordStart();
+    clock.advance(Duration.ofMillis(250));
+    first.recordEnd(true);
+    IntStream.range(0, 32).forEach(index -> backlog.recordStart());
     clock.advance(Duration.ofSeconds(1));
+
+    assertThat(backlog.getBacklogNanos()).isEqualTo(MILLISECONDS.toNanos(500));
+  }
+
+  @Test
+  void reportsAServerThatHasNeverAnsweredOnceACallTimesOut() {
+    BacklogSource.Call first = backlog.recordStart();
+    clock.advance(Duration.ofMillis(100));
+    IntStream.range(0, 32).forEach(index -> backlog.recordStart());
+    clock.advance(Duration.ofMillis(900));
+    first.recordEnd(false);
 
     assertThat(backlog.getBacklogNanos()).isEqualTo(MILLISECONDS.toNanos(500));
   }
@@ -85,8 +99,8 @@ class MeasuredBacklogTest {
       long latencyNanos = waitNanos + (long) (serviceMillis * 1e6 * random.nextDouble(0.5, 1.5));
       freeAtNanos.add(clock.nanoTime() + latencyNanos);
       waitMillis.accept(NANOSECONDS.toMillis(waitNanos));
-      backlog.recordStart();
-      clock.schedule(latencyNanos, () -> backlog.recordEnd(latencyNanos, true));
+      BacklogSource.Call started = backlog.recordStart();
+      clock.schedule(latencyNanos, () -> started.recordEnd(true));
     }
   }
 }

@@ -86,6 +86,15 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
     putValue(key, SeatSnapshot.of(entry));
   }
 
+  /** Does nothing: no key is deleted, and the change feed updates the entries. */
+  @Override
+  public void invalidate(Integer key) {}
+
+  @Override
+  public boolean followsChanges() {
+    return true;
+  }
+
   /** Replaces all rows by those of {@code state}. The caller must know that no seat is sold. */
   public void reset(WarmState state) {
     rows.clear();

@@ -60,7 +60,7 @@ final class AvailabilityReader implements RequestHandler {
                 new ShardLoader(topology, downstream, feeds))
             .scheduler(loop)
             .random(environment.random())
-            .listener(event -> metrics.increment(toMetric(event)))
+            .listener(event -> countEvent(event, metrics))
             .ttlNanos(value -> settings.cache().ttlNanos())
             .currentAtNanos(SeatSnapshot::currentAtNanos)
             .maxStaleness(Duration.ofNanos(settings.cache().maxStalenessNanos()))
@@ -107,14 +107,15 @@ final class AvailabilityReader implements RequestHandler {
     };
   }
 
-  private static Metric toMetric(CacheEvent event) {
-    return switch (event) {
-      case HIT -> Metric.READ_HITS;
-      case MISS -> Metric.READ_MISSES;
-      case COALESCED -> Metric.READS_COALESCED;
-      case EXPIRY_DEFERRED -> Metric.EXPIRIES_DEFERRED;
-      case LOAD_PACED -> Metric.FILLS_PACED;
-      case STORE_FAILED -> Metric.FAILOVERS;
-    };
+  private static void countEvent(CacheEvent event, Metrics metrics) {
+    switch (event) {
+      case HIT -> metrics.increment(Metric.READ_HITS);
+      case MISS -> metrics.increment(Metric.READ_MISSES);
+      case COALESCED -> metrics.increment(Metric.READS_COALESCED);
+      case EXPIRY_DEFERRED -> metrics.increment(Metric.EXPIRIES_DEFERRED);
+      case LOAD_PACED -> metrics.increment(Metric.FILLS_PACED);
+      case STORE_FAILED -> metrics.increment(Metric.FAILOVERS);
+      case REFRESH_FAILED -> {} // The read counts as a deferred expiry.
+    }
   }
 }

@@ -105,6 +105,15 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     }
   }
 
+  /** Does nothing: no key is deleted, and the change feed updates the entries. */
+  @Override
+  public void invalidate(Integer key) {}
+
+  @Override
+  public boolean followsChanges() {
+    return true;
+  }
+
   @Override
   public boolean isAvailable(Integer key) {
     if (readings[Placement.getCacheNode(key, topology)] == null) {

@@ -1,0 +1,108 @@
+package dev.marisol.controls.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.RequestContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** With default settings, the cache must not shed the loads of a source that has room for them. */
+class HealthyLoadTest {
+  private static final class ColdReads {
+    private final ManualClock clock = new ManualClock();
+    private final List<CompletableFuture<CacheEntry<String>>> reads = new ArrayList<>();
+    private final LookAsideCache<String, String> cache;
+
+    ColdReads(int connectionCount, LongSupplier queryNanos) {
+      PriorityQueue<Long> freeAtNanos =
+          new PriorityQueue<>(Collections.nCopies(connectionCount, clock.nanoTime()));
+      CacheLoader<String, String> loader =
+          (key, context) -> {
+            long endNanos =
+                Math.max(freeAtNanos.remove(), clock.nanoTime()) + queryNanos.getAsLong();
+            freeAtNanos.add(endNanos);
+            CompletableFuture<String> value = new CompletableFuture<>();
+            clock.schedule(endNanos - clock.nanoTime(), () -> value.complete(key));
+            return value;
+          };
+      cache =
+          LookAsideCache.builder(new FakeCacheStore(), loader)
+              .ttl(Duration.ofMinutes(1))
+              .maxStaleness(Duration.ofHours(1))
+              .scheduler(clock)
+              .random(new SplittableRandom(1))
+              .build();
+    }
+
+    void readBurst(int keyCount, Duration timeout, long gapNanos) {
+      for (int index = 0; index < keyCount; index++) {
+        reads.add(
+            cache.getAsync(
+                "key" + reads.size(),
+                RequestContext.DEFAULT.withDeadline(clock.createDeadline(timeout))));
+        clock.advance(Duration.ofNanos(1000));
+      }
+      clock.advance(Duration.ofNanos(gapNanos));
+    }
+
+    long countFailures() {
+      clock.advance(Duration.ofHours(1));
+      return reads.stream()
+          .filter(read -> !read.isDone() || read.isCompletedExceptionally())
+          .count();
+    }
+  }
+
+  @Test
+  void burstsOfColdKeysWaitForAnIdlePool() {
+    ColdReads load = new ColdReads(10, () -> 20_000_000);
+
+    for (int round = 0; round < 100; round++) {
+      load.readBurst(round % 20 < 15 ? 1 : 50, Duration.ofSeconds(30), 200_000_000);
+    }
+
+    assertThat(load.countFailures()).isZero();
+  }
+
+  @Property(seed = "1", tries = 200)
+  void shedsAlmostNothingWhereLatencyDoesNotRiseWithConcurrency(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    double meanNanos = 1e6 * Math.pow(30_000, random.nextDouble());
+    double concurrency = Math.pow(2000, random.nextDouble());
+    int burstSize = random.nextBoolean() ? 1 : (int) Math.pow(concurrency, random.nextDouble());
+    int distribution = random.nextInt(4);
+    LongSupplier queryNanos =
+        () -> {
+          double factor =
+              switch (distribution) {
+                case 0 -> 1;
+                case 1 -> random.nextDouble(0.5, 1.5);
+                case 2 -> Math.min(10, random.nextExponential());
+                default -> random.nextInt(10) == 0 ? 9.1 : 0.1;
+              };
+          return (long) (factor * meanNanos);
+        };
+    Duration timeout =
+        Duration.ofNanos((long) (meanNanos * random.nextDouble(distribution < 2 ? 1.6 : 11, 30)));
+    ColdReads load = new ColdReads(6000, queryNanos);
+
+    while (load.reads.size() < 4000) {
+      load.readBurst(
+          burstSize,
+          timeout,
+          (long) (random.nextExponential() * meanNanos * burstSize / concurrency));
+    }
+
+    assertThat(load.countFailures()).isLessThanOrEqualTo(load.reads.size() / 1000);
+  }
+}
