@@ -58,6 +58,7 @@ final class ChainGenerator {
             case CAPACITIES -> this::varyCapacities;
             case BOTTLENECK -> this::varyBottleneck;
             case RIDERS -> this::varyRiders;
+            case CPU -> this::varyCpuLimits;
           };
       step.accept(new RandomStream(seed, variation.getName()));
     }
@@ -159,6 +160,22 @@ final class ChainGenerator {
     setValue("rider.protocol", random.drawElement(List.of("h2c", "http1")));
   }
 
+  private void varyCpuLimits(RandomStream random) {
+    if (random.drawBoolean(0.6)) {
+      return;
+    }
+    NodeLoad load = new NodeLoad(document.resolve());
+    Tier limitedTier = random.drawElement(List.of(Tier.values()));
+    for (Tier tier : Tier.values()) {
+      if (random.drawBoolean(0.3) || tier == limitedTier) {
+        double utilization = random.drawUniform(0.5, MAX_BOTTLENECK_UTILIZATION);
+        setValue(
+            tier.getName() + ".cpu",
+            RandomStream.roundNumber(load.estimateCores(tier) / utilization));
+      }
+    }
+  }
+
   /** Sizes {@code tier} so that its busiest node or shard has {@code utilization}. */
   private void setUtilization(Tier tier, double utilization) {
     if (tier == Tier.STORE) {
@@ -166,12 +183,11 @@ final class ChainGenerator {
       return;
     }
     Scenario chain = document.resolve();
-    int nodeCount = chain.topology().countNodes(tier);
-    double busiestKeyShare =
-        tier == Tier.GATEWAY ? 0 : chain.createKeyDistribution().getProbability(0);
-    double busiestNodeRate =
-        chain.workload().rateProfile().getMaxRate() * (1.0 / nodeCount + busiestKeyShare);
-    setCapacity(tier, nodeCount, busiestNodeRate / utilization, Scenario.TIER_SERVICE_TIME);
+    setCapacity(
+        tier,
+        chain.topology().countNodes(tier),
+        new NodeLoad(chain).estimateRate(tier) / utilization,
+        Scenario.TIER_SERVICE_TIME);
   }
 
   private void sizeStore() {

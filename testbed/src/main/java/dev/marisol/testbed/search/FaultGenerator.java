@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  */
 final class FaultGenerator {
   static final Duration FIRST_START = Duration.ofSeconds(5);
+  static final double MIN_CPU_SHARE = 0.15;
+  private static final double MIN_CORES = 0.01;
 
   private final Scenario chain;
   private final TargetGenerator targets;
@@ -42,6 +44,12 @@ final class FaultGenerator {
       at = random.drawBoolean(0.4) ? at : at.plus(random.drawDuration(100, 4_000));
     }
     return faults;
+  }
+
+  /** Draws a limit from {@code minShare} to all of the CPU that a node of {@code tier} uses. */
+  double drawCores(Tier tier, double minShare) {
+    double cores = new NodeLoad(chain).estimateCores(tier) * random.drawLogUniform(minShare, 1);
+    return Math.max(MIN_CORES, RandomStream.roundNumber(cores));
   }
 
   private boolean isPossible(FaultType type) {
@@ -86,10 +94,12 @@ final class FaultGenerator {
           fault
               .withValue("target", targets.drawNodeOrGroup(Tier.STORE, 0.3))
               .withValue("latency", random.drawDuration(5, 1_000));
-      case CPU_LIMIT ->
-          fault
-              .withValue("target", targets.drawTarget())
-              .withValue("cpu", random.drawLogUniform(0.01, 0.3));
+      case CPU_LIMIT -> {
+        Tier tier = random.drawElement(List.of(Tier.values()));
+        yield fault
+            .withValue("target", targets.drawNodeOrGroup(tier, 0.5))
+            .withValue("cpu", drawCores(tier, MIN_CPU_SHARE));
+      }
       case COMMAND -> throw new IllegalArgumentException("a command cannot be simulated");
       case SURGE -> drawSurge(fault);
       case RELEASE ->

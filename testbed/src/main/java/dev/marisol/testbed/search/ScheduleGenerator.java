@@ -20,7 +20,12 @@ final class ScheduleGenerator {
 
   /** Faults that degrade a node and leave it running. */
   private static final List<FaultType> DEFECT_TYPES =
-      List.of(FaultType.ERROR, FaultType.DELAY, FaultType.SLOWDOWN, FaultType.SLOW_DISK);
+      List.of(
+          FaultType.ERROR,
+          FaultType.DELAY,
+          FaultType.SLOWDOWN,
+          FaultType.SLOW_DISK,
+          FaultType.CPU_LIMIT);
 
   private static final List<FaultType> ROLLING_TYPES =
       List.of(FaultType.RESTART, FaultType.RESTART, FaultType.PAUSE, FaultType.PARTITION);
@@ -150,6 +155,9 @@ final class ScheduleGenerator {
     return switch (type) {
       case ERROR -> fault.withValue("share", random.drawLogUniform(0.01, isMild ? 0.3 : 1));
       case SLOWDOWN -> fault.withValue("factor", random.drawLogUniform(1.1, isMild ? 2 : 20));
+      case CPU_LIMIT ->
+          fault.withValue(
+              "cpu", unrelatedFaults.drawCores(tier, isMild ? 0.5 : FaultGenerator.MIN_CPU_SHARE));
       default -> fault.withValue("latency", random.drawDuration(5, isMild ? 150 : 1_000));
     };
   }

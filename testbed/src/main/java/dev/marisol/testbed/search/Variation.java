@@ -12,7 +12,8 @@ public enum Variation {
   STORE_COSTS,
   CAPACITIES,
   BOTTLENECK,
-  RIDERS;
+  RIDERS,
+  CPU;
 
   /** Returns the name on the command line, such as {@code service-times}. */
   public String getName() {
