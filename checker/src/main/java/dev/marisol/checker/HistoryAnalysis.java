@@ -8,9 +8,11 @@ import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.ReadBack;
 import dev.marisol.checker.history.RiderHistoryReader;
 import dev.marisol.checker.history.RiderHistoryVisitor;
+import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.checker.safety.SafetyChecks;
 import dev.marisol.checker.traffic.BookingGaps;
 import dev.marisol.checker.traffic.KeyCounts;
+import dev.marisol.checker.traffic.KindTraffic;
 import dev.marisol.checker.traffic.LossCounts;
 import dev.marisol.checker.traffic.LossTimeline;
 import dev.marisol.checker.traffic.ShardTraffic;
@@ -40,6 +42,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   final LossTimeline lossTimeline = new LossTimeline();
   final FaultCoverage faultCoverage;
   final @Nullable Arrivals arrivals;
+  final List<KindTraffic> kinds;
 
   /** Why the histories are incomplete. */
   final List<String> problems = new ArrayList<>();
@@ -66,6 +69,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     shards = new ShardTraffic(shardCount);
     faultCoverage = new FaultCoverage(events.run(), events.faults(), events.samples());
     bookingGaps = new BookingGaps(shardCount);
+    kinds = events.run().requestKinds().stream().map(KindTraffic::new).toList();
   }
 
   /** Analyses {@code file} as far as it is intact. */
@@ -102,6 +106,9 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     if (arrivals != null) {
       arrivals.addAll(Objects.requireNonNull(other.arrivals));
     }
+    for (int index = 0; index < kinds.size(); index++) {
+      kinds.get(index).addAll(other.kinds.get(index));
+    }
   }
 
   @Override
@@ -127,6 +134,22 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     safety.addBooking(attempt, rider, requestedSeat, bookedSeat);
     bookingGaps.addBooking(attempt);
     addAttempt(attempt, true);
+  }
+
+  @Override
+  public void onServiceAttempt(Attempt attempt, int kindIndex, ServiceResponse response)
+      throws HistoryFormatException {
+    if (kindIndex >= kinds.size()) {
+      throw new HistoryFormatException("kind must be below " + kinds.size() + ", got " + kindIndex);
+    }
+    KindTraffic kind = kinds.get(kindIndex);
+    String label = response.getLabel(attempt.outcome());
+    kind.addAttempt(label);
+    if (attempt.last()) {
+      Attempt deciding = earlyAnswers.getOrDefault(attempt.requestId(), attempt);
+      kind.addRequest(deciding, isAnswerInTime(deciding), label);
+    }
+    addAttempt(attempt, kind.kind().critical());
   }
 
   @Override

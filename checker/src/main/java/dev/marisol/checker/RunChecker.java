@@ -1,6 +1,7 @@
 package dev.marisol.checker;
 
 import dev.marisol.checker.bound.LossBound;
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.explanation.Explainer;
 import dev.marisol.checker.history.HistoryFormatException;
@@ -15,6 +16,7 @@ import dev.marisol.checker.result.Verdict;
 import dev.marisol.checker.verdict.AmplificationCheck;
 import dev.marisol.checker.verdict.RecoveryCheck;
 import dev.marisol.checker.verdict.RunEvents;
+import dev.marisol.checker.verdict.ServiceCheck;
 import dev.marisol.checker.verdict.ValidityCheck;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,6 +48,15 @@ public final class RunChecker {
     invalidReasons.addAll(history.problems);
     invalidReasons.addAll(history.generators.findProblems());
     invalidReasons.addAll(ValidityCheck.findProblems(events, history.traffic));
+    ServiceCheck service = new ServiceCheck(events, history.kinds);
+    if (invalidReasons.isEmpty()) {
+      invalidReasons.addAll(service.findProblems());
+    }
+    List<Event.RunFailed> failures = events.findEvents(Event.RunFailed.class);
+    if (!failures.isEmpty()) {
+      // Everything else that the record lacks follows from this.
+      invalidReasons = failures.stream().map(Event.RunFailed::reason).toList();
+    }
     boolean valid = invalidReasons.isEmpty();
 
     RunResult.Loss loss =
@@ -54,7 +65,8 @@ public final class RunChecker {
             history.shards,
             history.keys.measureLeastPopularKeys(),
             history.problems.isEmpty());
-    RecoveryCheck recovery = new RecoveryCheck(events, history.traffic, history.shards);
+    RecoveryCheck recovery =
+        new RecoveryCheck(events, history.traffic, history.shards, history.kinds);
     long promiseStartNanos = valid ? recovery.getPromiseStartNanos() : 0;
     AmplificationCheck amplification =
         new AmplificationCheck(events, history.traffic, promiseStartNanos);
@@ -118,6 +130,7 @@ public final class RunChecker {
         amplification.createFigures(),
         history.safety.createFigures(),
         figures.measureChain(timeline),
+        service.createResult(recovery, valid),
         timeline);
   }
 

@@ -9,12 +9,15 @@ import dev.marisol.checker.events.EventLogWriter;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.events.RunDescription.RequestKind;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.history.RiderHistoryWriter;
+import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.ServiceResult;
 import dev.marisol.checker.result.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A 30 s run against one URL, with a command in effect from 10 s to 12 s. */
 class ExternalServiceTest {
+  private static final int REQUEST_COUNT = 3000;
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -49,7 +54,62 @@ class ExternalServiceTest {
     assertThat(result.explanation().formatLines()).anyMatch(line -> line.contains("timed out"));
   }
 
-  private void writeRun(Interval outage) throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "100, 10, 30, DEGRADED, COLLAPSED",
+    "20, 10, 30, DEGRADED, COLLAPSED",
+    "1000, 10, 30, DEGRADED, COLLAPSED",
+    "100, 25, 30, DEGRADED, DEGRADED",
+    "100, 10, 17, RECOVERED, RECOVERED",
+    "1000, 10, 17, RECOVERED, RECOVERED",
+    "100, 20, 22, RECOVERED, RECOVERED",
+    "100, 5, 10, INVALID, INVALID",
+    "3000, 0, 0, INVALID, INVALID"
+  })
+  void judgesARareKindOnItsOwn(
+      int orderInterval, long startSeconds, long endSeconds, Verdict expected, Verdict expectedKind)
+      throws IOException {
+    Interval outage = new Interval(startSeconds * SECOND, endSeconds * SECOND - 1);
+    List<RequestKind> kinds =
+        List.of(new RequestKind("fare", false), new RequestKind("order", orderInterval != 20));
+    try (EventLogWriter log = openLog(kinds);
+        RiderHistoryWriter history = new RiderHistoryWriter(directory, 0)) {
+      log.writeEvent(new Event.Verified(31 * SECOND, 4));
+      for (int id = 0; id < REQUEST_COUNT; id++) {
+        int kind = id % orderInterval == 0 ? 1 : 0;
+        boolean fails = kind == 1 && outage.contains(getArrivalNanos(id));
+        history.writeServiceAttempt(
+            createAttempt(id, fails ? Outcome.SERVER_ERROR : Outcome.AVAILABILITY),
+            kind,
+            new ServiceResponse(fails ? 500 : 200, false));
+      }
+      history.writeEnd(REQUEST_COUNT);
+    }
+
+    RunResult result = RunChecker.checkRun(List.of(directory));
+
+    ServiceResult.RequestKind order = result.service().requestKinds().get(1);
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(order.verdict()).isEqualTo(expectedKind);
+    assertThat(order.lostRequests())
+        .isEqualTo(result.loss().lostRequests())
+        .isEqualTo(order.statuses().getOrDefault("500", 0L))
+        .isEqualTo(order.lostByStatus().getOrDefault("500", 0L));
+    assertThat(result.invalidReasons()).allMatch(reason -> reason.contains("'order'"));
+    assertThat(result.service().verifyExitStatus()).isEqualTo(4);
+  }
+
+  private static long getArrivalNanos(int id) {
+    return id * 10L * MILLISECOND;
+  }
+
+  private static Attempt createAttempt(int id, Outcome outcome) {
+    long time = getArrivalNanos(id);
+    int node = Attempt.UNKNOWN_NODE;
+    return new Attempt(id, 0, true, time, time, time + SECOND, 0, 0, 0, node, node, 0, outcome);
+  }
+
+  private EventLogWriter openLog(List<RequestKind> kinds) throws IOException {
     RunDescription run =
         new RunDescription(
             "test",
@@ -73,33 +133,27 @@ class ExternalServiceTest {
             1,
             List.of(new RunDescription.Node("service-0", RunDescription.Tier.GATEWAY, 0)),
             List.of(),
-            List.of());
-    try (EventLogWriter log = new EventLogWriter(directory, 0, run);
+            List.of(),
+            kinds);
+    EventLogWriter log = new EventLogWriter(directory, 0, run);
+    log.writeEvent(
+        new Event.FaultStarted(
+            10 * SECOND, 0, FaultType.COMMAND, "psql", List.of(), List.of(), 1, 0, false));
+    log.writeEvent(new Event.FaultEnded(12 * SECOND, 0));
+    log.writeEvent(new Event.RunEnded(30 * SECOND));
+    return log;
+  }
+
+  /** Writes reads and bookings, as 0.2.0 did for a service. */
+  @SuppressWarnings("try") // Closing the log records the history's checksum.
+  private void writeRun(Interval outage) throws IOException {
+    try (EventLogWriter log = openLog(List.of());
         RiderHistoryWriter history = new RiderHistoryWriter(directory, 0)) {
-      log.writeEvent(
-          new Event.FaultStarted(
-              10 * SECOND, 0, FaultType.COMMAND, "psql", List.of(), List.of(), 1, 0, false));
-      log.writeEvent(new Event.FaultEnded(12 * SECOND, 0));
-      log.writeEvent(new Event.RunEnded(30 * SECOND));
-      for (int id = 0; id < 3000; id++) {
-        long time = id * 10L * MILLISECOND;
+      for (int id = 0; id < REQUEST_COUNT; id++) {
         boolean critical = id % 10 == 0;
         Outcome answer = critical ? Outcome.BOOKED : Outcome.AVAILABILITY;
         Attempt attempt =
-            new Attempt(
-                id,
-                0,
-                true,
-                time,
-                time,
-                time + SECOND,
-                0,
-                0,
-                0,
-                Attempt.UNKNOWN_NODE,
-                Attempt.UNKNOWN_NODE,
-                0,
-                outage.contains(time) ? Outcome.TIMED_OUT : answer);
+            createAttempt(id, outage.contains(getArrivalNanos(id)) ? Outcome.TIMED_OUT : answer);
         if (critical) {
           history.writeBooking(attempt, 0, Attempt.NO_SEAT, Attempt.NO_SEAT);
         } else if (attempt.outcome().isAnswer()) {
@@ -108,7 +162,7 @@ class ExternalServiceTest {
           history.writeFailedRead(attempt);
         }
       }
-      history.writeEnd(3000);
+      history.writeEnd(REQUEST_COUNT);
     }
   }
 }

@@ -261,7 +261,8 @@ final class RunBuilder {
             new TierSettings(Tier.GATEWAY, gatewayCapacity, 0, SECOND),
             new TierSettings(Tier.CACHE, 0, 0, 250 * MILLISECOND),
             new TierSettings(Tier.STORE, 1000, 5 * MILLISECOND, 250 * MILLISECOND)),
-        metricNames);
+        metricNames,
+        List.of());
   }
 
   RunResult checkRun() {

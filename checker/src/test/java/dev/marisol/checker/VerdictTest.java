@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The trigger lasts from 12 s to 15 s, so the recovery window ends at 25 s. */
 class VerdictTest extends RunTest {
@@ -126,13 +127,13 @@ class VerdictTest extends RunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, DEGRADED", "19, RECOVERED"})
-  void judgesBookingsSeparatelyUnlessTooRare(int bookingsPerSecond, Verdict expected) {
+  @ValueSource(ints = {20, 19, 5, 1})
+  void judgesBookingsSeparatelyAtAnyRate(int bookingsPerSecond) {
     run.readsPerSecond = 500;
     run.bookingsPerSecond = bookingsPerSecond;
     run.bookingOutcomes =
         time -> time < 12_000 || time % 1000 > 300 ? Outcome.BOOKED : Outcome.SHED;
-    assertThat(run.checkRun().verdict()).isEqualTo(expected);
+    assertThat(run.checkRun().verdict()).isEqualTo(Verdict.DEGRADED);
   }
 
   @Test

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.HostStall.class, name = "host_stall"),
   @JsonSubTypes.Type(value = Event.ProcessDied.class, name = "process_died"),
   @JsonSubTypes.Type(value = Event.ChainDescribed.class, name = "chain_described"),
+  @JsonSubTypes.Type(value = Event.Verified.class, name = "verified"),
+  @JsonSubTypes.Type(value = Event.RunFailed.class, name = "run_failed"),
   @JsonSubTypes.Type(value = Event.RunEnded.class, name = "run_ended"),
   @JsonSubTypes.Type(value = Event.HistoryClosed.class, name = "history_closed")
 })
@@ -130,6 +132,16 @@ public sealed interface Event {
 
   /** A node or generator ended although no fault stopped it. */
   record ProcessDied(long timeNanos, String name, String reason) implements Event {}
+
+  /** The {@code verify} command of a user's service has exited. */
+  record Verified(long timeNanos, int exitStatus) implements Event {}
+
+  /** The run could not be completed. Its time is not recorded, and is 0. */
+  record RunFailed(long timeNanos, String reason) implements Event {
+    public RunFailed {
+      requireNonNull(reason, "reason");
+    }
+  }
 
   /**
    * The run is complete.

@@ -43,6 +43,7 @@ final class EventLogFormat {
       run.put("final_query_ratio", 1);
     }
     if (version < 3) {
+      run.putArray("request_kinds");
       run.putArray("final_controls");
     }
     if (version < 3 && run.path("limits") instanceof ObjectNode limits) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes every node of the run, in the order of the node indexes that events use
  * @param tiers one entry for each tier
  * @param metricNames the name of each position in {@link Event.NodeSample#values}
+ * @param requestKinds those of a user's service; empty for the chain
  */
 public record RunDescription(
     String scenario,
@@ -47,7 +48,8 @@ public record RunDescription(
     double finalQueryRatio,
     List<Node> nodes,
     List<TierSettings> tiers,
-    List<String> metricNames) {
+    List<String> metricNames,
+    List<RequestKind> requestKinds) {
 
   private static final int MAX_PROCESS_COUNT = 10_000;
   private static final int MAX_FAULT_COUNT = 1_000_000;
@@ -57,6 +59,7 @@ public record RunDescription(
     nodes = List.copyOf(nodes);
     tiers = List.copyOf(tiers);
     metricNames = List.copyOf(metricNames);
+    requestKinds = List.copyOf(requestKinds);
     requireNonNull(scenario, "scenario");
     requireNonNull(controls, "controls");
     requireNonNull(limits, "limits");
@@ -125,6 +128,13 @@ public record RunDescription(
     public ScheduledTrigger {
       checkRange("startNanos", startNanos, 0, RiderHistoryFormat.MAX_TIME_NANOS);
       checkRange("endNanos", endNanos, startNanos, RiderHistoryFormat.MAX_TIME_NANOS);
+    }
+  }
+
+  /** One entry of {@code service.requests}. */
+  public record RequestKind(String name, boolean critical) {
+    public RequestKind {
+      requireNonNull(name, "name");
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.zip.CheckedInputStream;
  *           homeBookingNode + 1 (from version 3), gateway
  * read    = attempt [ageMillis, count, seats that differ from the key's previous bitmap]
  * booking = attempt rider, requestedSeat, bookedSeat
+ * service = attempt kind, statusCode, hasWrongBody     (from version 4)
  * </pre>
  */
 public final class RiderHistoryFormat {
@@ -31,7 +32,7 @@ public final class RiderHistoryFormat {
 
   static final int MAX_DAY_COUNT = 10_000;
   static final int MAGIC = 0x4D525248; // "MRRH"
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   static final int HEADER_BYTES = 8;
   static final int BLOCK_TARGET_BYTES = 1 << 16;
   static final int MAX_BLOCK_BYTES = BLOCK_TARGET_BYTES + 3 * MAX_SEAT_COUNT + 256;
@@ -42,6 +43,7 @@ public final class RiderHistoryFormat {
   static final int CAPACITY_TAG = 4;
   static final int END_TAG = 5;
   static final int FINAL_READ_TAG = 6;
+  static final int SERVICE_TAG = 7;
 
   private RiderHistoryFormat() {}
 

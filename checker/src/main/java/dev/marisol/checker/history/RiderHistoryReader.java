@@ -71,6 +71,12 @@ public final class RiderHistoryReader {
               input.readSigned(),
               (int) input.readSigned(),
               (int) input.readSigned());
+      case RiderHistoryFormat.SERVICE_TAG ->
+          visitor.onServiceAttempt(
+              readAttempt(input),
+              input.readIndex("kind", Integer.MAX_VALUE),
+              new ServiceResponse(
+                  (int) input.readSigned(), input.readIndex("hasWrongBody", 2) == 1));
       case RiderHistoryFormat.READ_BACK_TAG ->
           visitor.onReadBack(
               new ReadBack(input.readSigned(), (int) input.readSigned(), input.readSigned()));

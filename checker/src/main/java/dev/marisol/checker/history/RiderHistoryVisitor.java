@@ -18,6 +18,10 @@ public interface RiderHistoryVisitor {
 
   void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat);
 
+  /** Receives an attempt on a user's service; {@code kindIndex} is not validated. */
+  void onServiceAttempt(Attempt attempt, int kindIndex, ServiceResponse response)
+      throws HistoryFormatException;
+
   void onReadBack(ReadBack readBack) throws HistoryFormatException;
 
   void onAdvertisedCapacity(long timeNanos, long requestsPerSecond);

@@ -91,6 +91,15 @@ public final class RiderHistoryWriter implements Closeable {
     output.endRecord();
   }
 
+  /** Writes an attempt on a user's service; {@code kindIndex} is into the run's request kinds. */
+  public void writeServiceAttempt(Attempt attempt, int kindIndex, ServiceResponse response) {
+    writeAttempt(RiderHistoryFormat.SERVICE_TAG, attempt);
+    output.writeUnsigned(kindIndex);
+    output.writeSigned(response.statusCode());
+    output.writeUnsigned(response.hasWrongBody() ? 1 : 0);
+    output.endRecord();
+  }
+
   /**
    * Writes the result of reading a booking back. A booking that got no 409 and has no read-back
    * makes the durability promise unknown.

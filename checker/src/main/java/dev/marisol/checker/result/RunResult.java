@@ -42,6 +42,7 @@ public record RunResult(
     Amplification amplification,
     Safety safety,
     Chain chain,
+    ServiceResult service,
     List<Figures> timeline) {
 
   public PromiseResult getPromise(Promise promise) {

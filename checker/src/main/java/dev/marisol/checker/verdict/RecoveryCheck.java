@@ -10,6 +10,7 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.checker.traffic.KindTraffic;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class RecoveryCheck {
 
   private final RunEvents events;
   private final Traffic traffic;
+  private final List<KindTraffic> kinds;
   private final RecoveryTime recoveryTime;
   private final List<Integer> collapsedShards;
 
@@ -39,10 +41,12 @@ public final class RecoveryCheck {
    */
   private final OptionalLong recoveryNanos;
 
-  public RecoveryCheck(RunEvents events, Traffic traffic, ShardTraffic shards) {
+  public RecoveryCheck(
+      RunEvents events, Traffic traffic, ShardTraffic shards, List<KindTraffic> kinds) {
     this.events = events;
     this.traffic = traffic;
-    recoveryTime = new RecoveryTime(events, traffic, shards);
+    this.kinds = kinds;
+    recoveryTime = new RecoveryTime(events, traffic, shards, kinds);
     Interval afterWindow = events.getPeriodAfterRecoveryWindow();
     Interval last =
         new Interval(
@@ -63,11 +67,26 @@ public final class RecoveryCheck {
   }
 
   public Verdict getVerdict() {
-    if (recoveryNanos.isPresent()) {
-      return Verdict.RECOVERED;
-    }
+    return recoveryNanos.isPresent() ? Verdict.RECOVERED : classifyFailure(traffic);
+  }
+
+  /** Returns the verdict of one kind of request. */
+  Verdict getVerdict(Traffic kind) {
+    return Double.isNaN(getRecoverySeconds(kind)) ? classifyFailure(kind) : Verdict.RECOVERED;
+  }
+
+  /** Returns the time from the trigger's end to the recovery of one kind of request, or NaN. */
+  double getRecoverySeconds(Traffic kind) {
+    long fromNanos = events.getTrigger().endNanos();
+    OptionalLong nanos = recoveryTime.findRecoveryNanos(kind.getRequests(), fromNanos);
+    return nanos.isEmpty() ? Double.NaN : Nanos.toSeconds((double) (nanos.getAsLong() - fromNanos));
+  }
+
+  private Verdict classifyFailure(Traffic requests) {
     Interval period = events.getPeriodAfterRecoveryWindow();
-    return measureTraffic(period).get(Figure.GOODPUT_WITH_LATE_ANSWERS) < COLLAPSED_GOODPUT
+    Figures figures = new Figures();
+    requests.addFigures(figures, period);
+    return figures.get(Figure.GOODPUT_WITH_LATE_ANSWERS) < COLLAPSED_GOODPUT
             && findRemovedCapacity(period).isEmpty()
         ? Verdict.COLLAPSED
         : Verdict.DEGRADED;
@@ -165,11 +184,19 @@ public final class RecoveryCheck {
         PromiseStatus.FAIL,
         String.format(
             Locale.ROOT,
-            "Goodput did not stay at 90%% of its pre-trigger level from %.0f s after the %s;"
-                + " its mean was %.1f%%.",
+            "Goodput%s did not stay at 90%% of its pre-trigger level from %.0f s after the %s;"
+                + " the mean of all requests was %.1f%%.",
+            describeUnrecoveredKinds(),
             windowSeconds,
             origin,
             100 * figures.get(Figure.GOODPUT)));
+  }
+
+  private String describeUnrecoveredKinds() {
+    return kinds.stream()
+        .filter(kind -> getVerdict(kind.traffic()) != Verdict.RECOVERED)
+        .map(kind -> " of '" + kind.kind().name() + "'")
+        .collect(Collectors.joining(" and"));
   }
 
   private Optional<String> findExcessLoad(Interval afterTrigger) {

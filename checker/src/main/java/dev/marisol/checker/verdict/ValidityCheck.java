@@ -11,6 +11,9 @@ import java.util.Locale;
 
 /** Finds the conditions of the hosts, faults and pre-trigger period that make a run invalid. */
 public final class ValidityCheck {
+  /** The start of each reason that is about the goodput before the trigger. */
+  public static final String UNHEALTHY_START = "goodput before the trigger";
+
   private static final double MIN_PRE_TRIGGER_GOODPUT = 0.99;
   private static final double EXHAUSTED_CPU_UTILIZATION = 0.97;
   private static final long EXHAUSTED_CPU_NANOS = 5 * Nanos.SECOND;
@@ -44,8 +47,7 @@ public final class ValidityCheck {
       problems.add("no request arrived before the trigger");
     } else if (goodput < MIN_PRE_TRIGGER_GOODPUT) {
       problems.add(
-          String.format(
-              Locale.ROOT, "goodput before the trigger was %.2f%%, under 99%%", 100 * goodput));
+          String.format(Locale.ROOT, "%s was %.2f%%, under 99%%", UNHEALTHY_START, 100 * goodput));
     }
   }
 

@@ -70,6 +70,10 @@ class RiderHistoryTest {
           writer.writeReadBack(new ReadBack(attempt.requestId(), seat, number));
           records.add(List.of(attempt, number, seat, seat + 1));
           records.add(List.of(new ReadBack(attempt.requestId(), seat, number)));
+        } else if (random.nextBoolean()) {
+          ServiceResponse response = new ServiceResponse(seat, random.nextBoolean());
+          writer.writeServiceAttempt(attempt, index, response);
+          records.add(List.of(attempt, index, response));
         } else {
           writer.writeFailedRead(attempt);
           writer.writeAdvertisedCapacity(endNanos, number);
@@ -126,6 +130,11 @@ class RiderHistoryTest {
     @Override
     public void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat) {
       records.add(List.of(attempt, rider, requestedSeat, bookedSeat));
+    }
+
+    @Override
+    public void onServiceAttempt(Attempt attempt, int kindIndex, ServiceResponse response) {
+      records.add(List.of(attempt, kindIndex, response));
     }
 
     @Override

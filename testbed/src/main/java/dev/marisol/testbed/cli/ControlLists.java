@@ -30,7 +30,7 @@ final class ControlLists {
     if (scenario.service() != null && !sets.equals(List.of(ServiceSpec.CONTROLS))) {
       throw new ParameterException(
           command,
-          "a scenario with a service takes no controls, and works only with run and validate");
+          "a scenario with a service takes no controls, and works only with run, sweep and validate");
     }
     if (sets.isEmpty() || sets.stream().distinct().count() < sets.size()) {
       throw new ParameterException(

@@ -160,6 +160,10 @@ final class RunCommand implements Callable<Integer> {
 
   private List<Path> executeInSequence(List<PlannedRun> runs, Path directory, PrintWriter out)
       throws IOException, InterruptedException {
+    if (runs.stream().allMatch(run -> run.scenario().service() != null)) {
+      return new RunSeries(new ProcessRunner(), directory, out, spec.commandLine().getErr())
+          .executeRuns(runs);
+    }
     List<Path> runDirectories = new ArrayList<>();
     for (PlannedRun run : runs) {
       out.printf("%n%s%n", run.getTitle());

@@ -19,14 +19,25 @@ import picocli.CommandLine.Spec;
 
 /** The options and checks of a run against a user's own service. */
 final class ServiceOptions {
-  private static final List<String> CHAIN_OPTIONS = List.of("--controls", "--simulate", "--hosts");
+  private static final List<String> CHAIN_OPTIONS =
+      List.of(
+          "--controls",
+          "--simulate",
+          "--hosts",
+          "--y",
+          "--rows",
+          "--seeds",
+          "--jobs",
+          "--no-early-stop",
+          "--confirm",
+          "--confirm-random");
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec spec;
 
   @Option(
       names = "--allow-commands",
-      description = "Lets the scenario's command faults run programs as you.")
+      description = "Lets the scenario's command faults, reset and verify run programs as you.")
   private boolean allowsCommands;
 
   /** Refuses what would otherwise fail after the service has had load or a fault. */
@@ -43,10 +54,12 @@ final class ServiceOptions {
     }
     var unused = RequestTemplate.createAll(service);
     checkCommands(
-        scenario.faults().stream()
-            .filter(Fault.Command.class::isInstance)
-            .map(Fault.Command.class::cast)
-            .flatMap(fault -> Stream.of(fault.start(), fault.stop()))
+        Stream.concat(
+                Stream.of(service.reset(), service.verify()),
+                scenario.faults().stream()
+                    .filter(Fault.Command.class::isInstance)
+                    .map(Fault.Command.class::cast)
+                    .flatMap(fault -> Stream.of(fault.start(), fault.stop())))
             .filter(arguments -> !arguments.isEmpty())
             .distinct()
             .toList());
@@ -61,13 +74,13 @@ final class ServiceOptions {
               .collect(
                   Collectors.joining(
                       "",
-                      "the scenario's faults run these commands; give --allow-commands to let them:",
+                      "the scenario runs these commands; give --allow-commands to let them:",
                       "")));
     }
     for (List<String> arguments : commands) {
       if (!isProgram(arguments.get(0))) {
         throw new ScenarioException(
-            "the program of a command fault must be an executable file or on PATH, got \"%s\""
+            "the program of a command must be an executable file or on PATH, got \"%s\""
                 .formatted(arguments.get(0)));
       }
     }

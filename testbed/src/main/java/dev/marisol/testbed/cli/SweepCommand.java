@@ -42,7 +42,8 @@ import picocli.CommandLine.Spec;
       "  marisol sweep cache-restart",
       "  marisol sweep surge --y faults.0.factor=1.1..5.0 --controls off",
       "  marisol sweep store-slowdown --x booking.retries=0..3 --y booking.timeout=50ms..500ms",
-      "  marisol sweep tonight.yaml --confirm"
+      "  marisol sweep tonight.yaml --confirm",
+      "  marisol sweep my-service.yaml --allow-commands"
     })
 final class SweepCommand implements Callable<Integer> {
   private static final int RUNS_PER_PROGRESS_LINE = 50;
@@ -93,12 +94,17 @@ final class SweepCommand implements Callable<Integer> {
   private int randomPointCount;
 
   @Mixin private BatchOptions batch = new BatchOptions();
+  @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
   @Mixin private OutputOption output = new OutputOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    SweepPlan plan = createPlan();
+    ScenarioDocument document = scenarioOptions.loadDocument();
+    if (document.hasService()) {
+      return sweepService(document, out);
+    }
+    SweepPlan plan = createPlan(document);
     plan.document().describeRateCsv().ifPresent(out::println);
     SweepPlan simulatedPlan =
         scenarioOptions.getOverrides().hasScale() ? plan : plan.withReducedScale();
@@ -110,6 +116,17 @@ final class SweepCommand implements Callable<Integer> {
           List.of(MapFiles.JSON_FILE, MapFiles.HTML_FILE, CellFiles.DIRECTORY_NAME),
           scenarioOptions.listInputFiles());
       return runSweep(plan, simulatedPlan, jobCount, directory.getPath());
+    }
+  }
+
+  private int sweepService(ScenarioDocument document, PrintWriter out)
+      throws IOException, InterruptedException {
+    ServiceSweepRun sweep = new ServiceSweepRun(document, xAxis, out);
+    Scenario scenario = document.resolve();
+    serviceOptions.checkScenario(scenario);
+    try (LockedDirectory directory =
+        LockedDirectory.acquire(output.createDirectory(scenario.name() + "-sweep"))) {
+      return sweep.runSweep(directory, scenarioOptions.listInputFiles());
     }
   }
 
@@ -143,8 +160,7 @@ final class SweepCommand implements Callable<Integer> {
         status, getStatus(map.runCounts().violatedSafety() > 0, map.runCounts().invalid() > 0));
   }
 
-  private SweepPlan createPlan() {
-    ScenarioDocument document = scenarioOptions.loadDocument();
+  private SweepPlan createPlan(ScenarioDocument document) {
     Scenario scenario = document.resolve();
     ControlLists.validateSets(spec.commandLine(), controlSets, scenario, true);
     batch.requireInRange("--confirm-random", randomPointCount, 0);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
+import dev.marisol.testbed.load.TlsProperties;
 import dev.marisol.testbed.phase.RunRecorder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -165,8 +166,9 @@ public final class ProcessGroup implements AutoCloseable {
       throw new IOException("the cluster is stopping");
     }
     Path logFile = resolveLogFile(name);
-    Process process =
-        new ProcessBuilder(command).redirectError(Redirect.appendTo(logFile.toFile())).start();
+    ProcessBuilder builder = new ProcessBuilder(command);
+    TlsProperties.exportProperties(builder.environment());
+    Process process = builder.redirectError(Redirect.appendTo(logFile.toFile())).start();
     processes.add(process);
     return new ChildProcess(this, name, process, logFile);
   }

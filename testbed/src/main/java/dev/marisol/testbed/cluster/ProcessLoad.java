@@ -14,6 +14,7 @@ import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
+import dev.marisol.testbed.service.ServiceUnderTest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** The load generators of this host as real processes. Confined to the group's event loop. */
 final class ProcessLoad implements LoadControl {
@@ -33,7 +35,7 @@ final class ProcessLoad implements LoadControl {
   private final Scenario scenario;
   private final ClusterLayout layout;
   private final List<ChildProcess> generators = new ArrayList<>();
-  private final Map<Integer, LoadCounts> countsByGenerator = new HashMap<>();
+  private final Map<Integer, GeneratorEvent.Progress> progressByGenerator = new HashMap<>();
 
   ProcessLoad(ProcessGroup group, Scenario scenario, ClusterLayout layout) {
     this.group = group;
@@ -95,6 +97,16 @@ final class ProcessLoad implements LoadControl {
         sumCounts(LoadCounts::lostCount));
   }
 
+  /** Returns the generators as a run of a user's service sees them. */
+  ServiceUnderTest.Generators toServiceGenerators(ControlSet controls, Path runDirectory) {
+    return new ServiceUnderTest.Generators(
+        () -> startGenerators(controls, runDirectory),
+        () ->
+            progressByGenerator.values().stream()
+                .flatMap(progress -> progress.failureCounts().entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum)));
+  }
+
   @Override
   public void stopAt(long endNanos, Runnable onFinished) {
     sendCommand(new GeneratorCommand.StopAt(endNanos), onFinished);
@@ -115,7 +127,7 @@ final class ProcessLoad implements LoadControl {
         GeneratorProtocol.EVENTS::decode,
         event -> {
           if (event instanceof GeneratorEvent.Progress progress) {
-            countsByGenerator.put(index, progress.counts());
+            progressByGenerator.put(index, progress);
           } else {
             generator.confirmLine();
           }
@@ -133,6 +145,9 @@ final class ProcessLoad implements LoadControl {
   }
 
   private long sumCounts(ToLongFunction<LoadCounts> count) {
-    return countsByGenerator.values().stream().mapToLong(count).sum();
+    return progressByGenerator.values().stream()
+        .map(GeneratorEvent.Progress::counts)
+        .mapToLong(count)
+        .sum();
   }
 }

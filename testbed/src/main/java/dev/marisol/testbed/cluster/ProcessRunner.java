@@ -36,6 +36,7 @@ public final class ProcessRunner implements ChainRunner {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
 
   private final @Nullable HostList hostList;
+  private boolean hasRunService;
 
   /** Creates a runner that puts every process on this host, on loopback. */
   public ProcessRunner() {
@@ -70,13 +71,24 @@ public final class ProcessRunner implements ChainRunner {
           ProcessGroup group = new ProcessGroup(runDirectory, log::writeEvent)) {
         Run run = new Run(scenario, controls, runDirectory, listener, layout, group);
         if (scenario.service() != null) {
-          run.runService();
+          runService(run, log);
         } else if (hostList == null) {
           run.runChain(HostGroup.SINGLE_HOST);
         } else {
           run.runWithHosts(hostList);
         }
       }
+    }
+  }
+
+  private void runService(Run run, EventLogWriter log) throws IOException, InterruptedException {
+    try {
+      run.runService(hasRunService);
+    } catch (IOException failure) {
+      log.writeEvent(new Event.RunFailed(0, String.valueOf(failure.getMessage())));
+      throw failure;
+    } finally {
+      hasRunService = true;
     }
   }
 
@@ -117,13 +129,18 @@ public final class ProcessRunner implements ChainRunner {
           Footprint.measureFootprint(cluster.getPids().values(), startupTime));
     }
 
-    void runService() throws IOException, InterruptedException {
+    void runService(boolean followsAnotherRun) throws IOException, InterruptedException {
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
       RunContext context =
           new RunContext(group.getLoop(), load, HostGroup.SINGLE_HOST, group.getRecorder());
       try (ServiceUnderTest service =
           new ServiceUnderTest(
-              scenario, context, group, () -> load.startGenerators(controls, directory))) {
+              scenario,
+              context,
+              group,
+              load.toServiceGenerators(controls, directory),
+              directory,
+              followsAnotherRun)) {
         runSequence(context, service, Map::of);
       }
     }

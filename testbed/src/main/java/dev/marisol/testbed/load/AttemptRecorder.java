@@ -3,26 +3,34 @@ package dev.marisol.testbed.load;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.history.RiderHistoryWriter;
+import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import org.jspecify.annotations.Nullable;
 
 /** Writes finished attempts to a history. */
 final class AttemptRecorder {
-  /** The answer of a user's service has no seats. */
-  private static final byte[] SERVICE_BITMAP = {};
-
   private final RiderHistoryWriter history;
+  private final @Nullable ServiceSpec service;
 
-  AttemptRecorder(RiderHistoryWriter history) {
+  AttemptRecorder(RiderHistoryWriter history, @Nullable ServiceSpec service) {
+    this.service = service;
     this.history = history;
   }
 
   void recordAttempt(Arrival arrival, Attempt attempt, @Nullable Message reply) {
     Outcome outcome = attempt.outcome();
-    if (arrival.booking()) {
+    if (service != null) {
+      history.writeServiceAttempt(
+          attempt,
+          ServiceRequestFactory.selectKind(service, arrival),
+          reply instanceof ServiceReply serviceReply
+              ? serviceReply.response()
+              : ServiceResponse.NONE);
+    } else if (arrival.booking()) {
       history.writeBooking(
           attempt,
           arrival.rider(),
@@ -33,8 +41,6 @@ final class AttemptRecorder {
     } else if (outcome.hasBitmap() && reply instanceof Availability availability) {
       history.writeRead(
           attempt, ReplyClassifier.getAgeMillis(availability), availability.sold().getBytes());
-    } else if (outcome.hasBitmap()) {
-      history.writeRead(attempt, 0, SERVICE_BITMAP);
     } else {
       history.writeFailedRead(attempt);
     }

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.load;
 
+import java.util.Map;
+
 /** A line from a generator to the runner. Logs go to standard error. */
 public sealed interface GeneratorEvent {
   /** The generator takes commands. It is the first event. */
@@ -8,6 +10,10 @@ public sealed interface GeneratorEvent {
   /** The oldest unconfirmed {@link GeneratorCommand} is complete. */
   record Confirmed() implements GeneratorEvent {}
 
-  /** The generator's totals, sent at a fixed interval. */
-  record Progress(LoadCounts counts) implements GeneratorEvent {}
+  /**
+   * The generator's totals, sent at a fixed interval.
+   *
+   * @param failureCounts the failed attempts on a user's service by status; empty for the chain
+   */
+  record Progress(LoadCounts counts, Map<String, Long> failureCounts) implements GeneratorEvent {}
 }

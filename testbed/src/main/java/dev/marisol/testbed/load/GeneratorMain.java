@@ -24,6 +24,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -39,19 +42,24 @@ public final class GeneratorMain {
   private final OutputStream events =
       new BackgroundOutputStream(new FileOutputStream(FileDescriptor.out), "events");
   private final LoadGenerator generator;
+  private final @Nullable ServiceMonitor monitor;
   private boolean isWarmingUp;
 
   private GeneratorMain(GeneratorLaunch launch) throws IOException {
     Scenario scenario = ScenarioDocument.parse(launch.scenarioYaml(), "scenarioYaml").resolve();
     ServiceSpec service = scenario.service();
-    List<Caller> gateways =
-        service != null
-            ? service.urls().stream()
-                .map(url -> ServiceClients.createClient(loop, url, scenario.rider().protocol()))
-                .toList()
-            : launch.gateways().stream()
-                .map(gateway -> createClient(gateway.resolveTierAddress(), scenario))
-                .toList();
+    List<Caller> gateways;
+    if (service == null) {
+      monitor = null;
+      gateways =
+          launch.gateways().stream()
+              .map(gateway -> createClient(gateway.resolveTierAddress(), scenario))
+              .toList();
+    } else {
+      String name = Integer.toString(launch.partition().generatorIndex());
+      monitor = new ServiceMonitor(loop, scenario, Path.of(launch.runDirectory()), name);
+      gateways = monitor.getClients();
+    }
     Path historyFile =
         RiderHistoryFormat.resolveFile(
             Path.of(launch.runDirectory()), launch.partition().generatorIndex());
@@ -68,6 +76,7 @@ public final class GeneratorMain {
           LoggerFactory.getLogger(GeneratorMain.class).error("{} failed", thread.getName(), error);
           Runtime.getRuntime().halt(1);
         });
+    TlsProperties.importProperties();
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     String launchLine = input.readLine();
     if (launchLine != null) {
@@ -99,17 +108,21 @@ public final class GeneratorMain {
     if (command instanceof GeneratorCommand.WarmUp warmUp) {
       generator.warmUp(warmUp.rateFactor(), warmUp.durationNanos(), confirm);
     } else if (command instanceof GeneratorCommand.Measure measure) {
+      Optional.ofNullable(monitor).ifPresent(ServiceMonitor::clearFailureCounts);
       generator.startMeasuring(measure.originNanos());
       confirm.run();
     } else if (command instanceof GeneratorCommand.StopAt stop) {
       generator.stopAt(stop.endNanos(), confirm);
     } else {
+      Optional.ofNullable(monitor).ifPresent(ServiceMonitor::close);
       generator.readBack(confirm);
     }
   }
 
   private void reportProgress() {
-    sendEvent(new GeneratorEvent.Progress(generator.getCounts()));
+    sendEvent(
+        new GeneratorEvent.Progress(
+            generator.getCounts(), monitor == null ? Map.of() : monitor.getFailureCounts()));
     loop.schedule(PROGRESS_INTERVAL_NANOS, this::reportProgress);
   }
 

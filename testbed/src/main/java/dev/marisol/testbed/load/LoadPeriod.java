@@ -39,7 +39,9 @@ final class LoadPeriod {
       long originNanos) {
     this.originNanos = originNanos;
     this.requests = requests;
-    riders = new RiderClient(context, new AttemptRecorder(history), originNanos);
+    riders =
+        new RiderClient(
+            context, new AttemptRecorder(history, context.scenario().service()), originNanos);
     readBack = new ReadBackPhase(context, history, originNanos);
     sender =
         new OpenLoopSender(

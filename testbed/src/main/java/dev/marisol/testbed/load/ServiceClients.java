@@ -12,15 +12,19 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 
 /** Creates the clients that send a {@link ServiceRequest} and pass on a {@link ServiceReply}. */
-public final class ServiceClients {
+final class ServiceClients {
   private ServiceClients() {}
 
-  /** Each request's path is appended to that of {@code url}. */
-  public static Caller createClient(
-      NettyEventLoop loop, URI url, Scenario.Rider.Protocol protocol) {
+  /**
+   * Each request's path is appended to that of {@code url}.
+   *
+   * @param maxBodyBytes how much of each response's body is kept
+   */
+  static Caller createClient(
+      NettyEventLoop loop, URI url, Scenario.Rider.Protocol protocol, int maxBodyBytes) {
     return switch (protocol) {
-      case HTTP1 -> new Http1Caller(new Http1Client(loop, url, 0), url.getRawPath());
-      case H2C -> new ServiceHttp2Client(loop, url);
+      case HTTP1 -> new Http1Caller(new Http1Client(loop, url, maxBodyBytes), url.getRawPath());
+      case H2C -> new ServiceHttp2Client(loop, url, maxBodyBytes);
     };
   }
 
@@ -38,7 +42,7 @@ public final class ServiceClients {
           new Http1Client.ResponseHandler() {
             @Override
             public void onResponse(int statusCode, byte[] body) {
-              handler.onReply(new ServiceReply(statusCode));
+              handler.onReply(request.judgeResponse(statusCode, body));
             }
 
             @Override

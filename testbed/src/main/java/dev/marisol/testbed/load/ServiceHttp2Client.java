@@ -8,6 +8,8 @@ import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,6 +27,7 @@ import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import io.netty.handler.codec.http2.Http2StreamFrame;
+import java.io.ByteArrayOutputStream;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -40,9 +43,11 @@ final class ServiceHttp2Client implements Caller {
   private final NettyEventLoop loop;
   private final URI url;
   private final InetSocketAddress address;
+  private final int maxBodyBytes;
   private @Nullable CompletableFuture<Channel> connection;
 
-  ServiceHttp2Client(NettyEventLoop loop, URI url) {
+  ServiceHttp2Client(NettyEventLoop loop, URI url, int maxBodyBytes) {
+    this.maxBodyBytes = maxBodyBytes;
     this.loop = loop;
     this.url = url;
     address =
@@ -113,6 +118,7 @@ final class ServiceHttp2Client implements Caller {
     private final ServiceRequest request;
     private final ReplyHandler handler;
     private final Timer timer;
+    private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream(0);
     private @Nullable Channel stream;
     private int statusCode;
     private boolean isFinished;
@@ -155,15 +161,21 @@ final class ServiceHttp2Client implements Caller {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame) {
-      boolean isLast = frame instanceof Http2DataFrame data && data.isEndStream();
-      if (frame instanceof Http2HeadersFrame head) {
+      boolean isLast = false;
+      if (frame instanceof Http2DataFrame data) {
+        ByteBuf chunk = data.content();
+        int length = Math.min(chunk.readableBytes(), maxBodyBytes - responseBody.size());
+        responseBody.writeBytes(ByteBufUtil.getBytes(chunk, chunk.readerIndex(), length));
+        isLast = data.isEndStream();
+      } else if (frame instanceof Http2HeadersFrame head) {
         loop.recordInput();
         statusCode =
             head.headers().getInt(Http2Headers.PseudoHeaderName.STATUS.value(), statusCode);
         isLast = head.isEndStream();
       }
       if (isLast && statusCode >= HttpURLConnection.HTTP_OK) {
-        finishExchange(() -> handler.onReply(new ServiceReply(statusCode)));
+        finishExchange(
+            () -> handler.onReply(request.judgeResponse(statusCode, responseBody.toByteArray())));
       }
     }
 

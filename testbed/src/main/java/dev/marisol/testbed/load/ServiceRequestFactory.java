@@ -23,17 +23,19 @@ final class ServiceRequestFactory {
 
   ServiceRequest createRequest(Arrival arrival) {
     lastId += generatorCount;
-    return selectTemplate(arrival).createRequest(arrival.key(), lastId);
+    return templates.get(selectKind(service, arrival)).createRequest(arrival.key(), lastId);
   }
 
-  private RequestTemplate selectTemplate(Arrival arrival) {
+  /** Returns the index in {@code service.requests()} of the kind of {@code arrival}. */
+  static int selectKind(ServiceSpec service, Arrival arrival) {
     double remainingShare =
         new SplittableRandom(arrival.timeNanos()).nextDouble(service.sumShares(arrival.booking()));
-    RequestTemplate selected = templates.get(0);
-    for (RequestTemplate template : templates) {
-      if (template.getSpec().critical() == arrival.booking() && remainingShare >= 0) {
-        selected = template;
-        remainingShare -= template.getSpec().share();
+    int selected = 0;
+    for (int index = 0; index < service.requests().size(); index++) {
+      ServiceSpec.RequestSpec kind = service.requests().get(index);
+      if (kind.critical() == arrival.booking() && remainingShare >= 0) {
+        selected = index;
+        remainingShare -= kind.share();
       }
     }
     return selected;

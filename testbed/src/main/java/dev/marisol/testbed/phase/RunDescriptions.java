@@ -11,10 +11,12 @@ import dev.marisol.testbed.scenario.Expectation;
 import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Trigger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Translates a scenario into the checker's terms. */
 public final class RunDescriptions {
@@ -71,7 +73,16 @@ public final class RunDescriptions {
                 .map(tier -> describeTier(settings, tier, scenario.getCapacity(tier)))
                 .toList()
             : List.of(),
-        isChain ? Arrays.stream(Metric.values()).map(Metric::name).toList() : List.of());
+        isChain ? Arrays.stream(Metric.values()).map(Metric::name).toList() : List.of(),
+        describeKinds(scenario.service()));
+  }
+
+  private static List<RunDescription.RequestKind> describeKinds(@Nullable ServiceSpec service) {
+    return service == null
+        ? List.of()
+        : service.requests().stream()
+            .map(kind -> new RunDescription.RequestKind(kind.name(), kind.critical()))
+            .toList();
   }
 
   /** A peer's limiter counts as {@code admission}. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Assertion(String name, Status status, String message, List<String> examples) {
 
+  private static final String MAX_LOST_BOOKINGS = "max_lost_bookings";
+
   /** The effect of an assertion on the exit status. */
   enum Status {
     PASSED(ExitStatus.EXPECTED),
@@ -65,7 +67,7 @@ record Assertion(String name, Status status, String message, List<String> exampl
         .ifPresent(assertions::add);
     assessLimit(
             result,
-            "max_lost_bookings",
+            MAX_LOST_BOOKINGS,
             limits.maxLostBookings(),
             (double) result.loss().lostBookings())
         .ifPresent(assertions::add);
@@ -77,6 +79,7 @@ record Assertion(String name, Status status, String message, List<String> exampl
         .ifPresent(assertions::add);
     assessLimit(result, "max_p99_latency_ms", limits.maxP99LatencyMs(), result.getMaxP99LatencyMs())
         .ifPresent(assertions::add);
+    ServiceReport.assessVerify(result).ifPresent(assertions::add);
     Arrays.stream(Promise.values())
         .map(promise -> assessPromise(result, promise))
         .forEach(assertions::add);
@@ -99,6 +102,11 @@ record Assertion(String name, Status status, String message, List<String> exampl
     if (result.verdict() == Verdict.INVALID) {
       return Optional.of(
           new Assertion(name, Status.INCONCLUSIVE, "The run is invalid.", List.of()));
+    }
+    if (name.equals(MAX_LOST_BOOKINGS) && result.loss().bookingCount() == 0) {
+      return Optional.of(
+          new Assertion(
+              name, Status.INCONCLUSIVE, "The run had no booking or critical request.", List.of()));
     }
     NumberFormat format = NumberFormat.getNumberInstance(Locale.ROOT);
     String measurement =
@@ -123,7 +131,7 @@ record Assertion(String name, Status status, String message, List<String> exampl
           "verdict",
           Status.FAILED,
           message + "; this run must recover unless the scenario's expect says otherwise.",
-          List.of());
+          ServiceReport.describeKinds(result.service().listUnrecoveredKinds()));
     }
     if (expected == null || expected == result.verdict()) {
       return new Assertion("verdict", Status.PASSED, message + ".", List.of());
@@ -132,7 +140,7 @@ record Assertion(String name, Status status, String message, List<String> exampl
         "verdict",
         Status.FAILED,
         message + ", and the scenario expects " + Formats.formatName(expected) + ".",
-        List.of());
+        ServiceReport.describeKinds(result.service().listUnrecoveredKinds()));
   }
 
   static Assertion assessPromise(RunResult result, Promise promise) {

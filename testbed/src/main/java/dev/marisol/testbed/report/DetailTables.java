@@ -25,6 +25,7 @@ final class DetailTables {
   static List<Table> createTables(List<LabelledRun> runs) {
     DetailTables tables = new DetailTables(runs);
     return Stream.of(
+            ServiceReport.createKindTable(runs, tables.createBuilder()),
             tables.createShardTable(),
             tables.createCauseTable(),
             tables.createPeriodTable("The 10 s before the trigger", RunResult.Periods::preTrigger),

@@ -57,7 +57,8 @@ final class Headline {
     long lostCount = result.loss().lostRequests();
     String loss =
         (lostCount == 0 ? "no" : Formats.formatCount(lostCount))
-            + (lostCount == 1 ? " request" : " requests");
+            + (lostCount == 1 ? " request" : " requests")
+            + ServiceReport.describeLossStatuses(result);
     String system = result.run().isExternalService() ? "the service " : "the chain ";
     String outcome =
         switch (result.verdict()) {
@@ -67,7 +68,8 @@ final class Headline {
               "%sstayed degraded%s, ending at %s goodput, and lost %s"
                   .formatted(
                       system,
-                      describeCollapsedShards(result),
+                      describeCollapsedShards(result)
+                          + ServiceReport.describeUnrecoveredKinds(result),
                       Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)),
                       loss);
           case INVALID -> "the run is invalid, because " + result.invalidReasons().get(0);

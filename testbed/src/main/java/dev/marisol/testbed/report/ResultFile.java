@@ -74,6 +74,8 @@ final class ResultFile {
     entry.put("invalid_reasons", result.invalidReasons());
     entry.put("expected_limits", result.run().limits());
     entry.put("collapsed_shards", result.collapsedShards());
+    entry.put("request_kinds", complete ? result.service().requestKinds() : null);
+    entry.put("verify_exit_status", result.service().verifyExitStatus());
     entry.put("warnings", result.warnings());
     entry.put("explanation", result.explanation());
     entry.put("label", run.label());

@@ -44,6 +44,9 @@ final class TerminalSummary {
             ? alignColumns(listRows(runs), column -> column > 0)
             : alignColumns(
                 ranking.stream().map(Ranking.Row::cells).toList(), Ranking::isFigureColumn));
+    for (LabelledRun run : runs) {
+      lines.addAll(ServiceReport.listKindLines(run));
+    }
     lines.add("");
     lines.add(Headline.describeVerdicts(runs));
     for (LabelledRun run : runs) {

@@ -21,6 +21,7 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
     return expectations.containsKey(controls.name())
         ? Optional.of(controls.name())
         : expectations.keySet().stream()
+            .filter(key -> !key.equals(ServiceSpec.CONTROLS.name()))
             .filter(key -> ControlSet.parse(key).isEquivalentTo(controls))
             .findFirst();
   }

@@ -107,7 +107,7 @@ final class FaultReader {
         stop.isAbsent() ? List.of() : readArguments(stop));
   }
 
-  private static List<String> readArguments(Field list) {
+  static List<String> readArguments(Field list) {
     List<String> arguments = list.readList().stream().map(Field::readText).toList();
     if (arguments.isEmpty() || arguments.stream().anyMatch(argument -> argument.contains("\0"))) {
       throw list.createError("must list a program and its arguments");

@@ -32,6 +32,10 @@ final class RateCsvImport {
     this.directory = directory;
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
   /** Also extends a default {@code duration} to the last row. */
   Field inlineProfile(Field document) {
     Field section = document.get("workload").get("rate_csv");

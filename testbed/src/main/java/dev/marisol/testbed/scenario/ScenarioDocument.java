@@ -138,7 +138,8 @@ public final class ScenarioDocument {
 
   /** Validates the document and returns the effective scenario. */
   public Scenario resolve() {
-    Field document = csvImport.inlineProfile(getRootField());
+    Field document =
+        ServiceKeys.resolveFile(csvImport.inlineProfile(getRootField()), csvImport.getDirectory());
     Field rate = document.get("workload").get("rate");
     if (isAssigned(rate) && !document.get("workload").get("rate_profile").readList().isEmpty()) {
       throw rate.createError("has no effect with a rate profile; set workload.rate_factor instead");

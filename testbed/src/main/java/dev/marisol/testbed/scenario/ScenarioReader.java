@@ -89,7 +89,7 @@ final class ScenarioReader {
         ControlKeysReader.readParameters(root.get("control_parameters")),
         service == null
             ? ControlKeysReader.readExpectations(root.get("expect"))
-            : ServiceReader.readExpectations(root.get("expect")),
+            : ServiceReader.readExpectations(root.get("expect"), service),
         service,
         new ScenarioText(
             service == null ? root.value() : ServiceReader.createEffectiveDocument(root)));

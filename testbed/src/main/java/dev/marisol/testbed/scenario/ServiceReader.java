@@ -48,10 +48,7 @@ final class ServiceReader {
   private static final Pattern PATH = Pattern.compile("/[!-~&&[^{}#]]*");
   private static final int MAX_ENTRIES = 100;
   private static final int MAX_NAME_LENGTH = 60;
-  private static final int MAX_KEYS = 5_000_000;
   private static final int MAX_PORT = 65_535;
-  private static final int DEFAULT_KEY_COUNT = 100_000;
-  private static final double DEFAULT_KEY_SKEW = 0.9;
   private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(4);
   private static final double SHARE_TOLERANCE = 0.011;
 
@@ -63,17 +60,20 @@ final class ServiceReader {
     if (section.isAbsent()) {
       return null;
     }
-    section.rejectUnknownKeys(List.of("url", "keys", "warm_up", "requests"));
+    section.rejectUnknownKeys(List.of("url", "keys", "warm_up", "requests", "reset", "verify"));
     checkOtherKeys(root);
-    Field keys = section.get("keys");
-    keys.rejectUnknownKeys(List.of("count", "skew"));
     Field warmUp = section.get("warm_up");
     return new ServiceSpec(
         readEntries(section.get("url")).stream().map(ServiceReader::readUrl).toList(),
-        keys.get("count").isAbsent() ? DEFAULT_KEY_COUNT : keys.get("count").readInt(1, MAX_KEYS),
-        keys.get("skew").isAbsent() ? DEFAULT_KEY_SKEW : keys.get("skew").readDouble(0, 5),
+        ServiceKeys.readKeys(section.get("keys")),
         warmUp.isAbsent() ? DEFAULT_WARM_UP : warmUp.readDuration(Duration.ZERO),
-        readRequests(section.get("requests")));
+        readRequests(section.get("requests")),
+        readCommand(section.get("reset")),
+        readCommand(section.get("verify")));
+  }
+
+  private static List<String> readCommand(Field field) {
+    return field.isAbsent() ? List.of() : FaultReader.readArguments(field);
   }
 
   /** Returns the document without the keys of the chain, and with the protocol that applies. */
@@ -94,13 +94,18 @@ final class ServiceReader {
   }
 
   /** There is one run, so its expectation needs no key; it is judged as one with controls on. */
-  static Map<String, Expectation> readExpectations(Field section) {
+  static Map<String, Expectation> readExpectations(Field section, ServiceSpec service) {
     boolean hasKey =
         section.value() instanceof Value.Mapping
             && section.listKeys().equals(List.of("controls_on"));
-    return Map.of(
-        ServiceSpec.CONTROLS.name(),
-        Expectation.readExpectation(hasKey ? section.get("controls_on") : section));
+    Field entry = hasKey ? section.get("controls_on") : section;
+    Expectation expectation = Expectation.readExpectation(entry);
+    if (expectation.limits().maxLostBookings() != null && service.sumShares(true) == 0) {
+      throw entry
+          .get("max_lost_bookings")
+          .createError("needs a request with critical: true and a share above 0");
+    }
+    return Map.of(ServiceSpec.CONTROLS.name(), expectation);
   }
 
   private static void checkOtherKeys(Field root) {
@@ -163,22 +168,29 @@ final class ServiceReader {
 
   private static ServiceSpec.RequestSpec readRequest(Field entry, double defaultShare) {
     entry.rejectUnknownKeys(
-        List.of("name", "method", "path", "headers", "body", "share", "critical"));
-    String path = entry.get("path").readText();
-    if (!PATH.matcher(path.replace("{key}", "0").replace("{id}", "0")).matches()) {
+        List.of("name", "method", "path", "headers", "body", "share", "critical", "expect"));
+    String path = Placeholders.readTemplate(entry.get("path"));
+    if (!PATH.matcher(Placeholders.PATTERN.matcher(path).replaceAll("0")).matches()) {
       throw entry
           .get("path")
           .createError(
-              "must start with /, be URL-encoded, and have no placeholder but {key} and {id}");
+              "must start with /, be URL-encoded, and have no placeholder but {key} and {id}, or a ${VARIABLE}");
+    }
+    String method =
+        entry.get("method").isAbsent() ? "GET" : entry.get("method").readChoice(METHODS);
+    ExpectedResponse expected = ExpectedResponse.readExpectedResponse(entry.get("expect"));
+    if (method.equals("HEAD") && !expected.bodyText().isEmpty()) {
+      throw entry.get("expect").get("body_contains").createError("must not be set for HEAD");
     }
     return new ServiceSpec.RequestSpec(
         entry.get("name").isAbsent() ? entry.path() : entry.get("name").readLine(MAX_NAME_LENGTH),
-        entry.get("method").isAbsent() ? "GET" : entry.get("method").readChoice(METHODS),
+        method,
         path,
         readHeaders(entry.get("headers")),
-        entry.get("body").isAbsent() ? "" : entry.get("body").readText(),
+        entry.get("body").isAbsent() ? "" : Placeholders.readTemplate(entry.get("body")),
         entry.get("share").isAbsent() ? defaultShare : entry.get("share").readDouble(0, 1),
-        !entry.get("critical").isAbsent() && entry.get("critical").readBoolean());
+        !entry.get("critical").isAbsent() && entry.get("critical").readBoolean(),
+        expected);
   }
 
   private static Map<String, String> readHeaders(Field section) {
@@ -195,7 +207,7 @@ final class ServiceReader {
       if (!StringUtils.isAsciiPrintable(value.readText())) {
         throw value.createError("must be one line of ASCII");
       }
-      headers.put(name, value.readText().strip());
+      headers.put(name, Placeholders.readTemplate(value).strip());
     }
     return Collections.unmodifiableMap(headers);
   }

@@ -15,9 +15,16 @@ import java.util.Set;
  *
  * @param urls base URLs, over which requests are spread
  * @param warmUp the length of the unrecorded ramp before the measured period
+ * @param reset the command that runs before each run; empty for none
+ * @param verify the command that runs after each run; empty for none
  */
 public record ServiceSpec(
-    List<URI> urls, int keyCount, double keySkew, Duration warmUp, List<RequestSpec> requests) {
+    List<URI> urls,
+    ServiceKeys keys,
+    Duration warmUp,
+    List<RequestSpec> requests,
+    List<String> reset,
+    List<String> verify) {
   /**
    * The service brings its own controls. Its riders cooperate if {@code rider.cooperative} is set.
    */
@@ -36,7 +43,8 @@ public record ServiceSpec(
       Map<String, String> headers,
       String body,
       double share,
-      boolean critical) {}
+      boolean critical,
+      ExpectedResponse expected) {}
 
   /** Returns the summed share of the requests that are critical, or of those that are not. */
   public double sumShares(boolean critical) {
@@ -53,12 +61,12 @@ public record ServiceSpec(
 
   /** To the riders, each key is a train that runs on one day. */
   Inventory toInventory() {
-    return new Inventory(keyCount, 1, 1);
+    return new Inventory(keys.count(), 1, 1);
   }
 
   /** To the riders, a critical request is a booking. */
   Workload toWorkload(RateProfile rateProfile) {
     return new Workload(
-        1, rateProfile, sumShares(true) / (sumShares(true) + sumShares(false)), keySkew, 0);
+        1, rateProfile, sumShares(true) / (sumShares(true) + sumShares(false)), keys.skew(), 0);
   }
 }

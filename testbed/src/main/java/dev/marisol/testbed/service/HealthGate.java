@@ -1,5 +1,6 @@
 package dev.marisol.testbed.service;
 
+import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.phase.RunContext;
 import dev.marisol.testbed.scenario.RateProfile;
@@ -8,7 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /**
@@ -29,24 +33,40 @@ final class HealthGate {
    */
   private static final Bound EVERY_SECOND = new Bound(3, 0.97);
 
+  /** The labels of responses that overload does not explain. */
+  private static final Pattern REQUEST_ERROR = Pattern.compile("(?!408|429)[234].*");
+
   private record Bound(int seconds, double minGoodput) {}
 
   private final RunContext context;
   private final RateProfile profile;
+  private final Supplier<Map<String, Long>> failureCounts;
   private final long endNanos;
   private final List<LoadCounts> countsBySecond = new ArrayList<>(List.of(new LoadCounts(0, 0, 0)));
   private final CompletableFuture<Void> passed = new CompletableFuture<>();
 
-  private HealthGate(RunContext context, RateProfile profile, Duration firstFaultTime) {
+  private HealthGate(
+      RunContext context,
+      RateProfile profile,
+      Duration firstFaultTime,
+      Supplier<Map<String, Long>> failureCounts) {
+    this.failureCounts = failureCounts;
     this.profile = profile;
     this.context = context;
     endNanos = firstFaultTime.toNanos() - MARGIN_NANOS;
   }
 
-  /** Completes just before {@code firstFaultTime}, or fails as soon as the goodput is too low. */
+  /**
+   * Completes just before {@code firstFaultTime}, or fails as soon as the goodput is too low.
+   *
+   * @param failureCounts the failed attempts of the measured period, by status
+   */
   static CompletableFuture<Void> watchUntil(
-      RunContext context, RateProfile profile, Duration firstFaultTime) {
-    HealthGate gate = new HealthGate(context, profile, firstFaultTime);
+      RunContext context,
+      RateProfile profile,
+      Duration firstFaultTime,
+      Supplier<Map<String, Long>> failureCounts) {
+    HealthGate gate = new HealthGate(context, profile, firstFaultTime, failureCounts);
     context.recorder().runAtStart(gate::scheduleCheck);
     return gate.passed;
   }
@@ -71,8 +91,7 @@ final class HealthGate {
     double goodput = answered / (answered + (double) (end.lostCount() - start.lostCount()));
     if (goodput < bound.minGoodput() && (isLast || (isLosing && seconds == bound.seconds()))) {
       passed.completeExceptionally(
-          new IOException(
-              describeFailure(goodput, seconds, end.requestCount() - start.requestCount())));
+          createFailure(goodput, seconds, end.requestCount() - start.requestCount()));
     } else if (isLast) {
       passed.complete(null);
     } else {
@@ -81,7 +100,7 @@ final class HealthGate {
   }
 
   /** Distinguishes an unhealthy service from generators that fell behind their schedule. */
-  private String describeFailure(double goodput, int seconds, long sentCount) {
+  private IOException createFailure(double goodput, int seconds, long sentCount) {
     long startNanos = (countsBySecond.size() - 1 - seconds) * SECOND_NANOS;
     double scheduledCount =
         LongStream.iterate(
@@ -92,12 +111,30 @@ final class HealthGate {
             .sum();
     // The square root is the standard deviation of a Poisson count.
     boolean fellBehind = sentCount < 0.95 * scheduledCount - 4 * Math.sqrt(scheduledCount);
-    return String.format(
-        Locale.ROOT,
-        "%s before the trigger: %.1f%% of the requests of the last %d s were answered in time, and a run needs 99%%."
-            + " No fault was run. Lower the rate, or raise service.warm_up.",
-        fellBehind ? "the load generators fell behind" : "the service is unhealthy",
-        100 * goodput,
-        seconds);
+    Map<String, Long> failures = failureCounts.get();
+    String message =
+        String.format(
+            Locale.ROOT,
+            "%s before the trigger: %.1f%% of the requests of the last %d s were answered in time,"
+                + " and a run needs 99%%.%s No fault was run. %s",
+            fellBehind ? "the load generators fell behind" : "the service is unhealthy",
+            100 * goodput,
+            seconds,
+            failures.isEmpty()
+                ? ""
+                : " Failed attempts: " + ServiceResponse.describeCounts(failures) + ".",
+            suggestRemedy(failures));
+    return fellBehind ? new IOException(message) : new UnhealthyServiceException(message, true);
+  }
+
+  private static String suggestRemedy(Map<String, Long> failures) {
+    String mostFrequent =
+        failures.entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .orElse("");
+    return REQUEST_ERROR.matcher(mostFrequent).matches()
+        ? "Check the requests, their credentials and service.keys, or list the status in expect.status."
+        : "Lower the rate, or raise service.warm_up.";
   }
 }

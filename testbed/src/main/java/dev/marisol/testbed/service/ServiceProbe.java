@@ -1,54 +1,112 @@
 package dev.marisol.testbed.service;
 
+import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
+import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.load.RequestTemplate;
 import dev.marisol.testbed.load.ServiceReply;
 import dev.marisol.testbed.load.ServiceRequest;
 import dev.marisol.testbed.scenario.Durations;
-import java.io.IOException;
+import dev.marisol.testbed.scenario.ServiceSpec;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends each kind of request once to each URL, so that a service that is down gets no load. */
+/**
+ * Sends each kind of request to each URL, so that a service that is down gets no load. Its futures
+ * fail with an {@link UnhealthyServiceException} that names a request and what became of it.
+ */
 final class ServiceProbe {
+  static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(60);
+
   /** A service's first request can be slow. */
-  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(500);
+
+  /** A service that is still recovering answers some requests. */
+  private static final int HEALTHY_ROUND_COUNT = 3;
 
   /** A healthy service may fail one request in a hundred. */
   private static final int MAX_ATTEMPTS = 3;
 
-  private final URI url;
-  private final Caller client;
-  private final Duration timeout;
+  private final NettyEventLoop loop;
+  private final ServiceSpec service;
+  private final Duration riderTimeout;
+  private final List<RequestTemplate> templates;
+  private final List<Caller> clients;
 
-  ServiceProbe(URI url, Caller client, Duration riderTimeout) {
-    this.url = url;
-    this.client = client;
-    timeout = Collections.max(List.of(MIN_TIMEOUT, riderTimeout));
+  /** Counts down, since the generators count up from a later time. */
+  private long nextId = RequestTemplate.createFirstId();
+
+  ServiceProbe(
+      NettyEventLoop loop, ServiceSpec service, Duration riderTimeout, List<Caller> clients) {
+    this.loop = loop;
+    this.service = service;
+    this.riderTimeout = riderTimeout;
+    this.clients = clients;
+    templates = RequestTemplate.createAll(service);
   }
 
-  /** Fails with an {@link IOException} that names the request and what became of it. */
-  CompletableFuture<Void> probeRequest(String name, ServiceRequest request) {
-    Probe probe = new Probe(name, request);
-    probe.sendAttempt();
-    return probe.result;
+  CompletableFuture<Void> checkAnswers() {
+    return probeAll(Collections.max(List.of(FIRST_REQUEST_TIMEOUT, riderTimeout)));
+  }
+
+  /** Completes after consecutive rounds of probes that were all answered in a rider's timeout. */
+  CompletableFuture<Void> waitUntilHealthy() {
+    return probeUntil(loop.nanoTime() + HEALTH_TIMEOUT.toNanos(), HEALTHY_ROUND_COUNT);
+  }
+
+  private CompletableFuture<Void> probeUntil(long endNanos, int remainingRoundCount) {
+    return probeAll(riderTimeout)
+        .thenApply(answered -> remainingRoundCount - 1)
+        .exceptionallyCompose(
+            failure ->
+                loop.nanoTime() - endNanos > 0
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(HEALTHY_ROUND_COUNT))
+        .thenCompose(
+            roundCount ->
+                roundCount == 0
+                    ? Futures.getCompleted()
+                    : Futures.sleep(loop, ROUND_INTERVAL.toNanos())
+                        .thenCompose(due -> probeUntil(endNanos, roundCount)));
+  }
+
+  private CompletableFuture<Void> probeAll(Duration timeout) {
+    List<Probe> probes = new ArrayList<>();
+    for (int index = 0; index < clients.size(); index++) {
+      for (RequestTemplate template : templates) {
+        ServiceRequest request = template.createRequest(0, nextId--);
+        probes.add(new Probe(service.urls().get(index), clients.get(index), request, timeout));
+      }
+    }
+    probes.forEach(Probe::sendAttempt);
+    return Futures.runAll(probes, probe -> probe.result);
   }
 
   private final class Probe implements ReplyHandler {
     private final CompletableFuture<Void> result = new CompletableFuture<>();
-    private final String name;
+    private final URI url;
+    private final Caller client;
     private final ServiceRequest request;
+    private final Duration timeout;
     private int attemptCount;
 
-    Probe(String name, ServiceRequest request) {
-      this.name = name;
+    Probe(URI url, Caller client, ServiceRequest request, Duration timeout) {
+      this.url = url;
+      this.client = client;
       this.request = request;
+      this.timeout = timeout;
     }
 
     void sendAttempt() {
@@ -64,8 +122,17 @@ final class ServiceProbe {
       } else if (attemptCount < MAX_ATTEMPTS) {
         sendAttempt();
       } else {
-        failProbe("unhealthy", "status " + reply.statusCode());
+        failProbe(
+            "unhealthy", ServiceResponse.describeLabel(reply.getLabel()) + describeKey(reply));
       }
+    }
+
+    private String describeKey(ServiceReply reply) {
+      return reply.response().statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+              && request.kind().path().contains("{key}")
+          ? " for the key %s (see service.keys.first and service.keys.file)"
+              .formatted(service.keys().getValue(0))
+          : "";
     }
 
     @Override
@@ -84,9 +151,10 @@ final class ServiceProbe {
 
     private void failProbe(String state, String outcome) {
       result.completeExceptionally(
-          new IOException(
-              "the service at %s is %s: %s (%s) got %s. No fault was run."
-                  .formatted(url, state, name, request, outcome)));
+          new UnhealthyServiceException(
+              "the service at %s is %s: %s got %s. No fault was run."
+                  .formatted(url, state, request, outcome),
+              false));
     }
   }
 }

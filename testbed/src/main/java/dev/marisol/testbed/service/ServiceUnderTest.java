@@ -1,11 +1,9 @@
 package dev.marisol.testbed.service;
 
 import dev.marisol.checker.events.Event;
-import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.Futures;
-import dev.marisol.testbed.load.RequestTemplate;
-import dev.marisol.testbed.load.ServiceClients;
+import dev.marisol.testbed.load.ServiceMonitor;
 import dev.marisol.testbed.phase.RunContext;
 import dev.marisol.testbed.phase.RunSequence;
 import dev.marisol.testbed.phase.SystemUnderTest;
@@ -15,7 +13,7 @@ import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import java.io.IOException;
-import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +24,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
-import org.slf4j.LoggerFactory;
 
 /**
  * A user's own HTTP service, whose faults are the user's commands. Closing it, or the end of this
@@ -37,66 +34,84 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
   private static final List<Double> WARM_UP_RAMP =
       List.of(0.05, 0.1, 0.2, 0.35, 0.5, 0.7, 0.85, 1.0);
 
+  /**
+   * The load generator processes.
+   *
+   * @param failureCounts the failed attempts of the measured period, by status
+   */
+  public record Generators(
+      Supplier<CompletableFuture<?>> start, Supplier<Map<String, Long>> failureCounts) {}
+
   private final Scenario scenario;
   private final ServiceSpec service;
-  private final List<RequestTemplate> templates;
   private final RunContext context;
   private final ProcessGroup group;
-  private final Supplier<CompletableFuture<?>> generatorStart;
-  private final Map<Integer, CommandFault> commandsByIndex =
-      new TreeMap<>(Comparator.reverseOrder());
+  private final Generators generators;
+  private final Path runDirectory;
+  private final boolean followsAnotherRun;
+  private final ServiceMonitor probeMonitor;
+  private final ServiceCommands commands;
   private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>();
-  private final Thread shutdownHook = new Thread(this::stopFaults, "stop-faults");
   private CompletableFuture<Void> healthy = new CompletableFuture<>();
 
-  /** {@code generatorStart} is called only once the service has answered. */
+  /**
+   * Creates the system of one run, which starts {@code generators} once the service has answered.
+   *
+   * @param followsAnotherRun whether an earlier run may have left the service collapsed
+   */
   public ServiceUnderTest(
       Scenario scenario,
       RunContext context,
       ProcessGroup group,
-      Supplier<CompletableFuture<?>> generatorStart) {
-    this.generatorStart = generatorStart;
+      Generators generators,
+      Path runDirectory,
+      boolean followsAnotherRun)
+      throws IOException {
     this.scenario = scenario;
     this.context = context;
     this.group = group;
+    this.generators = generators;
+    this.runDirectory = runDirectory;
+    this.followsAnotherRun = followsAnotherRun;
     service = Objects.requireNonNull(scenario.service());
-    templates = RequestTemplate.createAll(service);
-    List<String> secrets =
-        templates.stream().flatMap(template -> template.listSecrets().stream()).distinct().toList();
-    for (int index = 0; index < scenario.faults().size(); index++) {
-      if (scenario.faults().get(index) instanceof Fault.Command command) {
-        commandsByIndex.put(
-            index,
-            new CommandFault(command, group.resolveLogFile("fault-" + (index + 1)), secrets));
-      }
-    }
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    probeMonitor = new ServiceMonitor(group.getLoop(), scenario, runDirectory, "probe");
+    commands = new ServiceCommands(service, scenario.faults(), group::resolveLogFile);
   }
 
   @Override
   public List<Step> listPreparationSteps() {
     Duration timeout = RunSequence.getStepTimeout(scenario);
-    return List.of(
-        new Step("checking that the service answers", timeout, this::probeUrls),
-        new Step("starting the load generators", timeout, generatorStart),
+    List<Step> steps = new ArrayList<>();
+    if (!service.reset().isEmpty()) {
+      steps.add(createCommandStep("resetting the service", commands::runReset));
+    }
+    steps.add(
+        followsAnotherRun || !service.reset().isEmpty()
+            ? new Step(
+                "waiting until the service is healthy",
+                timeout.plus(ServiceProbe.HEALTH_TIMEOUT),
+                () -> createProbe().waitUntilHealthy())
+            : new Step(
+                "checking that the service answers", timeout, () -> createProbe().checkAnswers()));
+    steps.add(new Step("starting the load generators", timeout, generators.start()));
+    steps.add(
         new Step(
             "warming up",
             timeout.plus(service.warmUp()),
             () -> warmUp().thenRun(this::watchHealth)));
+    return steps;
   }
 
-  private CompletableFuture<Void> probeUrls() {
-    List<CompletableFuture<Void>> probes = new ArrayList<>();
-    long id = RequestTemplate.createFirstId();
-    for (URI url : service.urls()) {
-      Caller client =
-          ServiceClients.createClient(group.getLoop(), url, scenario.rider().protocol());
-      ServiceProbe probe = new ServiceProbe(url, client, scenario.rider().calls().timeout());
-      for (RequestTemplate template : templates) {
-        probes.add(probe.probeRequest(template.getSpec().name(), template.createRequest(0, id--)));
-      }
-    }
-    return Futures.runAll(probes, probe -> probe);
+  private ServiceProbe createProbe() {
+    return new ServiceProbe(
+        group.getLoop(), service, scenario.rider().calls().timeout(), probeMonitor.getClients());
+  }
+
+  private Step createCommandStep(String description, ProcessGroup.BlockingTask task) {
+    return new Step(
+        description,
+        RunSequence.getStepTimeout(scenario).plus(ServiceCommands.TIMEOUT),
+        () -> Futures.call(onDone -> group.runBlocking(task, onDone)));
   }
 
   private CompletableFuture<Void> warmUp() {
@@ -118,7 +133,11 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
             .map(Fault::at)
             .reduce(scenario.getTriggerStart(), BinaryOperator.minBy(Comparator.naturalOrder()));
     healthy =
-        HealthGate.watchUntil(context, scenario.workload().rateProfile(), firstFaultTime)
+        HealthGate.watchUntil(
+                context,
+                scenario.workload().rateProfile(),
+                firstFaultTime,
+                generators.failureCounts())
             .whenComplete(
                 (passed, failure) -> {
                   if (failure != null) {
@@ -157,10 +176,10 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
                     fault.factor(),
                     0,
                     false));
-    CommandFault command = commandsByIndex.get(faultIndex);
-    return command == null
-        ? Futures.sleep(context.loop(), fault.duration().toNanos())
-        : Futures.call(onRemoved -> group.runBlocking(command::runFault, onRemoved));
+    return fault instanceof Fault.Command
+        ? Futures.call(
+            onRemoved -> group.runBlocking(() -> commands.runFault(faultIndex), onRemoved))
+        : Futures.sleep(context.loop(), fault.duration().toNanos());
   }
 
   @Override
@@ -175,29 +194,30 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
 
   @Override
   public List<Step> listFinalSteps() {
-    return List.of(
+    Step closing =
         new Step(
             "closing the history",
             RunSequence.getStepTimeout(scenario),
-            () -> Futures.call(context.load()::readBack)));
+            () -> Futures.call(context.load()::readBack).thenRun(probeMonitor::close));
+    return service.verify().isEmpty()
+        ? List.of(closing)
+        : List.of(closing, createCommandStep("verifying", this::runVerify));
+  }
+
+  private void runVerify() throws IOException, InterruptedException {
+    int exitStatus = commands.runVerify(runDirectory);
+    context
+        .loop()
+        .execute(
+            () ->
+                context
+                    .recorder()
+                    .recordEvent(timeNanos -> new Event.Verified(timeNanos, exitStatus)));
   }
 
   @Override
   public void close() {
-    stopFaults();
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
-  }
-
-  /** Stops the latest fault first, and goes on after one that cannot be stopped. */
-  private void stopFaults() {
-    commandsByIndex.forEach(
-        (index, command) -> {
-          try {
-            command.stopFault();
-          } catch (IOException | InterruptedException e) {
-            LoggerFactory.getLogger(ServiceUnderTest.class)
-                .error("cannot stop fault {}: {}", index + 1, e.getMessage());
-          }
-        });
+    commands.close();
+    context.loop().execute(probeMonitor::close);
   }
 }

@@ -52,7 +52,7 @@ public record Axis(String key, Unit unit, double min, double max) {
             .formatted(text));
   }
 
-  static OptionalDouble parseValue(String text, Unit unit) {
+  public static OptionalDouble parseValue(String text, Unit unit) {
     if (unit == Unit.DURATION) {
       return Durations.parse(text).stream().mapToDouble(value -> value.toNanos() / 1e9).findFirst();
     }
@@ -107,7 +107,7 @@ public record Axis(String key, Unit unit, double min, double max) {
   }
 
   /** Returns the value that bisects the interval, or empty if the interval is narrow enough. */
-  OptionalDouble findMidpoint(double low, double high) {
+  public OptionalDouble findMidpoint(double low, double high) {
     double middle = interpolateValue(low, high, 0.5);
     boolean isResolved =
         high - low
@@ -121,7 +121,7 @@ public record Axis(String key, Unit unit, double min, double max) {
     return BigDecimal.valueOf(value).round(SIGNIFICANT_DIGITS).doubleValue();
   }
 
-  double roundValue(double value) {
+  public double roundValue(double value) {
     double rounded = roundSignificant(value);
     return unit == Unit.INTEGER ? Math.rint(rounded) : rounded;
   }

@@ -14,7 +14,9 @@ import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.testbed.scenario.ExpectedResponse;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ServiceSpec;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,11 +48,19 @@ class ServiceClientsTest {
     if (request.getPath().equals("/base/path") && request.body().length > 0) {
       int status = Integer.parseInt(new String(request.body(), StandardCharsets.UTF_8));
       responder.accept(
-          new Response(HttpResponseStatus.valueOf(status), Map.of(), new byte[100_000]));
+          new Response(
+              HttpResponseStatus.valueOf(status),
+              Map.of(),
+              (" ".repeat(100_000) + "price").getBytes(StandardCharsets.UTF_8)));
     }
   }
 
   private Outcome sendRequest(Caller client, String body, Duration timeout) throws Exception {
+    return sendRequest(client, body, timeout, new ExpectedResponse(Set.of(), ""));
+  }
+
+  private Outcome sendRequest(
+      Caller client, String body, Duration timeout, ExpectedResponse expected) throws Exception {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     ReplyHandler handler =
         new ReplyHandler() {
@@ -63,7 +74,8 @@ class ServiceClientsTest {
             outcome.complete(ReplyClassifier.classifyFailure(failure));
           }
         };
-    ServiceRequest request = new ServiceRequest("PUT", "/path", Map.of(), body);
+    var kind = new ServiceSpec.RequestSpec("", "PUT", "", Map.of(), "", 1, true, expected);
+    var request = new ServiceRequest(kind, 0, "/path", Map.of(), body, expected.bodyText());
     loop.execute(() -> client.call(request, RequestContext.DEFAULT, timeout.toNanos(), handler));
     return outcome.get(60, TimeUnit.SECONDS);
   }
@@ -78,7 +90,10 @@ class ServiceClientsTest {
             server.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).get();
     Caller client =
         ServiceClients.createClient(
-            loop, URI.create("http://127.0.0.1:" + address.getPort() + "/base"), protocol);
+            loop,
+            URI.create("http://127.0.0.1:" + address.getPort() + "/base"),
+            protocol,
+            ExpectedResponse.MAX_BODY_BYTES);
 
     assertThat(sendRequest(client, "", Duration.ofMillis(500))).isEqualTo(Outcome.TIMED_OUT);
     List<Outcome> outcomes = new ArrayList<>();
@@ -88,11 +103,21 @@ class ServiceClientsTest {
     assertThat(outcomes)
         .containsExactly(
             Outcome.BOOKED,
-            Outcome.BOOKED,
+            Outcome.SERVER_ERROR,
             Outcome.BOOKED,
             Outcome.SHED,
             Outcome.SHED,
             Outcome.SERVER_ERROR,
             Outcome.SERVER_ERROR);
+
+    Duration timeout = Duration.ofSeconds(30);
+    var present = new ExpectedResponse(Set.of(200, 404), "price");
+    var missing = new ExpectedResponse(Set.of(200, 404), "fare");
+    assertThat(sendRequest(client, "200", timeout, present)).isEqualTo(Outcome.BOOKED);
+    assertThat(sendRequest(client, "201", timeout, present)).isEqualTo(Outcome.SERVER_ERROR);
+    assertThat(sendRequest(client, "200", timeout, missing)).isEqualTo(Outcome.SERVER_ERROR);
+    assertThat(sendRequest(client, "404", timeout, missing)).isEqualTo(Outcome.BOOKED);
+    assertThat(sendRequest(client, "404", timeout, new ExpectedResponse(Set.of(404), "fare")))
+        .isEqualTo(Outcome.SERVER_ERROR);
   }
 }

@@ -61,7 +61,8 @@ final class RecordedRuns {
         1,
         List.of(new Node("gateway-0", Tier.GATEWAY, 0), new Node("store-0-0", Tier.STORE, 0)),
         List.of(),
-        List.of("REQUESTS", "STORE_ARRIVALS", "SERVED", "BUSY_NANOS"));
+        List.of("REQUESTS", "STORE_ARRIVALS", "SERVED", "BUSY_NANOS"),
+        List.of());
   }
 
   static Path writeRun(Path outputDirectory, String controls, Behavior behavior, Verdict expected)

@@ -5,7 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.load.RequestTemplate;
+import dev.marisol.testbed.load.ServiceRequest;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +55,13 @@ class ServiceReaderTest {
           service.requests.0.share=0.1                    | shares that add up to 1
           service.requests.0.headers.X-Token="a\\r\\nb: c"  | must be one line of ASCII
           service.requests.0.headers.Content-Length=3     | must be a valid header name
+          service.requests.0.path=/${key}                 | {key} and {id} without a $
+          service.requests.0.body=a${B:-c}                | environment variable as ${NAME}
+          service.requests.0.expect.status=[200, 99]      | must be an integer from 200 to 599
+          service.requests.0.expect.body=a                | unknown key
+          service.keys={file: missing.txt}                | must be a file
+          service.keys={file: pom.xml, first: 1}          | must not be combined
+          service.reset=./reset.sh                        | must be a list
           store.capacity=10                               | store describes the chain
           workload={}                                     | service needs workload.rate
           rider.protocol=h2c                              | must be http1 for an https URL
@@ -62,12 +76,60 @@ class ServiceReaderTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  private static RequestTemplate createTemplate(ScenarioDocument document, String token) {
+    ServiceSpec service = document.resolve().service();
+    return new RequestTemplate(service.requests().get(0), service.keys(), Map.of("TOKEN", token));
+  }
+
+  @Test
+  void refusesALimitOnBookingsWithoutACriticalRequest() {
+    ScenarioDocument limited = DOCUMENT.withAssignment("expect={max_lost_bookings: 0}");
+
+    assertThatThrownBy(() -> limited.withAssignment("service.requests.1.critical=false").resolve())
+        .hasMessageContaining("max_lost_bookings needs a request with critical: true");
+  }
+
+  @Test
+  void fillsVariablesInPathAndBodyWithTheirEncoding() {
+    RequestTemplate template =
+        createTemplate(
+            DOCUMENT
+                .withAssignment("service.keys={first: 7}")
+                .withAssignment("service.requests.0.path=/{key}?t=${TOKEN}")
+                .withAssignment("service.requests.0.body='[{id}, \"${TOKEN}\"]'"),
+            "s3cr3t \"&{id}");
+
+    ServiceRequest request = template.createRequest(2, 5);
+
+    assertThat(request.path()).isEqualTo("/9?t=s3cr3t%20%22%26%7Bid%7D");
+    assertThat(request.body()).isEqualTo("[5, \"s3cr3t \\\"&{id}\"]");
+    assertThat(request.toString()).doesNotContain("s3cr3t");
+    assertThat(template.listSecrets()).contains("s3cr3t%20%22%26%7Bid%7D");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+  void readsKeysFromAFileBesideTheScenario(String encoding, @TempDir Path directory)
+      throws IOException {
+    Files.writeString(
+        directory.resolve("ids.txt"), "\uFEFFa/b \r\n\r\n\u00e9 ?\r\n", Charset.forName(encoding));
+    Path file = directory.resolve("test.yaml");
+    Files.writeString(
+        file,
+        DOCUMENT.resolve().yaml().replace("service:\n", "service:\n  keys: {file: ids.txt}\n"));
+    Scenario scenario = ScenarioDocument.load(file.toString()).resolve();
+
+    RequestTemplate template = createTemplate(ScenarioDocument.parse(scenario.yaml(), "copy"), "t");
+
+    assertThat(scenario.inventory().countKeys()).isEqualTo(2);
+    assertThat(template.createRequest(0, 0).path()).isEqualTo("/fares/a/b");
+    assertThat(template.createRequest(1, 0).path()).isEqualTo("/fares/%C3%A9%20%3F");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "secret\nsecond: line"})
   void namesABadVariableAndNotItsValue(String value) {
-    ServiceSpec.RequestSpec spec = DOCUMENT.resolve().service().requests().get(0);
-
-    assertThatThrownBy(() -> new RequestTemplate(spec, Map.of("TOKEN", value)))
+    assertThatThrownBy(() -> createTemplate(DOCUMENT, value))
         .hasMessageContaining("environment variable TOKEN")
         .hasMessageNotContaining("secret");
   }

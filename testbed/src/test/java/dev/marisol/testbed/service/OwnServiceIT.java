@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the command line against a service in this process, which fails while a file exists. */
 class OwnServiceIT {
   private static final String SECRET = "s3cr3t-{key}-$1";
+  private static final String PASSWORD = "tr4st-me";
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   @TempDir Path directory;
@@ -37,6 +38,8 @@ class OwnServiceIT {
   private Process process;
   private final Set<String> orderPaths = ConcurrentHashMap.newKeySet();
   private final AtomicInteger requestCount = new AtomicInteger();
+  private final Set<String> answeredOrderIds = ConcurrentHashMap.newKeySet();
+  private volatile int failureStatus = 500;
   private volatile int failureInterval = Integer.MAX_VALUE;
 
   @BeforeEach
@@ -57,7 +60,9 @@ class OwnServiceIT {
       boolean fails =
           requestCount.incrementAndGet() % failureInterval == 0
               || Files.exists(directory.resolve("broken"));
-      if (exchange.getRequestMethod().equals("PUT")) {
+      boolean isOrder = exchange.getRequestMethod().equals("PUT");
+      if (isOrder) {
+        fails |= Files.exists(directory.resolve("orders-broken"));
         orderPaths.add(exchange.getRequestURI().getPath());
         String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
         fails |=
@@ -65,11 +70,18 @@ class OwnServiceIT {
                 || !("Bearer " + SECRET)
                     .equals(exchange.getRequestHeaders().getFirst("Authorization"));
       }
-      exchange.sendResponseHeaders(fails ? 500 : 204, -1);
+      if (isOrder && !fails) {
+        answeredOrderIds.add(exchange.getRequestURI().getPath().replace("/api/orders/", ""));
+      }
+      exchange.sendResponseHeaders(fails ? failureStatus : 204, -1);
     }
   }
 
   private void startRun(String... options) throws IOException {
+    startScenario("run", options);
+  }
+
+  private void startScenario(String subcommand, String... options) throws IOException {
     Files.writeString(
         directory.resolve("fares.yaml"),
         """
@@ -90,13 +102,15 @@ class OwnServiceIT {
         """
             .formatted(server.getAddress().getPort()));
     startCommand(
-        Stream.concat(Stream.of("run", "fares.yaml", "--output=out"), Stream.of(options)).toList());
+        Stream.concat(Stream.of(subcommand, "fares.yaml", "--output=out"), Stream.of(options))
+            .toList());
   }
 
   private void startCommand(List<String> arguments) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
+                "setsid",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
@@ -108,6 +122,9 @@ class OwnServiceIT {
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("terminal").toFile());
     builder.environment().put("FARE_TOKEN", SECRET);
+    builder
+        .environment()
+        .put("JAVA_TOOL_OPTIONS", "-Djavax.net.ssl.trustStorePassword=" + PASSWORD);
     process = builder.start();
   }
 
@@ -136,7 +153,11 @@ class OwnServiceIT {
     boolean hasHostNoise;
     do {
       orderPaths.clear();
-      startRun("--allow-commands", "--set=expect={verdict: recovered, max_lost_bookings: 0}");
+      answeredOrderIds.clear();
+      startRun(
+          "--allow-commands",
+          "--set=expect={verdict: recovered, max_lost_bookings: 0}",
+          "--set=service.verify=[sh, -c, 'cp $MARISOL_ANSWERED_IDS ids; printenv; exit 4']");
       assertThat(waitForOutput()).contains("Report: ").doesNotContain("s3cr3t");
       assertExit(readInvalidReasons().isEmpty() ? 1 : 3, "max_lost_bookings");
       hasHostNoise = HostNoise.removeHostSamples(List.of(directory.resolve("out/service")));
@@ -145,6 +166,9 @@ class OwnServiceIT {
     } while (hasHostNoise && HostNoise.needsRepeat(readInvalidReasons(), ++runCount));
 
     assertExit(1, "The service recovered");
+    assertExit(1, "service.verify exited with status 4");
+    assertThat(Files.readAllLines(directory.resolve("ids")))
+        .containsExactlyInAnyOrderElementsOf(answeredOrderIds);
     JsonNode run = readRun();
     assertThat(run.get("lost_bookings").asLong())
         .isPositive()
@@ -156,29 +180,85 @@ class OwnServiceIT {
     assertThat((long) orderPaths.size())
         .isBetween(orderCount, orderCount + 2 * run.get("lost_bookings").asLong());
     assertThat(directory.resolve("out/service/logs/fault-1.log")).hasContent("[redacted]");
-    try (Stream<Path> files = Files.walk(directory)) {
+    try (Stream<Path> files = Files.walk(directory.resolve("out"))) {
       assertThat(files.filter(Files::isRegularFile))
           .allSatisfy(
               file ->
-                  assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain("s3cr3t"));
+                  assertThat(file)
+                      .content(StandardCharsets.ISO_8859_1)
+                      .doesNotContain("s3cr3t", PASSWORD));
     }
   }
 
+  /** The second variant's reset repairs the orders, and its failed start ends the series. */
   @Test
-  void signalRunsTheStopCommand() throws Exception {
-    startRun("--allow-commands", "--set=faults.0.duration=10m");
-    long startNanos = System.nanoTime();
-    while (!Files.exists(directory.resolve("broken"))
-        && process.isAlive()
-        && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
-      Thread.sleep(20);
-    }
-    assertThat(directory.resolve("broken")).exists();
+  void failsARareKindThatRedirectsAndReportsItAfterALaterRunFails() throws Exception {
+    failureStatus = 302;
+    startRun(
+        "--allow-commands",
+        "--set=service.requests.0.share=0.99",
+        "--set=service.requests.1.share=0.01",
+        "--set=service.reset=[rm, -f, orders-broken]",
+        "--set=faults.0={at: 2s, type: command, duration: 1s, start: [touch, orders-broken]}",
+        "--set=variants=[{name: a}, {name: b, set: {faults.0.start: [sh, -c, 'exit 7']}}]");
 
-    process.destroy();
+    assertExit(1, "with 'order' collapsed");
+    assertExit(1, "(status 302: ");
+    assertExit(1, "in 'b' the run is invalid, because the start command");
+    assertThat(readRun().at("/request_kinds/0/verdict").asText()).isEqualTo("recovered");
+    assertThat(readRun().at("/request_kinds/1/statuses/302").asLong()).isPositive();
+    assertThat(directory.resolve("out/report.html")).content().contains("order: lost");
+  }
 
-    assertExit(143, "warming up");
+  private void waitForFile(String name) throws Exception {
+    CommandFaultIT.waitUntil(() -> Files.exists(directory.resolve(name)) || !process.isAlive());
+    assertThat(directory.resolve(name)).exists();
+  }
+
+  private void signalProcessGroup(String signal) throws Exception {
+    new ProcessBuilder("sh", "-c", "kill -s $0 -- -$1", signal, "" + process.pid())
+        .start()
+        .waitFor();
+  }
+
+  @Test
+  void signalRunsTheStopCommandAndReportsItsFailure() throws Exception {
+    startRun(
+        "--allow-commands",
+        "--set=faults.0.duration=10m",
+        "--set=faults.0.stop=[sh, -c, 'touch stopping; sleep 1; rm broken; exit 5']");
+    waitForFile("broken");
+
+    signalProcessGroup("TERM");
+    waitForFile("stopping");
+    signalProcessGroup("TERM");
+
+    assertExit(143, "may still be in effect: its stop command exited with status 5");
     assertThat(directory.resolve("broken")).doesNotExist();
+  }
+
+  @Test
+  void sigkillRunsTheStopCommand() throws Exception {
+    startRun("--allow-commands", "--set=faults.0.duration=10m");
+    waitForFile("broken");
+
+    signalProcessGroup("KILL");
+
+    CommandFaultIT.waitUntil(() -> !Files.exists(directory.resolve("broken")));
+  }
+
+  @Test
+  void sweepLowersTheRateAfterARunThatFails() throws Exception {
+    failureInterval = 10;
+    startScenario(
+        "sweep",
+        "--allow-commands",
+        "--x=workload.rate=90..100",
+        "--set=rider.retries=0",
+        "--set=service.reset=[sh, -c, 'echo reset >>resets']");
+
+    assertExit(1, "workload.rate=90: unsafe: the service is unhealthy before the trigger");
+    assertThat(directory.resolve("resets")).hasContent("reset\nreset");
   }
 
   @Test
@@ -201,9 +281,11 @@ class OwnServiceIT {
   @Test
   void runsNoFaultOnAServiceThatFailsSomeRequests() throws Exception {
     failureInterval = 10;
+    failureStatus = 404;
     startRun("--allow-commands", "--set=rider.retries=0");
 
     assertExit(3, "unhealthy before the trigger");
+    assertThat(waitForOutput()).contains("status 404: ").doesNotContain("Lower the rate");
     assertThat(directory.resolve("started")).doesNotExist();
   }
 

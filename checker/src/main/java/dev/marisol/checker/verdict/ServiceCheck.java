@@ -1,0 +1,77 @@
+package dev.marisol.checker.verdict;
+
+import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.history.ServiceResponse;
+import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.Figures;
+import dev.marisol.checker.result.ServiceResult;
+import dev.marisol.checker.result.Verdict;
+import dev.marisol.checker.traffic.KindTraffic;
+import dev.marisol.checker.traffic.RequestCounts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Judges each kind of request to a user's service on its own. */
+public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
+
+  /** Returns a clause for each kind about which the run proves nothing. */
+  public List<String> findProblems() {
+    List<String> problems = new ArrayList<>();
+    Interval preTrigger = events.getPreTriggerPeriod();
+    for (KindTraffic kind : kinds) {
+      RequestCounts counts = kind.traffic().getRequests();
+      if (RecoveryTime.isBelowLevel(counts, preTrigger, 1)) {
+        problems.add(
+            String.format(
+                Locale.ROOT,
+                "%s was %.0f%% for '%s' (lost in the whole run: %s)",
+                ValidityCheck.UNHEALTHY_START,
+                100 * counts.getGoodput(preTrigger),
+                kind.kind().name(),
+                ServiceResponse.describeCounts(kind.lostByStatus())));
+      } else if (!hasEvidenceOfFinalState(counts)) {
+        problems.add(
+            "no request '%s' arrived after the recovery window; raise its share or the duration"
+                .formatted(kind.kind().name()));
+      }
+    }
+    return problems;
+  }
+
+  /** A kind with no request after the recovery window must have had only answers within it. */
+  private boolean hasEvidenceOfFinalState(RequestCounts counts) {
+    Interval afterTrigger = new Interval(events.getTrigger().endNanos(), events.endNanos());
+    return counts.requests().sumInterval(events.getPeriodAfterRecoveryWindow()) > 0
+        || counts.getGoodput(afterTrigger) == 1;
+  }
+
+  public ServiceResult createResult(RecoveryCheck recovery, boolean valid) {
+    return new ServiceResult(
+        kinds.stream().map(kind -> judgeKind(kind, recovery, valid)).toList(),
+        events.findEvents(Event.Verified.class).stream()
+            .map(Event.Verified::exitStatus)
+            .findFirst()
+            .orElse(null));
+  }
+
+  private ServiceResult.RequestKind judgeKind(
+      KindTraffic kind, RecoveryCheck recovery, boolean valid) {
+    RequestCounts counts = kind.traffic().getRequests();
+    Figures figures = new Figures();
+    kind.traffic().addFigures(figures, new Interval(0, events.endNanos() + Nanos.SECOND));
+    return new ServiceResult.RequestKind(
+        kind.kind().name(),
+        kind.kind().critical(),
+        valid ? recovery.getVerdict(kind.traffic()) : Verdict.INVALID,
+        valid ? recovery.getRecoverySeconds(kind.traffic()) : Double.NaN,
+        counts.requests().sumAll(),
+        counts.requests().sumAll() - counts.answered().sumAll(),
+        figures.get(Figure.P50_LATENCY_MS),
+        figures.get(Figure.P99_LATENCY_MS),
+        kind.statuses(),
+        kind.lostByStatus());
+  }
+}
