@@ -39,3 +39,16 @@ rate. Runs whose riders rarely resend therefore use one per 50,000 requests/s.
 
 **File and pipe writes** go through a queue to another thread. This was a precaution, since the store
 syncs to the same file system; a stall there was not measured.
+
+## A hot key, and HTTP/1.1 retries
+
+Two loads made runs invalid on 32 cores. Each figure is one run, with controls off.
+
+**A surge to 168,000 requests/s, half of them for one key.** A key's attempts must share one history, so one thread had to send
+96,000 requests/s and their retries. It fell 468 ms behind within 7 s. That generator now runs four event loops, which
+deal out the reads and lock the history: the worst lag was 17 ms. Moving only the sockets to other threads was rejected,
+since the lag of those threads would have been blamed on the chain.
+
+**HTTP/1.1 riders that time out at 45,000 requests/s** hold 180,000 connections. One loopback address has 28,000 ports for
+each gateway, and the generators' rate fell below 5,000/s within 3 s. Riders now connect from 254 addresses, and a generator
+takes 4,000 requests/s instead of 5,000, which stays below 20,000 file descriptors.

@@ -3,6 +3,7 @@ package dev.marisol.node.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.rpc.CallFailure;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -39,6 +40,7 @@ public final class Http1Client {
   private final String authority;
   private final @Nullable SslContext tls;
   private final int maxBodyBytes;
+  private final boolean variesLocalAddress;
 
   /** The most recently used connection is first, so that those opened for a burst expire. */
   private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
@@ -62,6 +64,12 @@ public final class Http1Client {
    * @param maxBodyBytes how much of each response's body is kept
    */
   public Http1Client(NettyEventLoop loop, URI origin, int maxBodyBytes) {
+    this(loop, origin, maxBodyBytes, false);
+  }
+
+  /** {@code variesLocalAddress} is for a server that accepts every loopback address. */
+  Http1Client(NettyEventLoop loop, URI origin, int maxBodyBytes, boolean variesLocalAddress) {
+    this.variesLocalAddress = variesLocalAddress;
     boolean isSecure = "https".equalsIgnoreCase(origin.getScheme());
     if (origin.getHost() == null || !(isSecure || "http".equalsIgnoreCase(origin.getScheme()))) {
       throw new IllegalArgumentException("origin must be an http or https URL, got " + origin);
@@ -115,7 +123,10 @@ public final class Http1Client {
       }
     }
     var session = new Http1ClientSession(loop, maxBodyBytes, this::releaseSession);
-    session.connect(address, this::addTlsHandler);
+    session.connect(
+        address,
+        variesLocalAddress ? Sockets.drawLocalAddress(address) : null,
+        this::addTlsHandler);
     return session;
   }
 

@@ -62,11 +62,15 @@ final class Http1ClientSession extends SimpleChannelInboundHandler<HttpObject> {
     this.onIdle = onIdle;
   }
 
-  void connect(SocketAddress address, Consumer<Channel> tlsInitializer) {
+  void connect(
+      SocketAddress address,
+      @Nullable SocketAddress localAddress,
+      Consumer<Channel> tlsInitializer) {
     channel =
         Sockets.connect(
             loop,
             address,
+            localAddress,
             socket -> {
               WriteBatcher.install(loop, socket, HttpLimits.MAX_BUFFERED_BYTES);
               Sockets.shortenFinTimeout(socket);

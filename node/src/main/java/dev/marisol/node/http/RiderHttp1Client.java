@@ -43,7 +43,9 @@ public final class RiderHttp1Client implements Caller {
     this.isWarmingUp = isWarmingUp;
     this.loop = loop;
     URI origin = URI.create("http://" + NetUtil.toSocketAddressString(gateway));
-    client = new Http1Client(loop, origin, HttpLimits.MAX_RESPONSE_BODY_BYTES);
+    client =
+        new Http1Client(
+            loop, origin, HttpLimits.MAX_RESPONSE_BODY_BYTES, /* variesLocalAddress= */ true);
     requestCodec = new RequestCodec(inventory);
     responseCodec = new ResponseCodec(inventory);
   }

@@ -84,11 +84,15 @@ public final class JvmCommand {
         .contains("-XX:TieredStopAtLevel=1");
   }
 
-  /** Returns the command that starts a load generator. */
-  public static List<String> buildGeneratorCommand(Class<?> mainClass) {
+  /** Returns the command that starts a load generator with {@code loopCount} event loops. */
+  public static List<String> buildGeneratorCommand(Class<?> mainClass, int loopCount) {
     List<String> options = new ArrayList<>(JvmProfile.LARGE_HEAP.listOptions());
     // Page faults on the sending thread would put the generator behind its schedule.
-    options.addAll(List.of("-Xms640m", "-XX:SoftMaxHeapSize=640m", "-XX:+AlwaysPreTouch"));
+    String heapSize = 640 * loopCount + "m";
+    options.addAll(
+        List.of("-Xms" + heapSize, "-XX:SoftMaxHeapSize=" + heapSize, "-XX:+AlwaysPreTouch"));
+    options.addAll(
+        List.of("-Xmx" + 2 * loopCount + "g", "-XX:ActiveProcessorCount=" + 2 * loopCount));
     return buildCommand(options, mainClass);
   }
 

@@ -14,6 +14,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
@@ -25,10 +26,14 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Opens stream sockets on a {@link NettyEventLoop}, with epoll on Linux and NIO elsewhere. */
@@ -121,6 +126,16 @@ public final class Sockets {
       SocketAddress address,
       Consumer<Channel> initializer,
       Consumer<CloseCause> onClose) {
+    return connect(loop, address, null, initializer, onClose);
+  }
+
+  /** Connects from {@code localAddress}, or if that is null, from the kernel's choice. */
+  public static Channel connect(
+      NettyEventLoop loop,
+      SocketAddress address,
+      @Nullable SocketAddress localAddress,
+      Consumer<Channel> initializer,
+      Consumer<CloseCause> onClose) {
     ChannelFactory<Channel> factory =
         address instanceof DomainSocketAddress
             ? EpollDomainSocketChannel::new
@@ -132,8 +147,10 @@ public final class Sockets {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
             .option(ChannelOption.ALLOCATOR, ALLOCATOR)
             .option(ChannelOption.RECVBUF_ALLOCATOR, loop.getReplyBuffers())
+            // The port is chosen at the connect, so that sockets to other servers can share it.
+            .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, localAddress == null ? null : true)
             .handler(new Initializer(initializer))
-            .connect(address);
+            .connect(address, localAddress);
     Channel channel = connect.channel();
     connect.addListener(
         result -> {
@@ -146,6 +163,17 @@ public final class Sockets {
           }
         });
     return channel;
+  }
+
+  /**
+   * Returns a random loopback address from which to reach {@code server}, or null if there is no
+   * choice. Linux has 28,000 ports for each pair of addresses, and scans those in use at each
+   * connect, which thousands of clients on one address would exhaust.
+   */
+  public static @Nullable SocketAddress drawLocalAddress(InetSocketAddress server) {
+    return EPOLL && server.getAddress().equals(NetUtil.LOCALHOST4)
+        ? new InetSocketAddress("127.0.0." + ThreadLocalRandom.current().nextInt(1, 255), 0)
+        : null;
   }
 
   /**

@@ -121,7 +121,9 @@ final class ProcessLoad implements LoadControl {
     int index = launch.partition().generatorIndex();
     ChildProcess generator =
         group.startProcess(
-            "generator-" + index, JvmCommand.buildGeneratorCommand(GeneratorMain.class));
+            "generator-" + index,
+            JvmCommand.buildGeneratorCommand(
+                GeneratorMain.class, launch.partition().countLoops(scenario, launch.controls())));
     generators.add(generator);
     generator.readEvents(
         GeneratorProtocol.EVENTS::decode,

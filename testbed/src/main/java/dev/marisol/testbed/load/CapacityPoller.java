@@ -54,7 +54,10 @@ final class CapacityPoller implements ReplyHandler {
   @Override
   public void onReply(Message reply) {
     if (!stopped && reply instanceof StatusMessage.Capacity capacity) {
-      history.writeAdvertisedCapacity(loop.nanoTime() - originNanos, capacity.requestsPerSecond());
+      synchronized (history) {
+        history.writeAdvertisedCapacity(
+            loop.nanoTime() - originNanos, capacity.requestsPerSecond());
+      }
     }
   }
 

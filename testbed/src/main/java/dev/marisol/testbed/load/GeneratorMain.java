@@ -12,7 +12,6 @@ import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
-import dev.marisol.testbed.scenario.ServiceSpec;
 import java.io.BufferedReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -23,51 +22,69 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * A load generator process, controlled by {@link GeneratorProtocol} lines. Its event loop does no
+ * A load generator process, controlled by {@link GeneratorProtocol} lines. Its event loops do no
  * file or pipe I/O. It ends when its standard input does, or with status 1 on any uncaught error.
  */
 public final class GeneratorMain {
   /** Bounds the error of the live request rate, which is a difference of two reports, to 2%. */
   private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  private final NettyEventLoop loop =
-      NettyEventLoop.start("riders", PollSchedules.readEnvironment().getGeneratorSchedule());
   private final OutputStream events =
       new BackgroundOutputStream(new FileOutputStream(FileDescriptor.out), "events");
-  private final LoadGenerator generator;
-  private final @Nullable ServiceMonitor monitor;
-  private boolean isWarmingUp;
+  private final List<RiderLoop> loops = new ArrayList<>();
+  private volatile boolean isWarmingUp;
+
+  /** Set for a user's service, which has one loop. */
+  private @Nullable ServiceMonitor monitor;
+
+  /** An event loop with its own connections and its share of the requests. */
+  private static final class RiderLoop {
+    final NettyEventLoop loop;
+    final LoadGenerator generator;
+    volatile LoadCounts counts = new LoadCounts(0, 0, 0);
+
+    RiderLoop(NettyEventLoop loop, LoadGenerator generator) {
+      this.loop = loop;
+      this.generator = generator;
+    }
+
+    void publishCounts() {
+      counts = generator.getCounts();
+    }
+  }
 
   private GeneratorMain(GeneratorLaunch launch) throws IOException {
     Scenario scenario = ScenarioDocument.parse(launch.scenarioYaml(), "scenarioYaml").resolve();
-    ServiceSpec service = scenario.service();
-    List<Caller> gateways;
-    if (service == null) {
-      monitor = null;
-      gateways =
-          launch.gateways().stream()
-              .map(gateway -> createClient(gateway.resolveTierAddress(), scenario))
-              .toList();
-    } else {
-      String name = Integer.toString(launch.partition().generatorIndex());
-      monitor = new ServiceMonitor(loop, scenario, Path.of(launch.runDirectory()), name);
-      gateways = monitor.getClients();
-    }
     Path historyFile =
         RiderHistoryFormat.resolveFile(
             Path.of(launch.runDirectory()), launch.partition().generatorIndex());
     RiderHistoryWriter history =
         new RiderHistoryWriter(
             new BackgroundOutputStream(Files.newOutputStream(historyFile), "history"));
-    generator =
-        new LoadGenerator(loop, gateways, scenario, launch.controls(), launch.partition(), history);
+    int loopCount = launch.partition().countLoops(scenario, launch.controls());
+    for (int index = 0; index < loopCount; index++) {
+      NettyEventLoop loop =
+          NettyEventLoop.start("riders", PollSchedules.readEnvironment().getGeneratorSchedule());
+      LoadGenerator generator =
+          new LoadGenerator(
+              loop,
+              createClients(loop, launch, scenario),
+              scenario,
+              launch.controls(),
+              launch.partition(),
+              new LoopShare(index, loopCount),
+              history);
+      loops.add(new RiderLoop(loop, generator));
+    }
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -85,7 +102,19 @@ public final class GeneratorMain {
     Runtime.getRuntime().halt(0);
   }
 
-  private Caller createClient(InetSocketAddress gateway, Scenario scenario) {
+  private List<Caller> createClients(NettyEventLoop loop, GeneratorLaunch launch, Scenario scenario)
+      throws IOException {
+    if (scenario.service() == null) {
+      return launch.gateways().stream()
+          .map(gateway -> createClient(loop, gateway.resolveTierAddress(), scenario))
+          .toList();
+    }
+    String name = Integer.toString(launch.partition().generatorIndex());
+    monitor = new ServiceMonitor(loop, scenario, Path.of(launch.runDirectory()), name);
+    return monitor.getClients();
+  }
+
+  private Caller createClient(NettyEventLoop loop, InetSocketAddress gateway, Scenario scenario) {
     if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
       return new RiderHttp1Client(loop, gateway, scenario.inventory(), () -> isWarmingUp);
     }
@@ -96,15 +125,26 @@ public final class GeneratorMain {
 
   private void serveCommands(BufferedReader input) throws IOException {
     sendEvent(new GeneratorEvent.Ready());
-    loop.execute(this::reportProgress);
+    loops.forEach(riders -> riders.loop.execute(() -> reportProgress(riders)));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       GeneratorCommand command = GeneratorProtocol.COMMANDS.decode(line);
-      loop.execute(() -> runCommand(command, () -> sendEvent(new GeneratorEvent.Confirmed())));
+      isWarmingUp = command instanceof GeneratorCommand.WarmUp;
+      AtomicInteger pendingCount = new AtomicInteger(loops.size());
+      for (RiderLoop riders : loops) {
+        Runnable confirm =
+            () -> {
+              riders.publishCounts();
+              if (pendingCount.decrementAndGet() == 0) {
+                sendEvent(new GeneratorEvent.Confirmed());
+              }
+            };
+        riders.loop.execute(() -> runCommand(riders, command, confirm));
+      }
     }
   }
 
-  private void runCommand(GeneratorCommand command, Runnable confirm) {
-    isWarmingUp = command instanceof GeneratorCommand.WarmUp;
+  private void runCommand(RiderLoop riders, GeneratorCommand command, Runnable confirm) {
+    LoadGenerator generator = riders.generator;
     if (command instanceof GeneratorCommand.WarmUp warmUp) {
       generator.warmUp(warmUp.rateFactor(), warmUp.durationNanos(), confirm);
     } else if (command instanceof GeneratorCommand.Measure measure) {
@@ -113,17 +153,26 @@ public final class GeneratorMain {
       confirm.run();
     } else if (command instanceof GeneratorCommand.StopAt stop) {
       generator.stopAt(stop.endNanos(), confirm);
-    } else {
+    } else if (riders == loops.get(0)) {
       Optional.ofNullable(monitor).ifPresent(ServiceMonitor::close);
-      generator.readBack(confirm);
+      generator.readBack(sumCounts().requestCount(), confirm);
+    } else {
+      confirm.run();
     }
   }
 
-  private void reportProgress() {
-    sendEvent(
-        new GeneratorEvent.Progress(
-            generator.getCounts(), monitor == null ? Map.of() : monitor.getFailureCounts()));
-    loop.schedule(PROGRESS_INTERVAL_NANOS, this::reportProgress);
+  private void reportProgress(RiderLoop riders) {
+    riders.publishCounts();
+    if (riders == loops.get(0)) {
+      sendEvent(
+          new GeneratorEvent.Progress(
+              sumCounts(), monitor == null ? Map.of() : monitor.getFailureCounts()));
+    }
+    riders.loop.schedule(PROGRESS_INTERVAL_NANOS, () -> reportProgress(riders));
+  }
+
+  private LoadCounts sumCounts() {
+    return loops.stream().map(riders -> riders.counts).reduce(LoadCounts::add).orElseThrow();
   }
 
   private void sendEvent(GeneratorEvent event) {

@@ -3,6 +3,11 @@ package dev.marisol.testbed.load;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * The keys that one generator sends. Every attempt on a key comes from one generator, so that the
@@ -21,13 +26,21 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    */
   private static final double DENSE_RATE_PER_GENERATOR = 50_000;
 
-  /** Each HTTP/1.1 attempt has its own system calls, and during a fault its own connection. */
-  private static final double HTTP1_RATE_PER_GENERATOR = 5000;
+  /**
+   * Each HTTP/1.1 attempt has its own system calls, and during a fault its own connection. Four
+   * attempts of 1 s for each request then take 16,000 file descriptors.
+   */
+  private static final double HTTP1_RATE_PER_GENERATOR = 4000;
 
   /** After a switch, a second's worth of open attempts is refused, resent and answered at once. */
   private static final double RESCUE_RATE_PER_GENERATOR = RATE_PER_GENERATOR / 2;
 
   private static final int MIN_DENSE_GENERATOR_COUNT = 4;
+
+  /** Ordinary skew gives a generator up to this much more than an even share. */
+  private static final double TOLERATED_EXCESS = 0.3;
+
+  private static final int SAMPLE_COUNT = 20_000;
 
   public KeyPartition {
     if (generatorIndex < 0 || generatorIndex >= generatorCount) {
@@ -52,6 +65,38 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
     }
     int denseCount = (int) Math.ceil(peakRate / DENSE_RATE_PER_GENERATOR);
     return Math.min(count, Math.max(denseCount, MIN_DENSE_GENERATOR_COUNT));
+  }
+
+  /**
+   * Returns how many event loops this generator needs. It is more than one if popular keys give it
+   * far more than an even share of the peak load.
+   */
+  public int countLoops(Scenario scenario, ControlSet controls) {
+    if (scenario.service() != null) {
+      return 1;
+    }
+    OfferedLoad load = OfferedLoad.fromScenario(scenario);
+    Map<OfferedLoad.Mix, Double> sharesByMix = new HashMap<>();
+    double peakRate =
+        load.listExtremeLevels().stream()
+            .mapToDouble(
+                level ->
+                    level.rate()
+                        * sharesByMix.computeIfAbsent(
+                            level.mix(), mix -> sampleShare(scenario, mix)))
+            .max()
+            .orElseThrow();
+    double ratePerLoop = load.getPeakRate() / countGenerators(scenario, controls);
+    return Math.max(1, (int) Math.ceil(peakRate / ratePerLoop - TOLERATED_EXCESS));
+  }
+
+  private double sampleShare(Scenario scenario, OfferedLoad.Mix mix) {
+    DemandSampler demands = new DemandSampler(scenario, mix);
+    RandomGenerator random = new SplittableRandom(scenario.seed());
+    return IntStream.range(0, SAMPLE_COUNT)
+            .filter(index -> contains(demands.drawDemand(random).key()))
+            .count()
+        / (double) SAMPLE_COUNT;
   }
 
   boolean contains(int key) {

@@ -7,4 +7,11 @@ package dev.marisol.testbed.load;
  * @param answeredCount requests that ended with an answer within the rider's timeout
  * @param lostCount requests that can no longer be answered in time
  */
-public record LoadCounts(long requestCount, long answeredCount, long lostCount) {}
+public record LoadCounts(long requestCount, long answeredCount, long lostCount) {
+  LoadCounts add(LoadCounts other) {
+    return new LoadCounts(
+        requestCount + other.requestCount,
+        answeredCount + other.answeredCount,
+        lostCount + other.lostCount);
+  }
+}

@@ -51,6 +51,18 @@ public final class LoadGenerator {
       ControlSet controls,
       KeyPartition partition,
       RiderHistoryWriter history) {
+    this(loop, gateways, scenario, controls, partition, LoopShare.ALL_REQUESTS, history);
+  }
+
+  /** Creates one of the generators that share {@code history}, and write to it under its lock. */
+  LoadGenerator(
+      EventLoop loop,
+      List<? extends Caller> gateways,
+      Scenario scenario,
+      ControlSet controls,
+      KeyPartition partition,
+      LoopShare share,
+      RiderHistoryWriter history) {
     this.loop = loop;
     this.scenario = scenario;
     this.history = history;
@@ -63,7 +75,8 @@ public final class LoadGenerator {
             scenario,
             policy,
             new CacheLayout(scenario.toChainSettings(controls)).hasKeyAffinity(),
-            partition);
+            partition,
+            share);
   }
 
   /**
@@ -109,12 +122,17 @@ public final class LoadGenerator {
 
   /** Reads every attempted booking back, closes the history, and runs {@code onFinished}. */
   public void readBack(Runnable onFinished) {
+    readBack(getCounts().requestCount(), onFinished);
+  }
+
+  /** {@code requestCount} is the sum over all loops that share the history. They must be idle. */
+  void readBack(long requestCount, Runnable onFinished) {
     ReadBackPhase readBack = getMeasuredPeriod().getReadBack();
     readBack.start();
     runWhen(
         readBack::isFinished,
         () -> {
-          closeHistory();
+          closeHistory(requestCount);
           onFinished.run();
         });
   }
@@ -147,9 +165,9 @@ public final class LoadGenerator {
     }
   }
 
-  private void closeHistory() {
+  private void closeHistory(long requestCount) {
     try (history) {
-      history.writeEnd(getCounts().requestCount());
+      history.writeEnd(requestCount);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot close the rider history", e);
     }

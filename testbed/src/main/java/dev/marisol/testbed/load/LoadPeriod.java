@@ -13,14 +13,19 @@ import java.util.function.Function;
  * exactly this code, or the JIT would discard what it compiled in the warm-up at time zero.
  */
 final class LoadPeriod {
-  /** What all periods of one generator share. */
+  /** What all periods of one event loop share. */
   record Context(
       EventLoop loop,
       List<Caller> gateways,
       Scenario scenario,
       RiderPolicy policy,
       boolean hasKeyAffinity,
-      KeyPartition partition) {}
+      KeyPartition partition,
+      LoopShare share) {
+    boolean isOwnArrival(Arrival arrival) {
+      return partition.contains(arrival.key()) && share.contains(arrival);
+    }
+  }
 
   private final long originNanos;
   private final Function<Arrival, Message> requests;
@@ -39,16 +44,15 @@ final class LoadPeriod {
       long originNanos) {
     this.originNanos = originNanos;
     this.requests = requests;
-    riders =
-        new RiderClient(
-            context, new AttemptRecorder(history, context.scenario().service()), originNanos);
+    riders = new RiderClient(context, history, originNanos);
     readBack = new ReadBackPhase(context, history, originNanos);
     sender =
         new OpenLoopSender(
-            context.loop(), stream, context.partition(), originNanos, this::sendRequest);
+            context.loop(), stream, context::isOwnArrival, originNanos, this::sendRequest);
     poller = new CapacityPoller(context.loop(), context.gateways(), history, originNanos);
     isChain = context.scenario().service() == null;
-    pollsCapacity = isChain && context.partition().generatorIndex() == 0;
+    pollsCapacity =
+        isChain && context.partition().generatorIndex() == 0 && context.share().loopIndex() == 0;
   }
 
   void start(long capacityPollIntervalNanos) {

@@ -53,6 +53,11 @@ record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
 
   /** Returns the highest rate at any time, in requests/s. */
   double getPeakRate() {
+    return listExtremeLevels().stream().mapToDouble(Level::rate).max().orElseThrow();
+  }
+
+  /** Returns the levels at the corners of the profile and on both sides of each change. */
+  List<Level> listExtremeLevels() {
     List<Long> timesNanos = new ArrayList<>();
     profile.points().forEach(point -> timesNanos.add(point.at().toNanos()));
     for (Fault.LoadChange change : changes) {
@@ -60,6 +65,6 @@ record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
       long endNanos = change.getEnd().toNanos();
       timesNanos.addAll(List.of(startNanos - 1, startNanos, endNanos - 1, endNanos));
     }
-    return timesNanos.stream().mapToDouble(time -> getLevel(time).rate()).max().orElseThrow();
+    return timesNanos.stream().map(this::getLevel).toList();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.EventLoop;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ final class OpenLoopSender {
 
   private final EventLoop loop;
   private final ArrivalStream stream;
-  private final KeyPartition partition;
+  private final Predicate<Arrival> isOwn;
   private final long originNanos;
   private final Consumer<Arrival> consumer;
   private final Runnable sendTask = this::sendDueArrivals;
@@ -29,12 +30,12 @@ final class OpenLoopSender {
   OpenLoopSender(
       EventLoop loop,
       ArrivalStream stream,
-      KeyPartition partition,
+      Predicate<Arrival> isOwn,
       long originNanos,
       Consumer<Arrival> consumer) {
     this.loop = loop;
     this.stream = stream;
-    this.partition = partition;
+    this.isOwn = isOwn;
     this.originNanos = originNanos;
     this.consumer = consumer;
   }
@@ -78,7 +79,7 @@ final class OpenLoopSender {
     Arrival arrival;
     do {
       arrival = stream.findNext(horizonNanos);
-    } while (arrival != null && !partition.contains(arrival.key()));
+    } while (arrival != null && !isOwn.test(arrival));
     return arrival;
   }
 }

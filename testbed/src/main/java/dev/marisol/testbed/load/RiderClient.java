@@ -2,6 +2,7 @@ package dev.marisol.testbed.load;
 
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
+import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
@@ -27,6 +28,10 @@ final class RiderClient {
   private final Scenario scenario;
   private final RiderPolicy policy;
   private final ReplyClassifier classifier;
+
+  /** Locked from the clock reading to the record, so that end times never decrease. */
+  private final RiderHistoryWriter history;
+
   private final AttemptRecorder recorder;
   private final long originNanos;
   private final long jitterSeed;
@@ -39,13 +44,14 @@ final class RiderClient {
   private long lostCount;
 
   /** Creates a client whose recorded times count from {@code originNanos}. */
-  RiderClient(LoadPeriod.Context context, AttemptRecorder recorder, long originNanos) {
+  RiderClient(LoadPeriod.Context context, RiderHistoryWriter history, long originNanos) {
     loop = context.loop();
     gateways = context.gateways();
     scenario = context.scenario();
     policy = context.policy();
     hasKeyAffinity = scenario.service() == null && context.hasKeyAffinity();
-    this.recorder = recorder;
+    this.history = history;
+    recorder = new AttemptRecorder(history, scenario.service());
     this.originNanos = originNanos;
     jitterSeed = LoadSeeds.getJitterSeed(scenario);
     classifier = ReplyClassifier.fromScenario(scenario);
@@ -176,9 +182,12 @@ final class RiderClient {
 
       @Override
       public void onReply(Message reply) {
-        long endNanos = loop.nanoTime();
         mayHaveReachedStore |= reply != Refusal.NOT_FORWARDED;
-        endAttempt(classifier.classifyReply(arrival, reply, endNanos - sendNanos), reply, endNanos);
+        synchronized (history) {
+          long endNanos = loop.nanoTime();
+          endAttempt(
+              classifier.classifyReply(arrival, reply, endNanos - sendNanos), reply, endNanos);
+        }
       }
 
       @Override
@@ -190,7 +199,9 @@ final class RiderClient {
           return;
         }
         mayHaveReachedStore |= failure != CallFailure.NOT_SENT;
-        endAttempt(ReplyClassifier.classifyFailure(failure), null, loop.nanoTime());
+        synchronized (history) {
+          endAttempt(ReplyClassifier.classifyFailure(failure), null, loop.nanoTime());
+        }
       }
 
       private void endAttempt(Outcome outcome, @Nullable Message reply, long endNanos) {

@@ -67,7 +67,7 @@ class GeneratorMainIT {
 
   private LoadCounts runGenerator(NodeAddress gateway) throws IOException, InterruptedException {
     Process process =
-        new ProcessBuilder(JvmCommand.buildGeneratorCommand(GeneratorMain.class))
+        new ProcessBuilder(JvmCommand.buildGeneratorCommand(GeneratorMain.class, 1))
             .redirectError(runDirectory.resolve("generator.log").toFile())
             .start();
     try {

@@ -26,4 +26,19 @@ class KeyPartitionTest {
     assertThat(KeyPartition.countGenerators(scenario, ControlSet.parse(controls)))
         .isEqualTo(expectedCount);
   }
+
+  @ParameterizedTest
+  @CsvSource({"'', 1", "', train: 3, share: 0.5', 4"})
+  void addsLoopsOnlyToTheGeneratorOfAHotKey(String hotTrain, int expectedCount) {
+    String yaml =
+        "{workload: {rate: 12000}, faults: [{at: 5s, type: surge, duration: 5s, factor: 14%s}]}";
+    Scenario scenario = ScenarioDocument.parse(yaml.formatted(hotTrain), "test").resolve();
+    int hotKey = scenario.inventory().getKey(3, 0);
+    int generatorCount = KeyPartition.countGenerators(scenario, ControlSet.OFF);
+    for (int index = 0; index < generatorCount; index++) {
+      KeyPartition partition = new KeyPartition(index, generatorCount);
+      assertThat(partition.countLoops(scenario, ControlSet.OFF))
+          .isEqualTo(partition.contains(hotKey) ? expectedCount : 1);
+    }
+  }
 }
