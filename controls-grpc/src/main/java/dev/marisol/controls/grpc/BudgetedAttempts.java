@@ -8,21 +8,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the retry budget to the attempts of one call. gRPC retries below the interceptors, so
  * only a stream tracer sees each attempt. Without credit, it adds a negative pushback to a failed
- * attempt's trailers, which the retry policy reads next.
+ * attempt's trailers, which the retry policy reads next. It does so only for a status that would be
+ * retried, since gRPC charges every negative pushback to {@code retryThrottling}.
  */
 final class BudgetedAttempts extends ClientStreamTracer.Factory {
   private final RetryReservations reservations;
+  private final RetriedStatuses retriedStatuses;
+  private final String methodName;
   private boolean isFinished;
 
-  BudgetedAttempts(RetryReservations reservations) {
+  /** The status of the last attempt, unless it is open or the server's pushback decides. */
+  private volatile Status.@Nullable Code lastStatus;
+
+  BudgetedAttempts(
+      RetryReservations reservations, RetriedStatuses retriedStatuses, String methodName) {
     this.reservations = reservations;
+    this.retriedStatuses = retriedStatuses;
+    this.methodName = methodName;
   }
 
   @Override
   public ClientStreamTracer newClientStreamTracer(
       ClientStreamTracer.StreamInfo info, Metadata headers) {
+    Status.Code retriedStatus = lastStatus;
+    lastStatus = null;
     if (info.getPreviousAttempts() > 0 && !info.isTransparentRetry()) {
       reservations.spendReservation(this);
+      if (retriedStatus != null) {
+        retriedStatuses.recordRetry(methodName, retriedStatus);
+      }
     }
     return new AttemptTracer();
   }
@@ -47,7 +61,14 @@ final class BudgetedAttempts extends ClientStreamTracer.Factory {
     @Override
     public void streamClosed(Status status) {
       Metadata receivedTrailers = trailers;
-      if (!status.isOk() && receivedTrailers != null && !tryReserveRetry()) {
+      if (status.isOk() || receivedTrailers == null) {
+        return;
+      }
+      boolean hasPushback =
+          GrpcHeaders.getValue(receivedTrailers, GrpcHeaders.RETRY_PUSHBACK) != null;
+      lastStatus = hasPushback ? null : status.getCode();
+      if ((hasPushback || retriedStatuses.isRetried(methodName, status.getCode()))
+          && !tryReserveRetry()) {
         GrpcHeaders.setValue(receivedTrailers, GrpcHeaders.RETRY_PUSHBACK, "-1");
       }
     }

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 public final class PropagationInterceptor implements ClientInterceptor {
   private final RetryBudget budget;
   private final RetryReservations reservations;
+  private final RetriedStatuses retriedStatuses = new RetriedStatuses();
 
   /** Creates an interceptor that records first attempts in {@code budget}. */
   public PropagationInterceptor(RetryBudget budget) {
@@ -37,7 +38,8 @@ public final class PropagationInterceptor implements ClientInterceptor {
     if (!context.isRetry()) {
       budget.recordRequest();
     }
-    BudgetedAttempts attempts = new BudgetedAttempts(reservations);
+    BudgetedAttempts attempts =
+        new BudgetedAttempts(reservations, retriedStatuses, method.getFullMethodName());
     return new SimpleForwardingClientCall<>(
         next.newCall(
             method, applyDeadline(options, context.deadline()).withStreamTracerFactory(attempts))) {

@@ -39,6 +39,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -213,7 +216,33 @@ class InterceptorsTest {
     assertThat(budget.getDeniedCount()).isEqualTo(20);
   }
 
+  @Test
+  void failuresThatThePolicyDoesNotRetryLeaveRetryThrottlingAlone() {
+    RetryBudget smallBudget = new RetryBudget(0.05, Duration.ofSeconds(1), () -> 0);
+    List<String> requests = new ArrayList<>(Collections.nCopies(25, "fail"));
+    requests.add("unavailable");
+
+    sendWithRetryPolicy(
+        smallBudget,
+        Map.of("retryThrottling", Map.of("maxTokens", 10.0, "tokenRatio", 0.1)),
+        requests);
+
+    assertThat(seenContexts).hasSize(requests.size() + 1);
+  }
+
+  @Test
+  void anyOtherRetriedStatusIsLearnedFromOneRetry() {
+    sendWithRetryPolicy(new RetryBudget(0.05, Duration.ofSeconds(1), () -> 0), "aborted", 200);
+
+    assertThat(seenContexts).hasSizeBetween(210, 211);
+  }
+
   private void sendWithRetryPolicy(RetryBudget retryBudget, String request, int callCount) {
+    sendWithRetryPolicy(retryBudget, Map.of(), Collections.nCopies(callCount, request));
+  }
+
+  private void sendWithRetryPolicy(
+      RetryBudget retryBudget, Map<String, ?> otherConfig, List<String> requests) {
     Map<String, ?> policy =
         Map.of(
             "maxAttempts",
@@ -225,17 +254,19 @@ class InterceptorsTest {
             "backoffMultiplier",
             1.0,
             "retryableStatusCodes",
-            List.of("UNAVAILABLE"));
+            List.of("UNAVAILABLE", "ABORTED"));
     Map<String, ?> methodConfig =
         Map.of("name", List.of(Map.of("service", "test")), "retryPolicy", policy);
+    Map<String, Object> config = new HashMap<>(otherConfig);
+    config.put("methodConfig", List.of(methodConfig));
     ManagedChannel retrying =
         NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
             .usePlaintext()
-            .defaultServiceConfig(Map.of("methodConfig", List.of(methodConfig)))
+            .defaultServiceConfig(config)
             .intercept(new PropagationInterceptor(retryBudget))
             .build();
     try {
-      for (int index = 0; index < callCount; index++) {
+      for (String request : requests) {
         assertThat(
                 catchThrowable(
                     () ->
@@ -280,6 +311,7 @@ class InterceptorsTest {
       }
       case "fail" -> observer.onError(Status.NOT_FOUND.asException());
       case "unavailable" -> observer.onError(Status.UNAVAILABLE.asException());
+      case "aborted" -> observer.onError(Status.ABORTED.asException());
       case "shed" -> throw new ShedException(ShedReason.QUEUE_DELAY);
       case "throw" -> throw new IllegalStateException("planned failure");
       default -> {}

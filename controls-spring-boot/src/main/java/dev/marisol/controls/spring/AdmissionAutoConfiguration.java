@@ -1,11 +1,13 @@
 package dev.marisol.controls.spring;
 
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.micrometer.AdmissionMetrics;
 import dev.marisol.controls.servlet.AdmissionFilter;
 import dev.marisol.controls.servlet.ShedResponder;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.ServletContext;
+import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -20,6 +22,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
 import org.springframework.util.function.SingletonSupplier;
+import org.springframework.web.cors.CorsUtils;
 import org.springframework.web.servlet.DispatcherServlet;
 import org.springframework.web.servlet.mvc.method.RequestMappingInfoHandlerMapping;
 
@@ -52,17 +55,25 @@ public final class AdmissionAutoConfiguration {
       @Qualifier(GATE_BEAN) WorkerGate gate,
       AdmissionProperties properties,
       ShedResponder responder,
-      ObjectProvider<RequestMappingInfoHandlerMapping> mappings) {
+      ObjectProvider<RequestMappingInfoHandlerMapping> mappings,
+      BeanFactory beans) {
     // Filters are created before the controllers are mapped.
     SingletonSupplier<RouteTable<String>> partitions =
         SingletonSupplier.of(() -> RouteTable.createPartitions(mappings.stream()));
+    RouteTable<Priority> configured = RouteTable.createPriorities(properties);
+    SingletonSupplier<RouteTable<Priority>> priorities =
+        SingletonSupplier.of(() -> RouteTable.addActuatorRoutes(configured, mappings.stream()));
     AdmissionFilter filter =
         new AdmissionFilter(
                 gate,
                 properties.createHeaders(),
-                RouteTable.createPriorities(properties)::findValue)
+                request ->
+                    // No controller runs for a preflight, and a browser cannot read its shed.
+                    CorsUtils.isPreFlightRequest(request)
+                        ? Priority.EXEMPT
+                        : priorities.obtain().findValue(request))
             .withPartitioner(request -> partitions.obtain().findValue(request))
-            .withShedResponder(responder);
+            .withShedResponder(new CorsShedResponder(responder, beans));
     FilterRegistrationBean<AdmissionFilter> registration = new FilterRegistrationBean<>(filter);
     registration.setOrder(FILTER_ORDER);
     registration.setDispatcherTypes(DispatcherType.REQUEST, DispatcherType.ASYNC);
@@ -72,6 +83,11 @@ public final class AdmissionAutoConfiguration {
   @Bean
   ShedExceptionResolver shedExceptionResolver(ShedResponder responder) {
     return new ShedExceptionResolver(responder);
+  }
+
+  @Bean
+  CallableContextInterceptor callableContextInterceptor() {
+    return new CallableContextInterceptor();
   }
 
   @Bean

@@ -28,6 +28,24 @@ record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
     return new RouteTable<>(priorities, Priority.NORMAL);
   }
 
+  /** Exempts Actuator's endpoints, wherever they are mapped, unless {@code priorities} has them. */
+  static RouteTable<Priority> addActuatorRoutes(
+      RouteTable<Priority> priorities, Stream<RequestMappingInfoHandlerMapping> mappings) {
+    Map<RoutePattern, Priority> extended = new LinkedHashMap<>(priorities.valuesByRoute());
+    mappings
+        // Actuator is optional, and its packages differ between Spring Boot 3 and 4.
+        .filter(
+            mapping ->
+                mapping
+                    .getClass()
+                    .getName()
+                    .matches("org\\.springframework\\.boot\\..*actuate\\..*"))
+        .flatMap(mapping -> mapping.getHandlerMethods().keySet().stream())
+        .flatMap(RouteTable::listRoutes)
+        .forEachOrdered(route -> extended.putIfAbsent(route, Priority.EXEMPT));
+    return new RouteTable<>(extended, priorities.defaultValue());
+  }
+
   /** Returns a partition name for each {@code @RequestMapping}, the most specific pattern first. */
   static RouteTable<String> createPartitions(Stream<RequestMappingInfoHandlerMapping> mappings) {
     Map<RoutePattern, String> names = new LinkedHashMap<>();

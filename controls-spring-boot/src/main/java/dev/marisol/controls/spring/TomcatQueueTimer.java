@@ -11,9 +11,11 @@ import org.apache.catalina.Container;
 import org.apache.catalina.Globals;
 import org.apache.catalina.WebResourceRoot;
 import org.apache.catalina.connector.Connector;
+import org.apache.coyote.AbstractProtocol;
 import org.apache.coyote.ProtocolHandler;
 import org.apache.tomcat.util.threads.ResizableExecutor;
 import org.apache.tomcat.util.threads.ThreadPoolExecutor;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.context.SmartLifecycle;
 
@@ -34,7 +36,20 @@ final class TomcatQueueTimer implements SmartLifecycle, DisposableBean {
   @Override
   public void start() {
     isInstalled = true;
-    findHandlers().forEach(handler -> handler.setExecutor(wrapExecutor(handler.getExecutor())));
+    findHandlers().forEach(this::installTimer);
+  }
+
+  /**
+   * Tomcat reports a maximum of -1 threads for any executor that was set, and has no public way to
+   * say that it is still its own.
+   */
+  private void installTimer(ProtocolHandler handler) {
+    boolean isInternal =
+        handler instanceof AbstractProtocol<?> protocol && protocol.getMaxThreads() > 0;
+    handler.setExecutor(wrapExecutor(handler.getExecutor()));
+    if (isInternal) {
+      new DirectFieldAccessor(handler).setPropertyValue("endpoint.internalExecutor", true);
+    }
   }
 
   /** Returns an empty list if Tomcat is on the class path but another server runs. */

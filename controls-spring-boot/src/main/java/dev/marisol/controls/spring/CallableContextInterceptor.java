@@ -1,0 +1,48 @@
+package dev.marisol.controls.spring;
+
+import dev.marisol.controls.RequestContext;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.springframework.web.context.request.NativeWebRequest;
+import org.springframework.web.context.request.RequestAttributes;
+import org.springframework.web.context.request.async.CallableProcessingInterceptor;
+import org.springframework.web.servlet.config.annotation.AsyncSupportConfigurer;
+import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
+
+/**
+ * Runs a {@link Callable} that a controller returns in the {@link RequestContext} of its request.
+ */
+final class CallableContextInterceptor implements CallableProcessingInterceptor, WebMvcConfigurer {
+  private static final String CONTEXT_ATTRIBUTE = CallableContextInterceptor.class.getName();
+
+  /** Not an attribute, since the request may be recycled before the task ends. */
+  private static final ThreadLocal<RequestContext.Scope> SCOPE = new ThreadLocal<>();
+
+  @Override
+  public void configureAsyncSupport(AsyncSupportConfigurer configurer) {
+    configurer.registerCallableInterceptors(this);
+  }
+
+  @Override
+  public <T> void beforeConcurrentHandling(NativeWebRequest request, Callable<T> task) {
+    request.setAttribute(
+        CONTEXT_ATTRIBUTE, RequestContext.getCurrent(), RequestAttributes.SCOPE_REQUEST);
+  }
+
+  @Override
+  public <T> void preProcess(NativeWebRequest request, Callable<T> task) {
+    if (request.getAttribute(CONTEXT_ATTRIBUTE, RequestAttributes.SCOPE_REQUEST)
+        instanceof RequestContext context) {
+      SCOPE.set(context.attach());
+    }
+  }
+
+  @Override
+  public <T> void postProcess(NativeWebRequest request, Callable<T> task, @Nullable Object result) {
+    RequestContext.Scope scope = SCOPE.get();
+    SCOPE.remove();
+    if (scope != null) {
+      scope.close();
+    }
+  }
+}
