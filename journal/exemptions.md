@@ -78,6 +78,21 @@ The first version was also looser than 0.1.0 in four ways. Each was tightened al
 Restoring the tests of 0.1.0 showed a fifth: the first attempt after a gateway had resumed could start its detection.
 A slowdown under 50-fold can still excuse a failure, which 0.1.0 never did. That step was itself a wrong answer.
 
+## Split faults
+
+Each fault had its own second for detection. A 20 s partition of one gateway gave 21,342 late failures without `failover`,
+and none when written as twenty faults of 1 s.
+
+| Option | Finding |
+|---|---|
+| Extend "known to be unreachable" to gateways and delays | Covers overlaps only. The earlier fault has ended when the next starts |
+| Join equal neighbors in the list | Misses a fault that is split by target in one second and not in the next |
+| Split into nodes and links, join each over time, and group again | Chosen. 200 random schedules, split by time, target and peer, judge every attempt alike |
+
+Delays and slowdowns add up where they overlap, so their overlaps become further layers. Real faults are confirmed late,
+so times within 50 ms and a tenth of the duration count as equal. Faults that differ in type or size stay separate, and a
+schedule that alternates between two of them is still exempt after each change.
+
 ## Hedges
 
 `last` marks the final record of a request, and the first answer decides it. Marking the winner instead was

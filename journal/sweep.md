@@ -34,6 +34,21 @@ Twenty complete runs with controls off (`cache-restart`, `store-slowdown` and `s
 requests/s) were compared with the rule. It stopped 19, and the checker put each in the same region. Only 4 of these
 were stable, and none had controls on; a unit test covers one such point.
 
+## No early stop for a recovery
+
+The third guess was still wrong. `branch-line` with a 100 ms trigger had a safe load of 266, and that cell's own command
+collapsed 30 s after the trigger. No window of healthy seconds proves that a chain near its capacity stays up.
+
+| option | finding |
+|---|---|
+| Wait longer | Moves the error, as the wait for a TTL had |
+| Repeat only the boundary's stable end | Leaves "recovers up to" resting on unchecked points, and gives no loss for them |
+| Never stop early | Right, but most of the cost is in collapsed runs far from any boundary |
+| Stop only collapsed runs, and repeat those next to a stable point | Chosen. It deletes the rule for recoveries and its exception |
+
+Complete runs also give the loss. `forecast-peak` "recovered over the whole range" while losing 19% at its top, so the map
+now has a second boundary for the loss. Only the scenario's own row bisects it, since each bisection adds about 15 runs.
+
 ## Garbage collector
 
 With the parallel collector, 351 runs took 73 s, of which 35 s were pauses of up to 1.6 s that stop all 32

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.testbed.scenario.Variant;
+import picocli.CommandLine.ParameterException;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.run.ExitStatus;
@@ -78,6 +80,12 @@ final class SweepCommand implements Callable<Integer> {
   private List<ControlSet> controlSets = ControlSet.parseAll("off", "on");
 
   @Option(
+      names = "--variant",
+      paramLabel = "NAME",
+      description = "Maps this variant of the scenario. Default: the scenario without its variants.")
+  private @Nullable String variantName;
+
+  @Option(
       names = "--no-early-stop",
       description = "Runs every point to its end and checks its promises.")
   private boolean completesRuns;
@@ -100,7 +108,7 @@ final class SweepCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    ScenarioDocument document = scenarioOptions.loadDocument();
+    ScenarioDocument document = selectVariant(scenarioOptions.loadDocument());
     if (document.hasService()) {
       return sweepService(document, out);
     }
@@ -137,8 +145,9 @@ final class SweepCommand implements Callable<Integer> {
     out.printf(
         "%s: simulating %s against %s at scale %s, %d at a time. Output: %s%n",
         scenario.name(), plan.x().key(), plan.y().key(), scenario.scale(), jobCount, directory);
+    double limitScale = plan.document().resolve().scale();
     PointClassifier simulation =
-        new RunClassifier(new SimulatedRunner(), directory, !completesRuns);
+        new RunClassifier(new SimulatedRunner(), directory, !completesRuns, limitScale);
     VulnerabilityMap map;
     try (JobPool jobs = new JobPool(jobCount)) {
       map =
@@ -152,7 +161,7 @@ final class SweepCommand implements Callable<Integer> {
             simulatedPlan,
             simulation,
             plan,
-            new RunClassifier(new ProcessRunner(), directory, false),
+            new RunClassifier(new ProcessRunner(), directory, false, limitScale),
             document -> scenarioOptions.getOverrides().resolveForMachine(document, out));
     int status = confirmPoints(map, confirmer, directory);
     out.println("Map: " + directory.resolve(MapFiles.HTML_FILE));
@@ -171,6 +180,29 @@ final class SweepCommand implements Callable<Integer> {
         batch.requireInRange("--rows", rowCount, 0),
         controlSets,
         batch.listSeeds(scenario.seed()));
+  }
+
+  /** Returns the document without variants. A variant's controls become the default of the option. */
+  private ScenarioDocument selectVariant(ScenarioDocument document) {
+    List<Variant> variants = Variant.readVariants(document);
+    List<String> names = variants.stream().map(Variant::name).toList();
+    if (variantName == null) {
+      if (variants.isEmpty()) {
+        return document;
+      }
+      spec.commandLine().getOut().printf("The map is without the variants %s; --variant NAME maps one.%n", names);
+      return document.withValue("variants", "[]", "sweep");
+    }
+    if (!names.contains(variantName)) {
+      throw new ParameterException(
+          spec.commandLine(), "--variant must be one of %s, got '%s'".formatted(names, variantName));
+    }
+    Variant variant = variants.get(names.indexOf(variantName));
+    ControlSet controls = variant.controls();
+    if (controls != null && !spec.commandLine().getParseResult().hasMatchedOption("--controls")) {
+      controlSets = List.of(controls);
+    }
+    return variant.document();
   }
 
   private void printProgress(VulnerabilityMap.RunCounts counts) {

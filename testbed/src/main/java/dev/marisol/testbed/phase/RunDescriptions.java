@@ -29,10 +29,7 @@ public final class RunDescriptions {
       boolean simulated,
       int hostCount,
       int generatorCount) {
-    Expectation expectation =
-        Expectation.findKey(scenario.expectations(), controls)
-            .map(scenario.expectations()::get)
-            .orElse(Expectation.NONE);
+    Expectation expectation = Expectation.findExpectation(scenario.expectations(), controls);
     Trigger trigger = scenario.trigger();
     Topology topology = scenario.topology();
     boolean isRescue = controls.equals(ControlSet.RESCUE);

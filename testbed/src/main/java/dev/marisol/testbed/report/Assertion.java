@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 record Assertion(String name, Status status, String message, List<String> examples) {
 
-  private static final String MAX_LOST_BOOKINGS = "max_lost_bookings";
-
   /** The effect of an assertion on the exit status. */
   enum Status {
     PASSED(ExitStatus.EXPECTED),
@@ -57,28 +55,8 @@ record Assertion(String name, Status status, String message, List<String> exampl
   }
 
   static List<Assertion> assessRun(RunResult result) {
-    RunDescription.Limits limits = result.run().limits();
     List<Assertion> assertions = new ArrayList<>(List.of(assessVerdict(result)));
-    assessLimit(
-            result,
-            "max_lost_requests",
-            limits.maxLostRequests(),
-            (double) result.loss().lostRequests())
-        .ifPresent(assertions::add);
-    assessLimit(
-            result,
-            MAX_LOST_BOOKINGS,
-            limits.maxLostBookings(),
-            (double) result.loss().lostBookings())
-        .ifPresent(assertions::add);
-    assessLimit(
-            result,
-            "max_recovery_seconds",
-            limits.maxRecoverySeconds(),
-            getLimitedRecoverySeconds(result))
-        .ifPresent(assertions::add);
-    assessLimit(result, "max_p99_latency_ms", limits.maxP99LatencyMs(), result.getMaxP99LatencyMs())
-        .ifPresent(assertions::add);
+    ExpectedLimit.listLimits(result, 1).forEach(limit -> assertions.add(assessLimit(result, limit)));
     ServiceReport.assessVerify(result).ifPresent(assertions::add);
     Arrays.stream(Promise.values())
         .map(promise -> assessPromise(result, promise))
@@ -86,37 +64,21 @@ record Assertion(String name, Status status, String message, List<String> exampl
     return assertions;
   }
 
-  /** Counts from the trigger's end, or from the first action if that is later. */
-  private static double getLimitedRecoverySeconds(RunResult result) {
-    return result.actions().isEmpty()
-        ? result.recoverySeconds()
-        : Math.min(result.recoverySeconds(), result.actionRecoverySeconds());
-  }
-
-  /** Compares {@code value}, which is NaN without a recovery or an answer, with {@code limit}. */
-  private static Optional<Assertion> assessLimit(
-      RunResult result, String name, @Nullable Number limit, double value) {
-    if (limit == null) {
-      return Optional.empty();
-    }
+  private static Assertion assessLimit(RunResult result, ExpectedLimit limit) {
     if (result.verdict() == Verdict.INVALID) {
-      return Optional.of(
-          new Assertion(name, Status.INCONCLUSIVE, "The run is invalid.", List.of()));
+      return new Assertion(limit.name(), Status.INCONCLUSIVE, "The run is invalid.", List.of());
     }
-    if (name.equals(MAX_LOST_BOOKINGS) && result.loss().bookingCount() == 0) {
-      return Optional.of(
-          new Assertion(
-              name, Status.INCONCLUSIVE, "The run had no booking or critical request.", List.of()));
+    if (limit.name().equals(ExpectedLimit.MAX_LOST_BOOKINGS) && result.loss().bookingCount() == 0) {
+      return new Assertion(limit.name(), Status.INCONCLUSIVE, "The run had no booking or critical request.", List.of());
     }
     NumberFormat format = NumberFormat.getNumberInstance(Locale.ROOT);
     String measurement =
-        Double.isNaN(value) ? "The run did not recover" : "The run had " + format.format(value);
-    return Optional.of(
-        new Assertion(
-            name,
-            value <= limit.doubleValue() ? Status.PASSED : Status.FAILED,
-            measurement + ", and the limit is " + format.format(limit) + ".",
-            List.of()));
+        Double.isNaN(limit.value()) ? "The run did not recover" : "The run had " + format.format(limit.value());
+    return new Assertion(
+        limit.name(),
+        limit.isMet() ? Status.PASSED : Status.FAILED,
+        measurement + ", and the limit is " + format.format(limit.limit()) + ".",
+        List.of());
   }
 
   private static Assertion assessVerdict(RunResult result) {

@@ -6,7 +6,7 @@ import java.math.RoundingMode;
 import java.util.Locale;
 
 /** Formats values for people. NaN, which means no data, becomes a dash. */
-final class Formats {
+public final class Formats {
   static final String NO_DATA = "-";
 
   private Formats() {}
@@ -39,7 +39,7 @@ final class Formats {
   }
 
   /** Formats a ratio, with more decimals where one would round a nonzero loss to 0% or 100%. */
-  static String formatPercent(double ratio) {
+  public static String formatPercent(double ratio) {
     double distance = Math.min(ratio, Math.abs(1 - ratio));
     return formatNumber(100 * ratio, distance >= 0.000005 && distance < 0.001 ? 3 : 1, "%");
   }

@@ -1,5 +1,8 @@
 package dev.marisol.testbed.report;
 
+import java.util.Set;
+import java.util.HashSet;
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
@@ -84,10 +87,7 @@ public final class LivePage {
             figures.measureInterval(
                 Interval.createEndingAt(endSecond * Nanos.SECOND, STATUS_SECONDS * Nanos.SECOND)),
             listSilentNodes(nowNanos),
-            faults.stream()
-                .filter(fault -> fault.overlaps(nowNanos, nowNanos))
-                .map(Fault::getLabel)
-                .toList());
+listActiveFaults(nowNanos));
     List<Band> bands =
         Stream.concat(
                 faults.stream().map(fault -> Band.fromFault(fault, 0)),
@@ -109,6 +109,24 @@ public final class LivePage {
         List.of(),
         List.of(),
         List.of());
+  }
+
+  /** A kill lasts until each of its nodes has been restarted. */
+  private List<String> listActiveFaults(long nowNanos) {
+    List<Fault> faults = faultLog.getFaults();
+    List<String> labels = new ArrayList<>();
+    Set<Integer> restartedLater = new HashSet<>();
+    for (int index = faults.size() - 1; index >= 0; index--) {
+      Fault fault = faults.get(index);
+      if (fault.overlaps(nowNanos, nowNanos)
+          && !(fault.type() == FaultType.KILL && restartedLater.containsAll(fault.nodes()))) {
+        labels.add(0, fault.getLabel());
+      }
+      if (fault.type() == FaultType.RESTART) {
+        restartedLater.addAll(fault.nodes());
+      }
+    }
+    return labels;
   }
 
   private List<String> listSilentNodes(long nowNanos) {

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.report;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
@@ -26,6 +28,8 @@ record LiveStatus(
     String traffic;
     if (failureRate > 0) {
       traffic = Formats.formatPercent(failureRate / replyRate) + " of requests fail.";
+    } else if (lacksRequiredNodes()) {
+      traffic = "Too few nodes run to answer every request.";
     } else if (!silentNodes.isEmpty()) {
       // A silent gateway counts none of the requests that it fails.
       traffic = "No running gateway reports a failed request.";
@@ -78,8 +82,22 @@ record LiveStatus(
         List.of());
   }
 
+  /** Returns whether no gateway or no booking node runs, or a shard has no majority. */
+  private boolean lacksRequiredNodes() {
+    return Stream.of(RunDescription.Tier.GATEWAY, RunDescription.Tier.BOOKING)
+            .map(run::findNodes)
+            .anyMatch(nodes -> !nodes.isEmpty() && countRunning(nodes) == 0)
+        || IntStream.range(0, run.countGroups(RunDescription.Tier.STORE))
+            .mapToObj(run::findReplicas)
+            .anyMatch(replicas -> 2 * countRunning(replicas) <= replicas.size());
+  }
+
+  private long countRunning(List<Integer> nodes) {
+    return nodes.stream().filter(node -> !silentNodes.contains(run.nodes().get(node).name())).count();
+  }
+
   private String getState() {
-    if (figures.get(Figure.GATEWAY_FAILURE_RATE) > 0) {
+    if (figures.get(Figure.GATEWAY_FAILURE_RATE) > 0 || lacksRequiredNodes()) {
       return "failing";
     }
     if (!silentNodes.isEmpty()) {

@@ -20,7 +20,7 @@ final class Ranking {
           "lost bookings",
           "lost after 50 ms",
           "worst p99",
-          "recovery",
+          "recovery after trigger",
           "after action",
           "final goodput",
           "not met");
@@ -28,8 +28,9 @@ final class Ranking {
   private static final List<Verdict> VERDICT_ORDER =
       List.of(Verdict.RECOVERED, Verdict.DEGRADED, Verdict.COLLAPSED, Verdict.INVALID);
 
-  private static final Comparator<RunResult> LOSS_ORDER =
-      Comparator.<RunResult>comparingLong(result -> result.loss().lostRequests())
+  private static final Comparator<RunResult> RECOVERED_ORDER =
+      Comparator.<RunResult, Boolean>comparing(result -> !describeUnmet(result).isEmpty())
+          .thenComparingLong(result -> result.loss().lostRequests())
           .thenComparingLong(result -> result.loss().lostBookings())
           .thenComparingDouble(RunResult::recoverySeconds);
 
@@ -81,16 +82,21 @@ final class Ranking {
         Formats.formatNumber(result.recoverySeconds(), 1, " s"),
         Formats.formatNumber(result.actionRecoverySeconds(), 1, " s"),
         Formats.formatPercent(getFinalGoodput(result)),
-        Assertion.assessRun(result).stream()
-            .filter(assertion -> assertion.status().exitStatus != 0)
-            .map(Assertion::name)
-            .collect(Collectors.joining(", ")));
+        describeUnmet(result));
+  }
+
+  /** Names the required promises and the expectations that the run does not meet. */
+  private static String describeUnmet(RunResult result) {
+    return Assertion.assessRun(result).stream()
+        .filter(assertion -> assertion.status().exitStatus != 0)
+        .map(Assertion::name)
+        .collect(Collectors.joining(", "));
   }
 
   /** Without a recovery, the loss grows with the length of the run, which differs by variant. */
   private static int compareWithinVerdict(RunResult first, RunResult second) {
     return first.verdict() == Verdict.RECOVERED
-        ? LOSS_ORDER.compare(first, second)
+        ? RECOVERED_ORDER.compare(first, second)
         : Long.compare(
             Math.round(100 * getFinalGoodput(second)), Math.round(100 * getFinalGoodput(first)));
   }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.report;
 
+import java.util.function.BiConsumer;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Promise;
@@ -76,29 +77,32 @@ final class ReportPage {
                 run.notes().overrides().stream()
                     .filter(override -> !sharedOverrides.contains(override)))
             .toList(),
-        List.of(
-            new Page.KeyFigure(
-                "lost requests", Formats.formatLoss(result, result.loss().lostRequests())),
-            new Page.KeyFigure(
-                "lost bookings", Formats.formatLoss(result, result.loss().lostBookings())),
-            new Page.KeyFigure("least possible loss (bookings)", Formats.formatMinLoss(result)),
-            new Page.KeyFigure(
-                "lost after over 50 ms",
-                Formats.formatLoss(result, result.loss().slowLostRequests())),
-            new Page.KeyFigure("p99 of the worst second", Formats.formatMaxP99Latency(result)),
-            new Page.KeyFigure("recovery time", formatRecoveryTime(result)),
-            new Page.KeyFigure(
-                "final goodput",
-                Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)))),
+        listKeyFigures(result),
         problems,
         result.warnings(),
         result.explanation().formatLines());
   }
 
-  private static String formatRecoveryTime(RunResult result) {
+  private static List<Page.KeyFigure> listKeyFigures(RunResult result) {
+    List<Page.KeyFigure> figures = new ArrayList<>();
+    BiConsumer<String, String> addFigure = (label, value) -> figures.add(new Page.KeyFigure(label, value));
+    addFigure.accept("lost requests", Formats.formatLoss(result, result.loss().lostRequests()));
+    addFigure.accept("lost bookings", Formats.formatLoss(result, result.loss().lostBookings()));
+    addFigure.accept("least possible loss (bookings)", Formats.formatMinLoss(result));
+    addFigure.accept("lost after over 50 ms", Formats.formatLoss(result, result.loss().slowLostRequests()));
+    addFigure.accept("p99 of the worst second", Formats.formatMaxP99Latency(result));
+    addFigure.accept("recovery time from the trigger's end", formatRecoveryTime(result, result.recoverySeconds()));
+    if (!result.actions().isEmpty()) {
+      addFigure.accept("recovery time from the first action", formatRecoveryTime(result, result.actionRecoverySeconds()));
+    }
+    addFigure.accept("final goodput", Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)));
+    return figures;
+  }
+
+  private static String formatRecoveryTime(RunResult result, double seconds) {
     return switch (result.verdict()) {
       case COLLAPSED, DEGRADED -> "never";
-      case RECOVERED, INVALID -> Formats.formatNumber(result.recoverySeconds(), 1, " s");
+      case RECOVERED, INVALID -> Formats.formatNumber(seconds, 1, " s");
     };
   }
 

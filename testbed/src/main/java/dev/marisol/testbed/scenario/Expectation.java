@@ -26,6 +26,11 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
             .findFirst();
   }
 
+  /** Returns the expectation of a run with {@code controls}, or {@link #NONE}. */
+  public static Expectation findExpectation(Map<String, Expectation> expectations, ControlSet controls) {
+    return findKey(expectations, controls).map(expectations::get).orElse(NONE);
+  }
+
   /** Reads a verdict, or a mapping of a verdict and limits. */
   static Expectation readExpectation(Field entry) {
     if (!(entry.value() instanceof Value.Mapping)) {

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import java.util.function.Predicate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,16 @@ public record Boundary(@Nullable Double stable, @Nullable Double unstable) {
    * order, or its lower edge if it reaches the upper end.
    */
   static Boundary findIn(List<MapCell> cells) {
-    int start = (int) cells.stream().takeWhile(cell -> !cell.isAlwaysStable()).count();
+    return findIn(cells, MapCell::isAlwaysStable);
+  }
+
+  /** The same for a stricter meaning of stable. */
+  static Boundary findIn(List<MapCell> cells, Predicate<MapCell> isStable) {
+    int start = (int) cells.stream().takeWhile(isStable.negate()).count();
     if (start == cells.size()) {
       return new Boundary(null, cells.get(0).value());
     }
-    int end = start + (int) cells.stream().skip(start).takeWhile(MapCell::isAlwaysStable).count();
+    int end = start + (int) cells.stream().skip(start).takeWhile(isStable).count();
     if (end < cells.size()) {
       return new Boundary(cells.get(end - 1).value(), cells.get(end).value());
     }

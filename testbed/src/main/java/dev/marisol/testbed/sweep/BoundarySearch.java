@@ -2,67 +2,77 @@ package dev.marisol.testbed.sweep;
 
 import dev.marisol.testbed.run.JobPool;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalDouble;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.DoubleFunction;
+import java.util.function.Function;
 
 /**
- * Samples an axis coarsely, then bisects each interval whose ends are in different regions. All
- * intervals proceed concurrently. A region that lies wholly between two equal samples is missed.
+ * Samples an axis coarsely, and bisects each interval whose ends differ. Then it repeats, to their
+ * end, the runs on which a boundary rests, and bisects further if that changes a region. A region
+ * that lies wholly between two equal samples is missed.
+ *
+ * @param category what differs between the ends of an interval that is bisected
  */
-final class BoundarySearch {
+record BoundarySearch(Axis axis, Sampler sampler, Function<MapCell, ?> category) {
   private static final int COARSE_SAMPLE_COUNT = 5;
 
-  private final Axis axis;
-  private final DoubleFunction<CompletableFuture<MapCell>> sampler;
-
-  BoundarySearch(Axis axis, DoubleFunction<CompletableFuture<MapCell>> sampler) {
-    this.axis = axis;
-    this.sampler = sampler;
+  /** Runs all seeds at one value of the axis. */
+  interface Sampler {
+    CompletableFuture<MapCell> samplePoint(double value, boolean mayStopEarly);
   }
 
-  /** Completes with every sample taken, in ascending order of value. */
+  BoundarySearch(Axis axis, Sampler sampler) {
+    this(axis, sampler, MapCell::findWorstRegion);
+  }
+
+  /** Completes with the last sample of each value, in ascending order of value. */
   CompletableFuture<List<MapCell>> searchAxis() {
-    List<CompletableFuture<MapCell>> coarse =
-        axis.listValues(COARSE_SAMPLE_COUNT).stream().map(sampler::apply).toList();
-    List<CompletableFuture<List<MapCell>>> parts =
-        new ArrayList<>(List.of(JobPool.collectAll(coarse)));
-    for (int index = 1; index < coarse.size(); index++) {
-      CompletableFuture<MapCell> upper = coarse.get(index);
-      parts.add(
-          coarse
-              .get(index - 1)
-              .thenCompose(low -> upper.thenCompose(high -> bisectInterval(low, high))));
-    }
-    return mergeParts(parts);
+    return addSamples(new TreeMap<>(), axis.listValues(COARSE_SAMPLE_COUNT), true);
   }
 
-  private CompletableFuture<List<MapCell>> bisectInterval(MapCell low, MapCell high) {
-    OptionalDouble midpoint = axis.findMidpoint(low.value(), high.value());
-    if (low.findWorstRegion() == high.findWorstRegion() || midpoint.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    return sampler
-        .apply(midpoint.getAsDouble())
+  private CompletableFuture<List<MapCell>> addSamples(
+      Map<Double, MapCell> cellsByValue, List<Double> values, boolean mayStopEarly) {
+    return JobPool.collectAll(values.stream().map(value -> sampler.samplePoint(value, mayStopEarly)).toList())
         .thenCompose(
-            middle ->
-                mergeParts(
-                    List.of(
-                        bisectInterval(low, middle),
-                        CompletableFuture.completedFuture(List.of(middle)),
-                        bisectInterval(middle, high))));
+            samples -> {
+              samples.forEach(sample -> cellsByValue.put(sample.value(), sample));
+              List<MapCell> cells = List.copyOf(cellsByValue.values());
+              List<Double> midpoints = listMidpoints(cells);
+              if (!midpoints.isEmpty()) {
+                return addSamples(cellsByValue, midpoints, true);
+              }
+              List<Double> incomplete = listIncompleteBoundaryValues(cells);
+              return incomplete.isEmpty()
+                  ? CompletableFuture.completedFuture(cells)
+                  : addSamples(cellsByValue, incomplete, false);
+            });
   }
 
-  private static CompletableFuture<List<MapCell>> mergeParts(
-      List<CompletableFuture<List<MapCell>>> parts) {
-    return JobPool.collectAll(parts)
-        .thenApply(
-            lists ->
-                lists.stream()
-                    .flatMap(List::stream)
-                    .sorted(Comparator.comparingDouble(MapCell::value))
-                    .toList());
+  private List<Double> listMidpoints(List<MapCell> cells) {
+    List<Double> midpoints = new ArrayList<>();
+    for (int index = 1; index < cells.size(); index++) {
+      MapCell low = cells.get(index - 1);
+      MapCell high = cells.get(index);
+      if (!category.apply(low).equals(category.apply(high))) {
+        axis.findMidpoint(low.value(), high.value()).ifPresent(midpoints::add);
+      }
+    }
+    return midpoints;
+  }
+
+  /** Without a stable cell, the finding that there is none rests on every cell. */
+  private static List<Double> listIncompleteBoundaryValues(List<MapCell> cells) {
+    boolean hasStableCell = cells.stream().anyMatch(MapCell::isAlwaysStable);
+    List<Double> values = new ArrayList<>();
+    for (int index = 0; index < cells.size(); index++) {
+      List<MapCell> neighbors = cells.subList(Math.max(0, index - 1), Math.min(cells.size(), index + 2));
+      if (cells.get(index).stoppedEarly()
+          && (!hasStableCell || neighbors.stream().anyMatch(MapCell::isAlwaysStable))) {
+        values.add(cells.get(index).value());
+      }
+    }
+    return values;
   }
 }

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.sweep;
 
+import java.util.Collections;
+import dev.marisol.testbed.sweep.PointClassifier.Classification;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.testbed.scenario.Scenario;
@@ -16,7 +18,7 @@ public record CellFiles(Path outputDirectory) {
 
   /** Names the file by its content, so that the name does not depend on the order of the runs. */
   synchronized MapCell writeCell(
-      double value, List<Region> regionsBySeed, Scenario scenario, ControlSet controls)
+      double value, List<Classification> outcomes, Scenario scenario, ControlSet controls)
       throws IOException {
     byte[] yaml = scenario.yaml().getBytes(StandardCharsets.UTF_8);
     String name =
@@ -25,6 +27,14 @@ public record CellFiles(Path outputDirectory) {
     Files.createDirectories(outputDirectory.resolve(DIRECTORY_NAME));
     Path file = Files.write(outputDirectory.resolve(name), yaml);
     String command = ReplayCommands.formatCommand(file.toRealPath(), List.of(controls));
-    return new MapCell(value, regionsBySeed, name, command);
+    Classification worst = Collections.max(outcomes, Classification.ORDER);
+    return new MapCell(
+        value,
+        outcomes.stream().map(Classification::region).toList(),
+        Double.isNaN(worst.lossRatio()) ? null : worst.lossRatio(),
+        worst.withinLimits(),
+        outcomes.stream().anyMatch(Classification::stoppedEarly),
+        name,
+        command);
   }
 }

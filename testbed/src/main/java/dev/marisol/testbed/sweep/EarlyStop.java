@@ -13,14 +13,13 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a run once its live figures settle its region. journal/sweep.md compares these rules with
- * complete, checked runs.
+ * Ends a run once its live figures show that it is overloaded or collapsed. No figures can show that
+ * it will not collapse later. journal/sweep.md compares these rules with complete runs.
  */
 final class EarlyStop implements ProgressListener {
   static final double HEALTHY_GOODPUT = 0.99;
 
   private static final int PRE_TRIGGER_SECONDS = 10;
-  private static final int MIN_RECOVERED_SECONDS = 5;
   private static final int COLLAPSED_SECONDS = 8;
   private static final double COLLAPSED_GOODPUT = 0.5;
 
@@ -35,7 +34,6 @@ final class EarlyStop implements ProgressListener {
   /** The time after which neither a fault nor the rate profile changes anything. */
   private final Duration lastChange;
 
-  private final int recoveredSeconds;
 
   private final List<RunProgress> beforeTrigger = new ArrayList<>();
   private final List<RunProgress> afterLastChange = new ArrayList<>();
@@ -43,29 +41,10 @@ final class EarlyStop implements ProgressListener {
 
   EarlyStop(Scenario scenario) {
     this.scenario = scenario;
-    recoveredSeconds = MIN_RECOVERED_SECONDS + (int) getExpiryWait(scenario).toSeconds();
     List<RateProfile.Point> points = scenario.workload().rateProfile().points();
     Duration profileEnd = points.get(points.size() - 1).at();
     lastChange =
         profileEnd.compareTo(scenario.getTriggerEnd()) > 0 ? profileEnd : scenario.getTriggerEnd();
-  }
-
-  /**
-   * Entries that were filled together expire together. If the load has risen since, that can
-   * collapse a chain which survived the fills.
-   */
-  private static Duration getExpiryWait(Scenario scenario) {
-    RateProfile profile = scenario.workload().rateProfile();
-    double finalRate = profile.getRate(Long.MAX_VALUE);
-    boolean loadRises =
-        profile.points().stream().anyMatch(point -> point.rate() < finalRate)
-            || scenario.faults().stream()
-                .anyMatch(fault -> fault instanceof Fault.LoadChange && fault.factor() < 1);
-    Duration lifetime = scenario.cache().getEntryLifetime();
-    return loadRises
-            && lifetime.compareTo(scenario.getMeasuredDuration(scenario.getTriggerEnd())) < 0
-        ? lifetime
-        : Duration.ZERO;
   }
 
   Optional<Region> findRegion() {
@@ -87,13 +66,7 @@ final class EarlyStop implements ProgressListener {
       }
     } else if (progress.elapsed().compareTo(lastChange) > 0 && progress.activeFaults().isEmpty()) {
       afterLastChange.add(progress);
-      boolean inRecoveryWindow =
-          progress.elapsed().compareTo(scenario.getTriggerEnd().plus(scenario.recoveryWindow()))
-              <= 0;
-      if (inRecoveryWindow
-          && holdsFor(recoveredSeconds, second -> second.goodput() >= HEALTHY_GOODPUT)) {
-        region = Region.STABLE;
-      } else if (holdsFor(COLLAPSED_SECONDS, this::isCollapsed) && !isImproving()) {
+      if (afterLastChange.size() >= COLLAPSED_SECONDS && listLatestSeconds().stream().allMatch(this::isCollapsed) && !isImproving()) {
         region = Region.VULNERABLE;
       }
     }
@@ -128,7 +101,7 @@ final class EarlyStop implements ProgressListener {
   }
 
   private boolean isImproving() {
-    List<RunProgress> seconds = listLatest(COLLAPSED_SECONDS);
+    List<RunProgress> seconds = listLatestSeconds();
     double trend = 0;
     for (int index = 0; index < COLLAPSED_SECONDS; index++) {
       trend += seconds.get(index).goodput() * (index < COLLAPSED_SECONDS / 2 ? -1 : 1);
@@ -136,12 +109,7 @@ final class EarlyStop implements ProgressListener {
     return trend > 0;
   }
 
-  private boolean holdsFor(int secondCount, Predicate<RunProgress> condition) {
-    return afterLastChange.size() >= secondCount
-        && listLatest(secondCount).stream().allMatch(condition);
-  }
-
-  private List<RunProgress> listLatest(int secondCount) {
-    return afterLastChange.subList(afterLastChange.size() - secondCount, afterLastChange.size());
+  private List<RunProgress> listLatestSeconds() {
+    return afterLastChange.subList(afterLastChange.size() - COLLAPSED_SECONDS, afterLastChange.size());
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.List;
 
@@ -8,10 +9,13 @@ import java.util.List;
  *
  * @param value the point's position on its axis
  * @param regionsBySeed the region that each seed gave, in seed order
+ * @param lossRatio the lost share of the requests in the worst run; null if that stopped early
+ * @param withinLimits whether every seed is stable and within its {@link LossLimits}
+ * @param stoppedEarly whether any seed's run did
  * @param scenario the file of the run that decides the cell, relative to the output directory
  * @param command the shell command that repeats that run
  */
-public record MapCell(double value, List<Region> regionsBySeed, String scenario, String command) {
+public record MapCell(double value, List<Region> regionsBySeed, @Nullable Double lossRatio, boolean withinLimits, boolean stoppedEarly, String scenario, String command) {
   Region findWorstRegion() {
     return Collections.max(regionsBySeed);
   }

@@ -81,7 +81,7 @@ public record MapConfirmer(
     }
     Scenario real = machineSizing.apply(realPlan.createPoint(point.x(), point.y(), worstSeed));
     PointClassifier.Classification realOutcome =
-        processes.classifyPoint(real, ControlSet.parse(point.controls()));
+        processes.classifyPoint(real, ControlSet.parse(point.controls()), false);
     return new Confirmation(
         point.controls(),
         point.x(),
@@ -96,7 +96,7 @@ public record MapConfirmer(
       throws IOException, InterruptedException {
     return simulation.classifyPoint(
         simulatedPlan.createPoint(point.x(), point.y(), seed).resolve(),
-        ControlSet.parse(point.controls()));
+        ControlSet.parse(point.controls()), false);
   }
 
   private static double clampValue(Axis axis, double value) {

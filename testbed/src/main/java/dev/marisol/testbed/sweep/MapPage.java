@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import dev.marisol.testbed.report.Formats;
 import static org.apache.commons.text.StringEscapeUtils.escapeHtml4;
 
 import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
@@ -18,6 +19,9 @@ import org.apache.commons.text.StringSubstitutor;
 final class MapPage {
   private static final String TEMPLATE = "/dev/marisol/testbed/sweep/map.html";
   private static final int MAX_TICK_COUNT = 11;
+
+  /** A dot's width as a share of the narrowest row. Closer dots go on separate lines. */
+  private static final double DOT_SHARE = 0.03;
 
   private final VulnerabilityMap map;
   private final MapSummary summary;
@@ -82,6 +86,7 @@ final class MapPage {
     StringBuilder bands = new StringBuilder();
     StringBuilder markers = new StringBuilder();
     List<MapCell> samples = row.samples();
+    List<Double> lastValuesByLine = new ArrayList<>();
     for (int index = 0; index < samples.size(); index++) {
       MapCell sample = samples.get(index);
       double start = (samples.get(Math.max(0, index - 1)).value() + sample.value()) / 2;
@@ -93,11 +98,12 @@ final class MapPage {
               + ": "
               + sample.regionsBySeed().stream()
                   .map(Region::getName)
-                  .collect(Collectors.joining(", "));
+                  .collect(Collectors.joining(", "))
+              + (sample.lossRatio() == null ? "; stopped early" : "; " + Formats.formatPercent(sample.lossRatio()) + " lost");
       markers.append(
-          "<a href=\"#cell-%d\" style=\"left:%s\" title=\"%s\"></a>"
+          "<a href=\"#cell-%d\" class=\"%s\" style=\"left:%s;--line:%d\" title=\"%s\"></a>"
               .formatted(
-                  cellSections.size(), formatPosition(sample.value()), escapeHtml4(tooltip)));
+                  cellSections.size(), sample.withinLimits() ? "within-limits" : "over-limits", formatPosition(sample.value()), assignLine(sample.value(), lastValuesByLine), escapeHtml4(tooltip)));
       cellSections.add(
           "<aside id=\"cell-%d\">%s, %s. <a href=\"%s\">Scenario of the worst seed</a><code>%s</code></aside>\n"
               .formatted(
@@ -116,8 +122,21 @@ final class MapPage {
               + formatPosition(map.ownX())
               + "\" title=\"The scenario\"></b>");
     }
-    return "<span class=\"y-value\">%s</span><div class=\"row\">%s%s</div>\n"
-        .formatted(map.y().formatValue(row.y()), bands, markers);
+    return "<span class=\"y-value\">%s</span><div class=\"row\" style=\"--line-count:%d\">%s%s</div><span class=\"loss\">%s</span>\n"
+        .formatted(map.y().formatValue(row.y()), lastValuesByLine.size(), bands, markers, MapSummary.describeLoss(row));
+  }
+
+  /** Puts a dot on the first line where it overlaps no other. Values come in ascending order. */
+  private int assignLine(double value, List<Double> lastValuesByLine) {
+    double dotWidth = DOT_SHARE * (map.x().max() - map.x().min());
+    for (int line = 0; line < lastValuesByLine.size(); line++) {
+      if (value - lastValuesByLine.get(line) >= dotWidth) {
+        lastValuesByLine.set(line, value);
+        return line;
+      }
+    }
+    lastValuesByLine.add(value);
+    return lastValuesByLine.size() - 1;
   }
 
   private String formatPosition(double x) {

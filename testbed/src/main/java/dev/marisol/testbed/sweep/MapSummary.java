@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import dev.marisol.testbed.report.Formats;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Confirmation;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Row;
@@ -22,7 +23,7 @@ public record MapSummary(VulnerabilityMap map) {
       out.printf("%n  %s%n", map.y().key());
       for (int index = panel.rows().size() - 1; index >= 0; index--) {
         Row row = panel.rows().get(index);
-        out.printf("  %10s |%s|%n", map.y().formatValue(row.y()), drawRow(row));
+        out.printf("  %10s |%s| %s%n", map.y().formatValue(row.y()), drawRow(row), describeLoss(row));
       }
       String minLabel = map.x().formatValue(map.x().min());
       out.printf(
@@ -32,7 +33,7 @@ public record MapSummary(VulnerabilityMap map) {
           map.x().formatValue(map.x().max()),
           map.x().key());
     }
-    out.printf("%n. stable   v vulnerable   # overloaded   ? invalid%n%s%n", describeMethod());
+    out.printf("%n. stable   v vulnerable   # overloaded   ? invalid   On the right: the highest loss of a stable point%n%s%n", describeMethod());
   }
 
   public String describeConfirmation(Confirmation point) {
@@ -57,7 +58,7 @@ public record MapSummary(VulnerabilityMap map) {
         + " Of %d runs, %d stopped early and were not checked for safety, %d were invalid and %d"
             .formatted(
                 counts.total(), counts.stoppedEarly(), counts.invalid(), counts.violatedSafety())
-        + " violated a safety promise.";
+        + " violated a safety promise. Every boundary rests on complete runs.";
   }
 
   /** States each panel's boundary along {@code x}, for the scenario's own trigger. */
@@ -65,8 +66,8 @@ public record MapSummary(VulnerabilityMap map) {
     return map.panels().stream()
         .map(
             panel ->
-                "controls %s the chain %s"
-                    .formatted(panel.controls(), describeBoundary(map.x(), panel.safeLoad())))
+                "controls %s the chain %s%s"
+                    .formatted(panel.controls(), describeBoundary(map.x(), panel.safeLoad()), describeLowLossLoad(panel)))
         .collect(
             Collectors.joining(
                 "; with ", "At " + formatSetting(map.y(), map.ownY()) + ", with ", "."));
@@ -76,11 +77,11 @@ public record MapSummary(VulnerabilityMap map) {
     boolean variesLoad = SweepPlan.isLoadKey(map.x().key());
     List<String> findings = new ArrayList<>();
     findings.add(
-        "%s at %s: %s."
+        "%s at %s: %s%s."
             .formatted(
                 variesLoad ? "Safe load" : "Boundary",
                 formatSetting(map.y(), map.ownY()),
-                describeBoundary(map.x(), panel.safeLoad())));
+                describeBoundary(map.x(), panel.safeLoad()), describeLowLossLoad(panel)));
     findings.add(
         "%s at %s: %s."
             .formatted(
@@ -97,6 +98,19 @@ public record MapSummary(VulnerabilityMap map) {
       findings.add("Hidden capacity: not measured, since the scenario itself is not vulnerable.");
     }
     return findings;
+  }
+
+  /** Returns a clause that follows the boundary of recovery. */
+  private String describeLowLossLoad(Panel panel) {
+    if (panel.safeLoad().stable() == null) {
+      return "";
+    }
+    return ", and " + describeBoundary(map.x(), panel.lowLossLoad(), panel.lossLimits());
+  }
+
+  /** Returns the highest loss of the stable points of {@code row}; empty if it has none. */
+  static String describeLoss(Row row) {
+    return row.findWorstStableSample().map(MapCell::lossRatio).map(ratio -> Formats.formatPercent(ratio) + " lost").orElse("");
   }
 
   /** The search has a range of its own, from a very low load to the scenario's. */
@@ -117,15 +131,19 @@ public record MapSummary(VulnerabilityMap map) {
   }
 
   private static String describeBoundary(Axis axis, Boundary boundary) {
+    return describeBoundary(axis, boundary, "recovers");
+  }
+
+  private static String describeBoundary(Axis axis, Boundary boundary, String predicate) {
     Double stable = boundary.stable();
     Double unstable = boundary.unstable();
     if (stable != null && unstable != null) {
-      return "recovers at %s but not at %s"
-          .formatted(formatSetting(axis, stable), axis.formatLabel(unstable));
+      return "%s at %s but not at %s"
+          .formatted(predicate, formatSetting(axis, stable), axis.formatLabel(unstable));
     }
     return "%s from %s to %s"
         .formatted(
-            stable != null ? "recovers over the whole range" : "recovers at no point",
+            predicate + (stable != null ? " over the whole range" : " at no point"),
             formatSetting(axis, axis.min()),
             axis.formatLabel(axis.max()));
   }

@@ -3,18 +3,29 @@ package dev.marisol.testbed.sweep;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
+import java.util.Comparator;
 
 /** Finds the region of one scenario under one control set. Implementations are thread-safe. */
 @FunctionalInterface
 public interface PointClassifier {
   /**
-   * The region of one run.
+   * The result of one run.
    *
-   * @param stoppedEarly whether the run ended before the checker could check its promises
+   * @param stoppedEarly whether the run ended before the checker could check it
    * @param violatedSafety whether the checker found a safety promise violated
+   * @param lossRatio the lost share of the requests; NaN if the run stopped early
+   * @param withinLimits whether the run is stable and within its {@link LossLimits}
    */
-  record Classification(Region region, boolean stoppedEarly, boolean violatedSafety) {}
+  record Classification(
+      Region region, boolean stoppedEarly, boolean violatedSafety, double lossRatio, boolean withinLimits) {
+    /** From best to worst. */
+    static final Comparator<Classification> ORDER =
+        Comparator.comparing(Classification::region)
+            .thenComparing(outcome -> !outcome.withinLimits())
+            .thenComparingDouble(Classification::lossRatio);
+  }
 
-  Classification classifyPoint(Scenario scenario, ControlSet controls)
+  /** Runs the scenario, to its end unless {@code mayStopEarly}. */
+  Classification classifyPoint(Scenario scenario, ControlSet controls, boolean mayStopEarly)
       throws IOException, InterruptedException;
 }

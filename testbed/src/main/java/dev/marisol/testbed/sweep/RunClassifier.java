@@ -20,12 +20,13 @@ import org.apache.commons.io.file.PathUtils;
  * invalid or violated a safety promise.
  *
  * @param stopsEarly whether to use {@link EarlyStop}, which only a simulated runner supports
+ * @param limitScale the scale for which the limits of {@code expect} were written
  */
-public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean stopsEarly)
+public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean stopsEarly, double limitScale)
     implements PointClassifier {
 
   @Override
-  public Classification classifyPoint(Scenario scenario, ControlSet controls)
+  public Classification classifyPoint(Scenario scenario, ControlSet controls, boolean mayStopEarly)
       throws IOException, InterruptedException {
     Path directory = OutputDirectory.createUnique(outputDirectory, "point");
     Path runDirectory = Files.createDirectory(directory.resolve(controls.name()));
@@ -37,11 +38,11 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
         scenario,
         controls,
         runDirectory,
-        stopsEarly && !hasActions ? earlyStop : ProgressListener.SILENT);
+        stopsEarly && mayStopEarly && !hasActions ? earlyStop : ProgressListener.SILENT);
     Optional<Region> earlyRegion = earlyStop.findRegion();
     Classification outcome =
         earlyRegion.isPresent()
-            ? new Classification(earlyRegion.get(), true, false)
+            ? new Classification(earlyRegion.get(), true, false, Double.NaN, false)
             : classifyResult(RunChecker.checkRun(List.of(runDirectory)));
     if (outcome.region() != Region.INVALID && !outcome.violatedSafety()) {
       PathUtils.deleteDirectory(directory);
@@ -49,7 +50,7 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
     return outcome;
   }
 
-  private static Classification classifyResult(RunResult result) {
+  private Classification classifyResult(RunResult result) {
     Region region =
         switch (result.verdict()) {
           case RECOVERED -> Region.STABLE;
@@ -61,6 +62,6 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
                   : Region.INVALID;
         };
 
-    return new Classification(region, false, result.violatesSafety());
+    return new Classification(region, false, result.violatesSafety(), LossLimits.getLossRatio(result), region == Region.STABLE && LossLimits.isWithinLimits(result, limitScale));
   }
 }

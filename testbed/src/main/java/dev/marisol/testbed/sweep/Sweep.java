@@ -1,5 +1,6 @@
 package dev.marisol.testbed.sweep;
 
+import dev.marisol.testbed.sweep.PointClassifier.Classification;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.scenario.Scenario;
@@ -66,7 +67,7 @@ public final class Sweep {
     double ownX = plan.getOwnValue(plan.x());
     CompletableFuture<Boundary> smallestTrigger =
         new BoundarySearch(
-                plan.y(), y -> samplePoint(controls, y, seed -> plan.createPoint(ownX, y, seed)))
+                plan.y(), (y, mayStopEarly) -> samplePoint(controls, y, mayStopEarly, seed -> plan.createPoint(ownX, y, seed)))
             .searchAxis()
             .thenApply(Boundary::findIn);
     List<Double> rowValues = plan.listRowValues();
@@ -79,14 +80,18 @@ public final class Sweep {
                 new Panel(
                     controls.name(),
                     Boundary.findIn(rows.join().get(ownRowIndex).samples()),
+                    Boundary.findIn(rows.join().get(ownRowIndex).samples(), MapCell::withinLimits),
+                    LossLimits.describeLimits(plan.getLimits(controls)),
                     smallestTrigger.join(),
                     hiddenCapacity.join().orElse(null),
                     rows.join()));
   }
 
+  /** Only the scenario's own row has a stated boundary of the loss. */
   private CompletableFuture<Row> computeRow(ControlSet controls, double y) {
+    boolean isOwnRow = y == plan.getOwnValue(plan.y());
     return new BoundarySearch(
-            plan.x(), x -> samplePoint(controls, x, seed -> plan.createPoint(x, y, seed)))
+            plan.x(), (x, mayStopEarly) -> samplePoint(controls, x, mayStopEarly, seed -> plan.createPoint(x, y, seed)), cell -> List.of(cell.findWorstRegion(), isOwnRow && cell.withinLimits()))
         .searchAxis()
         .thenApply(samples -> new Row(y, samples));
   }
@@ -102,8 +107,8 @@ public final class Sweep {
     BoundarySearch search =
         new BoundarySearch(
             plan.createHiddenCapacityAxis(),
-            load -> samplePoint(controls, load, seed -> plan.createLoadReduction(load, seed)));
-    return samplePoint(controls, ownX, seed -> plan.createPoint(ownX, ownY, seed))
+            (load, mayStopEarly) -> samplePoint(controls, load, mayStopEarly, seed -> plan.createLoadReduction(load, seed)));
+    return samplePoint(controls, ownX, true, seed -> plan.createPoint(ownX, ownY, seed))
         .thenCompose(
             own ->
                 own.regionsBySeed().contains(Region.VULNERABLE)
@@ -112,34 +117,29 @@ public final class Sweep {
   }
 
   private CompletableFuture<MapCell> samplePoint(
-      ControlSet controls, double value, LongFunction<ScenarioDocument> documentOfSeed) {
-    List<CompletableFuture<Region>> regions =
+      ControlSet controls, double value, boolean mayStopEarly, LongFunction<ScenarioDocument> documentOfSeed) {
+    List<CompletableFuture<Classification>> runs =
         plan.seeds().stream()
-            .map(seed -> jobs.submitJob(() -> classifyRun(documentOfSeed.apply(seed), controls)))
+            .map(seed -> jobs.submitJob(() -> classifyRun(documentOfSeed.apply(seed), controls, mayStopEarly)))
             .toList();
-    return JobPool.collectAll(regions)
+    return JobPool.collectAll(runs)
         .thenCompose(
-            regionsBySeed -> {
+            outcomes -> {
               long worstSeed =
-                  plan.seeds().get(regionsBySeed.indexOf(Collections.max(regionsBySeed)));
+                  plan.seeds().get(outcomes.indexOf(Collections.max(outcomes, Classification.ORDER)));
               return jobs.submitJob(
-                  () ->
-                      cellFiles.writeCell(
-                          value,
-                          regionsBySeed,
-                          documentOfSeed.apply(worstSeed).resolve(),
-                          controls));
+                  () -> cellFiles.writeCell(value, outcomes, documentOfSeed.apply(worstSeed).resolve(), controls));
             });
   }
 
-  private Region classifyRun(ScenarioDocument document, ControlSet controls)
+  private Classification classifyRun(ScenarioDocument document, ControlSet controls, boolean mayStopEarly)
       throws IOException, InterruptedException {
-    PointClassifier.Classification outcome = classifier.classifyPoint(document.resolve(), controls);
+    Classification outcome = classifier.classifyPoint(document.resolve(), controls, mayStopEarly);
     countRun(outcome);
-    return outcome.region();
+    return outcome;
   }
 
-  private synchronized void countRun(PointClassifier.Classification outcome) {
+  private synchronized void countRun(Classification outcome) {
     runCounts = runCounts.add(outcome);
     progressListener.accept(runCounts);
   }

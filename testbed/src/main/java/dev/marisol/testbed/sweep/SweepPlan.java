@@ -1,5 +1,9 @@
 package dev.marisol.testbed.sweep;
 
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.testbed.scenario.Expectation;
+import dev.marisol.testbed.scenario.RateProfile;
+import java.util.stream.Collectors;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Durations;
 import dev.marisol.testbed.scenario.Scenario;
@@ -111,6 +115,10 @@ public record SweepPlan(
         .allMatch(axis -> findOwnValue(document, axis.key(), axis.unit()).isPresent());
   }
 
+  RunDescription.Limits getLimits(ControlSet controlSet) {
+    return Expectation.findExpectation(document.resolve().expectations(), controlSet).limits();
+  }
+
   static boolean isLoadKey(String key) {
     return key.equals(RATE_KEY) || key.equals(RATE_FACTOR_KEY);
   }
@@ -136,24 +144,28 @@ public record SweepPlan(
 
   /**
    * Returns the scenario with its load lowered to {@code load}, in the units of {@code x}, after
-   * the collapse has lasted {@link #COLLAPSE_HOLD_TIME}. The recovery window starts then.
+   * the collapse has lasted {@link #COLLAPSE_HOLD_TIME}. The recovery window starts then. A rate profile keeps its shape.
    */
   ScenarioDocument createLoadReduction(double load, long seed) {
     ScenarioDocument point = createPoint(getOwnValue(x), getOwnValue(y), seed);
     Scenario scenario = point.resolve();
     Duration reductionTime = scenario.getTriggerEnd().plus(COLLAPSE_HOLD_TIME);
-    double rate =
-        scenario.workload().rateProfile().getRate(scenario.getTriggerStart().toNanos())
-            / scenario.scale();
+    Duration lastFullTime = reductionTime.minusMillis(1);
+    RateProfile original = scenario.workload().rateProfile();
     String profile =
-        "[{at: %s, rate: %s}, {at: %s, rate: %s}]"
-            .formatted(
-                Durations.format(reductionTime.minusMillis(1)),
-                rate,
-                Durations.format(reductionTime),
-                rate * load / getOwnValue(x));
+        Stream.concat(original.points().stream().map(RateProfile.Point::at), Stream.of(lastFullTime, reductionTime))
+            .sorted()
+            .distinct()
+            .map(
+                time ->
+                    "{at: %s, rate: %s}"
+                        .formatted(
+                            Durations.format(time),
+                            original.getRate(time.toNanos()) / scenario.scale() * (time.compareTo(reductionTime) < 0 ? 1 : load / getOwnValue(x))))
+            .collect(Collectors.joining(", ", "[", "]"));
     return point
         .withValue("workload.rate_csv.file", "null", ORIGIN)
+        .withValue("duration", Durations.format(scenario.duration()), ORIGIN)
         .withValue(RATE_FACTOR_KEY, "1", ORIGIN)
         .withValue("workload.rate_profile", profile, ORIGIN)
         .withValue("trigger.at", Durations.format(scenario.getTriggerStart()), ORIGIN)

@@ -145,7 +145,10 @@ function createPlot(container, timelines, chart, runs, leading) {
           (drawnValue == null ? '' : axis.formatValue(content.chart.series[index].values[second])),
       })),
     ],
-    legend: {markers: {dash: (plot, index) => LINE_STYLES[chart.series[index - 1]?.line_index ?? 0].name}},
+    legend: {markers: {
+      dash: (plot, index) => LINE_STYLES[chart.series[index - 1]?.line_index ?? 0].name,
+      stroke: (plot, index) => `var(${getRunColorName(runs[chart.series[index - 1]?.run_index ?? 0])})`,
+    }},
     hooks: {drawAxes: [plot => drawBands(plot, content.bands, leading)], setSelect: [zoomToSelection]},
   }, createColumns(timelines, chart), container);
   plot.content = content;
@@ -166,6 +169,11 @@ function setZoom(range) {
     plot.setSelect({left: 0, width: 0}, false);
     plot.setData(plot.data);
   }
+}
+
+/** Draws at once, since printing does not wait for a queued draw. */
+function redrawPlots() {
+  plots.forEach(plot => plot.batch(() => plot.redraw(false)));
 }
 
 function updatePlot(plot, timelines, chart) {

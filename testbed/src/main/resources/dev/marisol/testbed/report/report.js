@@ -115,6 +115,7 @@ function createPromiseCell({status, summary, examples}) {
 
 function renderResults({runs, promises, tables}) {
   document.body.classList.toggle('many-runs', runs.length > 2);
+  document.body.style.setProperty('--run-count', runs.length);
   const promiseRows = promises.map(promise => [
     createElement('div', '', createElement('h3', '', promise.name), createElement('p', 'muted', promise.statement)),
     ...promise.results.map(createPromiseCell),
@@ -150,5 +151,16 @@ function renderPage(page) {
   }
 }
 
-addEventListener('beforeprint', () => document.querySelectorAll('.explanation').forEach(details => { details.open = true; }));
+/** A canvas keeps the colors with which it was drawn, and paper is light whatever the screen is. */
+function setPrinting(isPrinting) {
+  document.documentElement.classList.toggle('printing', isPrinting);
+  redrawPlots();
+}
+
+addEventListener('beforeprint', () => {
+  document.querySelectorAll('details').forEach(details => { details.open = true; });
+  setPrinting(true);
+});
+addEventListener('afterprint', () => setPrinting(false));
+matchMedia('(prefers-color-scheme: dark)').addEventListener('change', redrawPlots);
 renderPage(JSON.parse(document.getElementById('page').textContent));

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.cli;
 
+import java.util.List;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -208,6 +210,57 @@ class VerdictCommandTest {
     assertThat(readFirstRun().at("/explanation/overload/controls").toString())
         .contains("priority")
         .doesNotContain("admission");
+  }
+
+  @Test
+  void sweepsWithoutVariantsOrOneOfThemAndCellCommandRuns() throws IOException {
+    String file =
+        writeScenario(
+            SMALL_CHAIN
+                + """
+        workload: {rate: 100}
+        faults: [{at: 2s, type: pause, target: cache-0, duration: 100ms}]
+        variants: [{name: larger, controls: industry, set: {store.capacity: 7777}}]
+        """);
+    Path output = directory.resolve("map");
+    List<String> sweep =
+        List.of("sweep", file, "--x=workload.rate=100..101", "--y=faults.0.duration=100ms..101ms", "--rows=0", "--seeds=1", "--output=" + output);
+    for (String option : List.of("--controls=off", "--variant=larger")) {
+      assertThat(runCommand(Stream.concat(sweep.stream(), Stream.of(option)).toArray(String[]::new))).as(terminal.toString()).isZero();
+      String command =
+          new ObjectMapper().readTree(output.resolve("sweep.json").toFile()).at("/panels/0/rows/0/samples/0/command").asText();
+      String arguments = command.replaceFirst("marisol ", "") + " --output " + directory.resolve("cell");
+      assertThat(runCommand(arguments.split(" "))).as(terminal.toString()).isZero();
+    }
+    assertThat(terminal.toString())
+        .containsSubsequence("without the variants [larger]", "Controls industry", "store.capacity=7777");
+  }
+
+  @Test
+  void ranksVariantThatBreaksPromiseBelowOneThatLosesMore() throws IOException {
+    runScenario(
+        SMALL_CHAIN
+            + """
+        faults: [{at: 2s, type: partition, target: gateway-0, duration: 3s}]
+        variants:
+          - {name: late, controls: on-without-failover}
+          - {name: also late, controls: on-without-failover+priority}
+          - {name: lossy, set: {faults: [{at: 2s, type: error, target: gateway, duration: 5s}]}}
+        """,
+        "0.04",
+        "on");
+    JsonNode runs = new ObjectMapper().readTree(directory.resolve("output/result.json").toFile()).get("runs");
+    assertThat(runs.at("/0/promises/shed_latency").asText()).isEqualTo("fail");
+    assertThat(runs.at("/0/lost_requests").asLong()).isLessThan(runs.at("/2/lost_requests").asLong());
+    assertThat(terminal.toString()).contains("Best: in 'lossy'");
+  }
+
+  @Test
+  void namesOriginOfEachRecoveryTimeOfRescue() throws IOException {
+    runScenario(SMALL_CHAIN + "faults: [{at: 2s, type: surge, factor: 10, duration: 2s}]", "0.04", "rescue");
+    assertThat(Files.readString(directory.resolve("output/report.html")))
+        .contains("recovery time from the trigger", "recovery time from the first action")
+        .doesNotContain("\"recovery time\"");
   }
 
   private JsonNode readFirstRun() throws IOException {

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.report;
 
+import dev.marisol.checker.events.FaultType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -44,6 +45,7 @@ class LiveStatusTest {
     "0, RIDER_ANSWERS, serving, The chain answers every request.",
     "0, RIDER_FAILURES, failing, 100.0% of requests fail.",
     "1, RIDER_ANSWERS, degraded, Down or paused: gateway-0.",
+    "1000, RIDER_ANSWERS, failing, Down or paused: gateway-0",
     "0, FEED_POLLS, idle, No requests arrive."
   })
   void statesWhatClientsSee(
@@ -65,5 +67,21 @@ class LiveStatusTest {
 
     assertThat(data.at("/runs/0/label").asText()).isEqualTo("controls off");
     assertThat(data.at("/timelines/bands/0/action").asBoolean()).isTrue();
+  }
+
+  @Test
+  void endsKillOnceItsNodesAreRestarted() {
+    addSamples(0, Metric.RIDER_ANSWERS);
+    addFault(0, FaultType.KILL, List.of(0, 1));
+    addFault(1, FaultType.RESTART, List.of(0));
+    assertThat(page.renderData(10 * SECOND)).contains("Active faults: kill gateway.");
+
+    addFault(2, FaultType.RESTART, List.of(1));
+    assertThat(page.renderData(10 * SECOND)).contains("No fault is active.");
+  }
+
+  private void addFault(int index, FaultType type, List<Integer> nodes) {
+    page.addEvent(new Event.FaultStarted(index * SECOND, index, type, "gateway", nodes, List.of(), 1, 0, false));
+    page.addEvent(new Event.FaultEnded(index * SECOND + 1, index));
   }
 }

@@ -30,10 +30,12 @@ class RunClassifierTest {
         ScenarioDocument.load("bronson-retries").withAssignment(assignment).resolve();
 
     for (boolean stopsEarly : new boolean[] {false, true}) {
-      assertThat(
-              new RunClassifier(new SimulatedRunner(), directory, stopsEarly)
-                  .classifyPoint(scenario, ControlSet.parse(controls)))
-          .isEqualTo(new PointClassifier.Classification(expected, stopsEarly, false));
+      PointClassifier.Classification outcome =
+          new RunClassifier(new SimulatedRunner(), directory, true, 1)
+              .classifyPoint(scenario, ControlSet.parse(controls), stopsEarly);
+      assertThat(outcome.region()).isEqualTo(expected);
+      assertThat(outcome.stoppedEarly()).isEqualTo(stopsEarly && expected != Region.STABLE);
+      assertThat(outcome.violatedSafety()).isFalse();
     }
     assertThat(directory).isEmptyDirectory();
   }
@@ -55,9 +57,25 @@ class RunClassifierTest {
         """;
     Scenario scenario = ScenarioDocument.parse(yaml, "test").resolve();
     assertThat(
-            new RunClassifier(new SimulatedRunner(), directory, stopsEarly)
-                .classifyPoint(scenario, ControlSet.OFF)
+            new RunClassifier(new SimulatedRunner(), directory, true, 1)
+                .classifyPoint(scenario, ControlSet.OFF, stopsEarly)
                 .region())
         .isEqualTo(Region.VULNERABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"null, 1, false", "5000, 1, true", "5000, 10, false"})
+  void appliesDefaultLossLimitOrThatOfExpectAtItsScale(
+      String maxLostRequests, double limitScale, boolean expected, @TempDir Path directory) throws Exception {
+    Scenario scenario =
+        ScenarioDocument.load("bronson-retries")
+            .withAssignment("workload.rate=135")
+            .withAssignment("expect={controls_off: {max_lost_requests: %s}}".formatted(maxLostRequests))
+            .resolve();
+    PointClassifier.Classification outcome =
+        new RunClassifier(new SimulatedRunner(), directory, true, limitScale).classifyPoint(scenario, ControlSet.OFF, true);
+
+    assertThat(outcome.region()).isEqualTo(Region.STABLE);
+    assertThat(outcome.withinLimits()).isEqualTo(expected);
   }
 }

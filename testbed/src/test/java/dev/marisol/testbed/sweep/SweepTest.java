@@ -1,5 +1,10 @@
 package dev.marisol.testbed.sweep;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.regex.Pattern;
+import java.util.regex.MatchResult;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,10 +35,10 @@ class SweepTest {
 
   /**
    * Overloaded above 11 times the store's capacity. With controls off, vulnerable if rate times
-   * trigger seconds exceeds 100,000 (80,000 for seed 2) and the final rate is above 3,000.
+   * trigger seconds exceeds 100,000 (80,000 for seed 2) and the final rate is above 3,000. Loses 19% above 30,000 requests/s.
    */
   private static PointClassifier.Classification classifyByFormula(
-      Scenario scenario, ControlSet controls) {
+      Scenario scenario, ControlSet controls, boolean mayStopEarly) {
     RateProfile profile = scenario.workload().rateProfile();
     double rate = profile.getRate(0) / scenario.scale();
     double backlog = rate * (double) scenario.faults().get(0).duration().toMillis() / 1000;
@@ -45,7 +50,13 @@ class SweepTest {
         rate > 11 * scenario.store().capacity() / scenario.scale()
             ? Region.OVERLOADED
             : collapses ? Region.VULNERABLE : Region.STABLE;
-    return new PointClassifier.Classification(region, true, false);
+    return createOutcome(region, mayStopEarly, rate > 30_000 ? 0.19 : 0);
+  }
+
+  private static PointClassifier.Classification createOutcome(Region region, boolean mayStopEarly, double lossRatio) {
+    boolean stopsEarly = mayStopEarly && region != Region.STABLE;
+    return new PointClassifier.Classification(
+        region, stopsEarly, false, stopsEarly ? Double.NaN : lossRatio, region == Region.STABLE && lossRatio == 0);
   }
 
   private static SweepPlan createPlan(Axis x) {
@@ -82,10 +93,59 @@ class SweepTest {
     assertBrackets(off.smallestTrigger(), 80_000 / 45_000.0);
     assertBrackets(off.hiddenCapacity(), 3_000);
     assertBrackets(on.safeLoad(), 55_000);
+    assertBrackets(on.lowLossLoad(), 30_000);
+    assertThat(new MapPage(map).renderPage()).contains("and loses under 0.1% at 29,", ">19.0% lost<");
     assertThat(on.smallestTrigger()).isEqualTo(new Boundary(10.0, null));
     assertThat(on.hiddenCapacity()).isNull();
     assertThat(off.rows()).extracting(VulnerabilityMap.Row::y).containsExactly(0.1, 5.0, 10.0);
     assertThat(computeMap(plan, SweepTest::classifyByFormula, 1)).isEqualTo(map);
+  }
+
+  @Test
+  void movesBoundaryIfCompleteRunsContradictEarlyStop() throws Exception {
+    PointClassifier pessimistic =
+        (scenario, controls, mayStopEarly) ->
+            createOutcome(
+                scenario.workload().rateProfile().getRate(0) > (mayStopEarly ? 20_000 : 25_000) ? Region.VULNERABLE : Region.STABLE,
+                mayStopEarly,
+                0);
+    VulnerabilityMap map = computeMap(createPlan(SweepPlan.createDefaultX(DOCUMENT)), pessimistic, 2);
+
+    assertBrackets(map.panels().get(0).safeLoad(), 25_000);
+    assertThat(map.runCounts().stoppedEarly()).isPositive();
+  }
+
+  @Test
+  void keepsShapeOfProfileWhenLoadIsLowered() {
+    ScenarioDocument document =
+        DOCUMENT
+            .withAssignment("workload.rate_profile=[{at: 10s, rate: 100}, {at: 20s, rate: 900}, {at: 140s, rate: 300}]")
+            .withAssignment("trigger={at: 15s, duration: 15s}");
+    SweepPlan plan =
+        new SweepPlan(document, SweepPlan.createDefaultX(document), SweepPlan.createDefaultY(document), 0, List.of(ControlSet.OFF), List.of(1L));
+
+    RateProfile profile = plan.createLoadReduction(0.5, 1).resolve().workload().rateProfile();
+
+    assertThat(Stream.of(10, 20, 30, 40, 140).map(second -> Math.round(profile.getRate(second * 1_000_000_000L))))
+        .containsExactly(100L, 900L, 850L, 400L, 150L);
+  }
+
+  @Test
+  void drawsCloseDotsOnSeparateLines() throws Exception {
+    VulnerabilityMap map =
+        computeMap(createPlan(SweepPlan.createDefaultX(DOCUMENT)), SweepTest::classifyByFormula, 2);
+    Pattern dot = Pattern.compile("left:([0-9.]+)%;--line:([0-9]+)");
+    List<String> rows = new MapPage(map).renderPage().lines().filter(dot.asPredicate()).toList();
+
+    assertThat(rows).hasSize(6);
+    for (String row : rows) {
+      Map<String, Double> lastPercentsByLine = new HashMap<>();
+      for (MatchResult match : dot.matcher(row).results().toList()) {
+        double percent = Double.parseDouble(match.group(1));
+        assertThat(percent - lastPercentsByLine.getOrDefault(match.group(2), -100.0)).isGreaterThan(2.95);
+        lastPercentsByLine.put(match.group(2), percent);
+      }
+    }
   }
 
   @Test
@@ -106,7 +166,7 @@ class SweepTest {
     SweepPlan plan = createPlan(SweepPlan.createDefaultX(DOCUMENT));
     VulnerabilityMap map = computeMap(plan, SweepTest::classifyByFormula, 2);
     PointClassifier alwaysStable =
-        (scenario, controls) -> new PointClassifier.Classification(Region.STABLE, false, false);
+        (scenario, controls, mayStopEarly) -> createOutcome(Region.STABLE, false, 0);
     MapConfirmer confirmer =
         new MapConfirmer(
             plan, SweepTest::classifyByFormula, plan, alwaysStable, ScenarioDocument::resolve);
@@ -138,7 +198,7 @@ class SweepTest {
               Path file = outputDirectory.resolve(cell.scenario());
               Scenario scenario = ScenarioDocument.load(file.toString()).resolve();
               assertThat(scenario.cache()).isEqualTo(plan.document().resolve().cache());
-              assertThat(classifyByFormula(scenario, plan.controls().get(0)).region())
+              assertThat(classifyByFormula(scenario, plan.controls().get(0), false).region())
                   .isEqualTo(cell.findWorstRegion());
               assertThat(cell.command()).endsWith(cell.scenario() + " --simulate --controls off");
             });
@@ -179,7 +239,7 @@ class SweepTest {
   @Test
   void failsWithTheErrorOfARun() {
     PointClassifier failing =
-        (scenario, controls) -> {
+        (scenario, controls, mayStopEarly) -> {
           throw new IOException("disk full");
         };
 
