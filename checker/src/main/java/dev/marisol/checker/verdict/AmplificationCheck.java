@@ -119,11 +119,14 @@ public final class AmplificationCheck {
     }
     return String.format(
         Locale.ROOT,
-        " %s caused it: of its %,.0f queries, %,.0f were retries, and at least %,.0f were first attempts from before it.",
+        " %s caused it: of its %,.0f queries, %,.0f were retries%s.",
         causes,
         queryCount,
         retryCount,
-        delayedCount);
+        delayedCount > 0
+            ? String.format(
+                Locale.ROOT, ", and %,.0f were first attempts from before it", delayedCount)
+            : "");
   }
 
   public PromiseResult createResult() {

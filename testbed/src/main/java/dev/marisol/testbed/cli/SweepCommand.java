@@ -1,7 +1,5 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.testbed.scenario.Variant;
-import picocli.CommandLine.ParameterException;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.run.ExitStatus;
@@ -9,6 +7,7 @@ import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.Variant;
 import dev.marisol.testbed.simulation.SimulatedRunner;
 import dev.marisol.testbed.sweep.Axis;
 import dev.marisol.testbed.sweep.CellFiles;
@@ -33,6 +32,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code marisol sweep}. */
@@ -82,7 +82,8 @@ final class SweepCommand implements Callable<Integer> {
   @Option(
       names = "--variant",
       paramLabel = "NAME",
-      description = "Maps this variant of the scenario. Default: the scenario without its variants.")
+      description =
+          "Maps this variant of the scenario. Default: the scenario without its variants.")
   private @Nullable String variantName;
 
   @Option(
@@ -182,7 +183,9 @@ final class SweepCommand implements Callable<Integer> {
         batch.listSeeds(scenario.seed()));
   }
 
-  /** Returns the document without variants. A variant's controls become the default of the option. */
+  /**
+   * Returns the document without variants. A variant's controls become the default of the option.
+   */
   private ScenarioDocument selectVariant(ScenarioDocument document) {
     List<Variant> variants = Variant.readVariants(document);
     List<String> names = variants.stream().map(Variant::name).toList();
@@ -190,12 +193,15 @@ final class SweepCommand implements Callable<Integer> {
       if (variants.isEmpty()) {
         return document;
       }
-      spec.commandLine().getOut().printf("The map is without the variants %s; --variant NAME maps one.%n", names);
+      spec.commandLine()
+          .getOut()
+          .printf("The map is without the variants %s; --variant NAME maps one.%n", names);
       return document.withValue("variants", "[]", "sweep");
     }
     if (!names.contains(variantName)) {
       throw new ParameterException(
-          spec.commandLine(), "--variant must be one of %s, got '%s'".formatted(names, variantName));
+          spec.commandLine(),
+          "--variant must be one of %s, got '%s'".formatted(names, variantName));
     }
     Variant variant = variants.get(names.indexOf(variantName));
     ControlSet controls = variant.controls();

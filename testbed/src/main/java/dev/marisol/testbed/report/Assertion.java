@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The verdict, one limit or one promise of a run, judged against what is required of that run. The
@@ -56,7 +54,8 @@ record Assertion(String name, Status status, String message, List<String> exampl
 
   static List<Assertion> assessRun(RunResult result) {
     List<Assertion> assertions = new ArrayList<>(List.of(assessVerdict(result)));
-    ExpectedLimit.listLimits(result, 1).forEach(limit -> assertions.add(assessLimit(result, limit)));
+    ExpectedLimit.listLimits(result, 1)
+        .forEach(limit -> assertions.add(assessLimit(result, limit)));
     ServiceReport.assessVerify(result).ifPresent(assertions::add);
     Arrays.stream(Promise.values())
         .map(promise -> assessPromise(result, promise))
@@ -69,11 +68,17 @@ record Assertion(String name, Status status, String message, List<String> exampl
       return new Assertion(limit.name(), Status.INCONCLUSIVE, "The run is invalid.", List.of());
     }
     if (limit.name().equals(ExpectedLimit.MAX_LOST_BOOKINGS) && result.loss().bookingCount() == 0) {
-      return new Assertion(limit.name(), Status.INCONCLUSIVE, "The run had no booking or critical request.", List.of());
+      return new Assertion(
+          limit.name(),
+          Status.INCONCLUSIVE,
+          "The run had no booking or critical request.",
+          List.of());
     }
     NumberFormat format = NumberFormat.getNumberInstance(Locale.ROOT);
     String measurement =
-        Double.isNaN(limit.value()) ? "The run did not recover" : "The run had " + format.format(limit.value());
+        Double.isNaN(limit.value())
+            ? "The run did not recover"
+            : "The run had " + format.format(limit.value());
     return new Assertion(
         limit.name(),
         limit.isMet() ? Status.PASSED : Status.FAILED,

@@ -18,16 +18,27 @@ public record ExpectedLimit(String name, double limit, double value) {
   public static List<ExpectedLimit> listLimits(RunResult result, double countFactor) {
     RunDescription.Limits limits = result.run().limits();
     return Stream.of(
-            streamLimit("max_lost_requests", limits.maxLostRequests(), countFactor * result.loss().lostRequests()),
-            streamLimit(MAX_LOST_BOOKINGS, limits.maxLostBookings(), countFactor * result.loss().lostBookings()),
-            streamLimit("max_recovery_seconds", limits.maxRecoverySeconds(), getRecoverySeconds(result)),
-            streamLimit("max_p99_latency_ms", limits.maxP99LatencyMs(), result.getMaxP99LatencyMs()))
+            streamLimit(
+                "max_lost_requests",
+                limits.maxLostRequests(),
+                countFactor * result.loss().lostRequests()),
+            streamLimit(
+                MAX_LOST_BOOKINGS,
+                limits.maxLostBookings(),
+                countFactor * result.loss().lostBookings()),
+            streamLimit(
+                "max_recovery_seconds", limits.maxRecoverySeconds(), getRecoverySeconds(result)),
+            streamLimit(
+                "max_p99_latency_ms", limits.maxP99LatencyMs(), result.getMaxP99LatencyMs()))
         .flatMap(limit -> limit)
         .toList();
   }
 
-  private static Stream<ExpectedLimit> streamLimit(String name, @Nullable Number limit, double value) {
-    return limit == null ? Stream.empty() : Stream.of(new ExpectedLimit(name, limit.doubleValue(), value));
+  private static Stream<ExpectedLimit> streamLimit(
+      String name, @Nullable Number limit, double value) {
+    return limit == null
+        ? Stream.empty()
+        : Stream.of(new ExpectedLimit(name, limit.doubleValue(), value));
   }
 
   /** Counts from the trigger's end, or from the first action if that is later. */

@@ -1,12 +1,10 @@
 package dev.marisol.testbed.report;
 
-import java.util.Set;
-import java.util.HashSet;
-import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultLog;
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Nanos;
@@ -15,8 +13,10 @@ import dev.marisol.checker.samples.ClusterSamples;
 import dev.marisol.checker.samples.NodeFigures;
 import dev.marisol.checker.samples.SampledMetric;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -87,7 +87,7 @@ public final class LivePage {
             figures.measureInterval(
                 Interval.createEndingAt(endSecond * Nanos.SECOND, STATUS_SECONDS * Nanos.SECOND)),
             listSilentNodes(nowNanos),
-listActiveFaults(nowNanos));
+            listActiveFaults(nowNanos));
     List<Band> bands =
         Stream.concat(
                 faults.stream().map(fault -> Band.fromFault(fault, 0)),

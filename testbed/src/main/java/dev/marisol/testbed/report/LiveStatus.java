@@ -1,12 +1,12 @@
 package dev.marisol.testbed.report;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The state of a cluster that is up, as its clients see it.
@@ -93,7 +93,9 @@ record LiveStatus(
   }
 
   private long countRunning(List<Integer> nodes) {
-    return nodes.stream().filter(node -> !silentNodes.contains(run.nodes().get(node).name())).count();
+    return nodes.stream()
+        .filter(node -> !silentNodes.contains(run.nodes().get(node).name()))
+        .count();
   }
 
   private String getState() {

@@ -1,6 +1,5 @@
 package dev.marisol.testbed.report;
 
-import java.util.function.BiConsumer;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Promise;
@@ -8,6 +7,7 @@ import dev.marisol.checker.result.RunResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,17 +85,24 @@ final class ReportPage {
 
   private static List<Page.KeyFigure> listKeyFigures(RunResult result) {
     List<Page.KeyFigure> figures = new ArrayList<>();
-    BiConsumer<String, String> addFigure = (label, value) -> figures.add(new Page.KeyFigure(label, value));
+    BiConsumer<String, String> addFigure =
+        (label, value) -> figures.add(new Page.KeyFigure(label, value));
     addFigure.accept("lost requests", Formats.formatLoss(result, result.loss().lostRequests()));
     addFigure.accept("lost bookings", Formats.formatLoss(result, result.loss().lostBookings()));
     addFigure.accept("least possible loss (bookings)", Formats.formatMinLoss(result));
-    addFigure.accept("lost after over 50 ms", Formats.formatLoss(result, result.loss().slowLostRequests()));
+    addFigure.accept(
+        "lost after over 50 ms", Formats.formatLoss(result, result.loss().slowLostRequests()));
     addFigure.accept("p99 of the worst second", Formats.formatMaxP99Latency(result));
-    addFigure.accept("recovery time from the trigger's end", formatRecoveryTime(result, result.recoverySeconds()));
+    addFigure.accept(
+        "recovery time from the trigger's end",
+        formatRecoveryTime(result, result.recoverySeconds()));
     if (!result.actions().isEmpty()) {
-      addFigure.accept("recovery time from the first action", formatRecoveryTime(result, result.actionRecoverySeconds()));
+      addFigure.accept(
+          "recovery time from the first action",
+          formatRecoveryTime(result, result.actionRecoverySeconds()));
     }
-    addFigure.accept("final goodput", Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)));
+    addFigure.accept(
+        "final goodput", Formats.formatPercent(result.periods().last().get(Figure.GOODPUT)));
     return figures;
   }
 

@@ -82,7 +82,9 @@ final class TerminalSummary {
   private static Table createTable(List<LabelledRun> runs) {
     Table.Builder table = new Table.Builder(runs);
     table.addRow("verdict", result -> formatName(result.verdict()));
-    table.addRow("recovery time from the trigger's end", result -> formatNumber(result.recoverySeconds(), 1, " s"));
+    table.addRow(
+        "recovery time from the trigger's end",
+        result -> formatNumber(result.recoverySeconds(), 1, " s"));
     table.addRow(
         "recovery time from the trigger's start",
         result -> formatNumber(result.outageSeconds(), 1, " s"));

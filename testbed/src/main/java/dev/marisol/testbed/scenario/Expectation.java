@@ -27,7 +27,8 @@ public record Expectation(@Nullable Verdict verdict, RunDescription.Limits limit
   }
 
   /** Returns the expectation of a run with {@code controls}, or {@link #NONE}. */
-  public static Expectation findExpectation(Map<String, Expectation> expectations, ControlSet controls) {
+  public static Expectation findExpectation(
+      Map<String, Expectation> expectations, ControlSet controls) {
     return findKey(expectations, controls).map(expectations::get).orElse(NONE);
   }
 

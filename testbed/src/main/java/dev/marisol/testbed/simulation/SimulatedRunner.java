@@ -20,11 +20,13 @@ import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /**
  * Runs a scenario on a virtual clock, on the calling thread. The same scenario and controls give
@@ -90,7 +92,7 @@ public final class SimulatedRunner implements ChainRunner {
 
   private static void runToCompletion(
       SimulatedWorld world, CompletableFuture<Void> completion, ProgressListener listener)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     while (!completion.isDone()) {
       if (listener.isStopRequested()) {
         return;
@@ -101,13 +103,25 @@ public final class SimulatedRunner implements ChainRunner {
       try {
         world.runFor(STEP_NANOS);
       } catch (IllegalStateException crash) {
+        rethrowWriteFailure(crash);
         throw new SimulationException(world.getSeed(), crash);
       }
     }
     try {
       completion.get();
     } catch (ExecutionException e) {
+      rethrowWriteFailure(e);
       throw new SimulationException(world.getSeed(), e);
+    }
+  }
+
+  /** Simulated nodes use no real file, so an I/O error is one of the run's record. */
+  private static void rethrowWriteFailure(Exception failure) throws IOException {
+    UncheckedIOException cause =
+        ExceptionUtils.throwableOfType(failure, UncheckedIOException.class);
+    if (cause != null) {
+      throw new IOException(
+          cause.getMessage() + ": " + ExceptionUtils.getRootCause(cause).getMessage(), cause);
     }
   }
 }

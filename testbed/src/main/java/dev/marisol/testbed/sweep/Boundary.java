@@ -1,7 +1,7 @@
 package dev.marisol.testbed.sweep;
 
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

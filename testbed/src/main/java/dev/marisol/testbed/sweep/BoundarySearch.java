@@ -34,7 +34,8 @@ record BoundarySearch(Axis axis, Sampler sampler, Function<MapCell, ?> category)
 
   private CompletableFuture<List<MapCell>> addSamples(
       Map<Double, MapCell> cellsByValue, List<Double> values, boolean mayStopEarly) {
-    return JobPool.collectAll(values.stream().map(value -> sampler.samplePoint(value, mayStopEarly)).toList())
+    return JobPool.collectAll(
+            values.stream().map(value -> sampler.samplePoint(value, mayStopEarly)).toList())
         .thenCompose(
             samples -> {
               samples.forEach(sample -> cellsByValue.put(sample.value(), sample));
@@ -67,7 +68,8 @@ record BoundarySearch(Axis axis, Sampler sampler, Function<MapCell, ?> category)
     boolean hasStableCell = cells.stream().anyMatch(MapCell::isAlwaysStable);
     List<Double> values = new ArrayList<>();
     for (int index = 0; index < cells.size(); index++) {
-      List<MapCell> neighbors = cells.subList(Math.max(0, index - 1), Math.min(cells.size(), index + 2));
+      List<MapCell> neighbors =
+          cells.subList(Math.max(0, index - 1), Math.min(cells.size(), index + 2));
       if (cells.get(index).stoppedEarly()
           && (!hasStableCell || neighbors.stream().anyMatch(MapCell::isAlwaysStable))) {
         values.add(cells.get(index).value());

@@ -1,14 +1,14 @@
 package dev.marisol.testbed.sweep;
 
-import java.util.Collections;
-import dev.marisol.testbed.sweep.PointClassifier.Classification;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.sweep.PointClassifier.Classification;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 

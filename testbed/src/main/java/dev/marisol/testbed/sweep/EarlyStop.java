@@ -2,19 +2,17 @@ package dev.marisol.testbed.sweep;
 
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
-import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a run once its live figures show that it is overloaded or collapsed. No figures can show that
- * it will not collapse later. journal/sweep.md compares these rules with complete runs.
+ * Ends a run once its live figures show that it is overloaded or collapsed. No figures can show
+ * that it will not collapse later. journal/sweep.md compares these rules with complete runs.
  */
 final class EarlyStop implements ProgressListener {
   static final double HEALTHY_GOODPUT = 0.99;
@@ -33,7 +31,6 @@ final class EarlyStop implements ProgressListener {
 
   /** The time after which neither a fault nor the rate profile changes anything. */
   private final Duration lastChange;
-
 
   private final List<RunProgress> beforeTrigger = new ArrayList<>();
   private final List<RunProgress> afterLastChange = new ArrayList<>();
@@ -66,7 +63,9 @@ final class EarlyStop implements ProgressListener {
       }
     } else if (progress.elapsed().compareTo(lastChange) > 0 && progress.activeFaults().isEmpty()) {
       afterLastChange.add(progress);
-      if (afterLastChange.size() >= COLLAPSED_SECONDS && listLatestSeconds().stream().allMatch(this::isCollapsed) && !isImproving()) {
+      if (afterLastChange.size() >= COLLAPSED_SECONDS
+          && listLatestSeconds().stream().allMatch(this::isCollapsed)
+          && !isImproving()) {
         region = Region.VULNERABLE;
       }
     }
@@ -110,6 +109,7 @@ final class EarlyStop implements ProgressListener {
   }
 
   private List<RunProgress> listLatestSeconds() {
-    return afterLastChange.subList(afterLastChange.size() - COLLAPSED_SECONDS, afterLastChange.size());
+    return afterLastChange.subList(
+        afterLastChange.size() - COLLAPSED_SECONDS, afterLastChange.size());
   }
 }

@@ -19,7 +19,8 @@ final class LossLimits {
 
   /** {@code limitScale} is the scale for which the limits on counts were written. */
   static boolean isWithinLimits(RunResult result, double limitScale) {
-    return (result.run().limits().maxLostRequests() != null || getLossRatio(result) < MAX_LOSS_RATIO)
+    return (result.run().limits().maxLostRequests() != null
+            || getLossRatio(result) < MAX_LOSS_RATIO)
         && ExpectedLimit.listLimits(result, limitScale / result.run().scale()).stream()
             .allMatch(ExpectedLimit::isMet);
   }

@@ -1,8 +1,8 @@
 package dev.marisol.testbed.sweep;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One simulated point of a map.
@@ -15,7 +15,14 @@ import java.util.List;
  * @param scenario the file of the run that decides the cell, relative to the output directory
  * @param command the shell command that repeats that run
  */
-public record MapCell(double value, List<Region> regionsBySeed, @Nullable Double lossRatio, boolean withinLimits, boolean stoppedEarly, String scenario, String command) {
+public record MapCell(
+    double value,
+    List<Region> regionsBySeed,
+    @Nullable Double lossRatio,
+    boolean withinLimits,
+    boolean stoppedEarly,
+    String scenario,
+    String command) {
   Region findWorstRegion() {
     return Collections.max(regionsBySeed);
   }

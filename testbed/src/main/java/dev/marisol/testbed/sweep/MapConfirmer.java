@@ -96,7 +96,8 @@ public record MapConfirmer(
       throws IOException, InterruptedException {
     return simulation.classifyPoint(
         simulatedPlan.createPoint(point.x(), point.y(), seed).resolve(),
-        ControlSet.parse(point.controls()), false);
+        ControlSet.parse(point.controls()),
+        false);
   }
 
   private static double clampValue(Axis axis, double value) {

@@ -1,8 +1,8 @@
 package dev.marisol.testbed.sweep;
 
-import dev.marisol.testbed.report.Formats;
 import static org.apache.commons.text.StringEscapeUtils.escapeHtml4;
 
+import dev.marisol.testbed.report.Formats;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Row;
 import java.io.IOException;
@@ -99,11 +99,17 @@ final class MapPage {
               + sample.regionsBySeed().stream()
                   .map(Region::getName)
                   .collect(Collectors.joining(", "))
-              + (sample.lossRatio() == null ? "; stopped early" : "; " + Formats.formatPercent(sample.lossRatio()) + " lost");
+              + (sample.lossRatio() == null
+                  ? "; stopped early"
+                  : "; " + Formats.formatPercent(sample.lossRatio()) + " lost");
       markers.append(
           "<a href=\"#cell-%d\" class=\"%s\" style=\"left:%s;--line:%d\" title=\"%s\"></a>"
               .formatted(
-                  cellSections.size(), sample.withinLimits() ? "within-limits" : "over-limits", formatPosition(sample.value()), assignLine(sample.value(), lastValuesByLine), escapeHtml4(tooltip)));
+                  cellSections.size(),
+                  sample.withinLimits() ? "within-limits" : "over-limits",
+                  formatPosition(sample.value()),
+                  assignLine(sample.value(), lastValuesByLine),
+                  escapeHtml4(tooltip)));
       cellSections.add(
           "<aside id=\"cell-%d\">%s, %s. <a href=\"%s\">Scenario of the worst seed</a><code>%s</code></aside>\n"
               .formatted(
@@ -123,7 +129,12 @@ final class MapPage {
               + "\" title=\"The scenario\"></b>");
     }
     return "<span class=\"y-value\">%s</span><div class=\"row\" style=\"--line-count:%d\">%s%s</div><span class=\"loss\">%s</span>\n"
-        .formatted(map.y().formatValue(row.y()), lastValuesByLine.size(), bands, markers, MapSummary.describeLoss(row));
+        .formatted(
+            map.y().formatValue(row.y()),
+            lastValuesByLine.size(),
+            bands,
+            markers,
+            MapSummary.describeLoss(row));
   }
 
   /** Puts a dot on the first line where it overlaps no other. Values come in ascending order. */

@@ -23,7 +23,8 @@ public record MapSummary(VulnerabilityMap map) {
       out.printf("%n  %s%n", map.y().key());
       for (int index = panel.rows().size() - 1; index >= 0; index--) {
         Row row = panel.rows().get(index);
-        out.printf("  %10s |%s| %s%n", map.y().formatValue(row.y()), drawRow(row), describeLoss(row));
+        out.printf(
+            "  %10s |%s| %s%n", map.y().formatValue(row.y()), drawRow(row), describeLoss(row));
       }
       String minLabel = map.x().formatValue(map.x().min());
       out.printf(
@@ -33,7 +34,9 @@ public record MapSummary(VulnerabilityMap map) {
           map.x().formatValue(map.x().max()),
           map.x().key());
     }
-    out.printf("%n. stable   v vulnerable   # overloaded   ? invalid   On the right: the highest loss of a stable point%n%s%n", describeMethod());
+    out.printf(
+        "%n. stable   v vulnerable   # overloaded   ? invalid   On the right: the highest loss of a stable point%n%s%n",
+        describeMethod());
   }
 
   public String describeConfirmation(Confirmation point) {
@@ -67,7 +70,10 @@ public record MapSummary(VulnerabilityMap map) {
         .map(
             panel ->
                 "controls %s the chain %s%s"
-                    .formatted(panel.controls(), describeBoundary(map.x(), panel.safeLoad()), describeLowLossLoad(panel)))
+                    .formatted(
+                        panel.controls(),
+                        describeBoundary(map.x(), panel.safeLoad()),
+                        describeLowLossLoad(panel)))
         .collect(
             Collectors.joining(
                 "; with ", "At " + formatSetting(map.y(), map.ownY()) + ", with ", "."));
@@ -81,7 +87,8 @@ public record MapSummary(VulnerabilityMap map) {
             .formatted(
                 variesLoad ? "Safe load" : "Boundary",
                 formatSetting(map.y(), map.ownY()),
-                describeBoundary(map.x(), panel.safeLoad()), describeLowLossLoad(panel)));
+                describeBoundary(map.x(), panel.safeLoad()),
+                describeLowLossLoad(panel)));
     findings.add(
         "%s at %s: %s."
             .formatted(
@@ -105,12 +112,17 @@ public record MapSummary(VulnerabilityMap map) {
     if (panel.safeLoad().stable() == null) {
       return "";
     }
-    return ", and " + describeBoundary(map.x(), panel.lowLossLoad(), panel.lossLimits());
+    return panel.lowLossLoad().equals(panel.safeLoad())
+        ? ", and " + panel.lossLimits() + " where it recovers"
+        : ", and " + describeBoundary(map.x(), panel.lowLossLoad(), panel.lossLimits());
   }
 
   /** Returns the highest loss of the stable points of {@code row}; empty if it has none. */
   static String describeLoss(Row row) {
-    return row.findWorstStableSample().map(MapCell::lossRatio).map(ratio -> Formats.formatPercent(ratio) + " lost").orElse("");
+    return row.findWorstStableSample()
+        .map(MapCell::lossRatio)
+        .map(ratio -> Formats.formatPercent(ratio) + " lost")
+        .orElse("");
   }
 
   /** The search has a range of its own, from a very low load to the scenario's. */

@@ -17,7 +17,11 @@ public interface PointClassifier {
    * @param withinLimits whether the run is stable and within its {@link LossLimits}
    */
   record Classification(
-      Region region, boolean stoppedEarly, boolean violatedSafety, double lossRatio, boolean withinLimits) {
+      Region region,
+      boolean stoppedEarly,
+      boolean violatedSafety,
+      double lossRatio,
+      boolean withinLimits) {
     /** From best to worst. */
     static final Comparator<Classification> ORDER =
         Comparator.comparing(Classification::region)

@@ -22,7 +22,8 @@ import org.apache.commons.io.file.PathUtils;
  * @param stopsEarly whether to use {@link EarlyStop}, which only a simulated runner supports
  * @param limitScale the scale for which the limits of {@code expect} were written
  */
-public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean stopsEarly, double limitScale)
+public record RunClassifier(
+    ChainRunner runner, Path outputDirectory, boolean stopsEarly, double limitScale)
     implements PointClassifier {
 
   @Override
@@ -62,6 +63,11 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
                   : Region.INVALID;
         };
 
-    return new Classification(region, false, result.violatesSafety(), LossLimits.getLossRatio(result), region == Region.STABLE && LossLimits.isWithinLimits(result, limitScale));
+    return new Classification(
+        region,
+        false,
+        result.violatesSafety(),
+        LossLimits.getLossRatio(result),
+        region == Region.STABLE && LossLimits.isWithinLimits(result, limitScale));
   }
 }

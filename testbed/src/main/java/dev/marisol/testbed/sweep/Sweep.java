@@ -1,10 +1,10 @@
 package dev.marisol.testbed.sweep;
 
-import dev.marisol.testbed.sweep.PointClassifier.Classification;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.sweep.PointClassifier.Classification;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Row;
 import dev.marisol.testbed.sweep.VulnerabilityMap.RunCounts;
@@ -67,7 +67,9 @@ public final class Sweep {
     double ownX = plan.getOwnValue(plan.x());
     CompletableFuture<Boundary> smallestTrigger =
         new BoundarySearch(
-                plan.y(), (y, mayStopEarly) -> samplePoint(controls, y, mayStopEarly, seed -> plan.createPoint(ownX, y, seed)))
+                plan.y(),
+                (y, mayStopEarly) ->
+                    samplePoint(controls, y, mayStopEarly, seed -> plan.createPoint(ownX, y, seed)))
             .searchAxis()
             .thenApply(Boundary::findIn);
     List<Double> rowValues = plan.listRowValues();
@@ -91,7 +93,10 @@ public final class Sweep {
   private CompletableFuture<Row> computeRow(ControlSet controls, double y) {
     boolean isOwnRow = y == plan.getOwnValue(plan.y());
     return new BoundarySearch(
-            plan.x(), (x, mayStopEarly) -> samplePoint(controls, x, mayStopEarly, seed -> plan.createPoint(x, y, seed)), cell -> List.of(cell.findWorstRegion(), isOwnRow && cell.withinLimits()))
+            plan.x(),
+            (x, mayStopEarly) ->
+                samplePoint(controls, x, mayStopEarly, seed -> plan.createPoint(x, y, seed)),
+            cell -> List.of(cell.findWorstRegion(), isOwnRow && cell.withinLimits()))
         .searchAxis()
         .thenApply(samples -> new Row(y, samples));
   }
@@ -107,7 +112,9 @@ public final class Sweep {
     BoundarySearch search =
         new BoundarySearch(
             plan.createHiddenCapacityAxis(),
-            (load, mayStopEarly) -> samplePoint(controls, load, mayStopEarly, seed -> plan.createLoadReduction(load, seed)));
+            (load, mayStopEarly) ->
+                samplePoint(
+                    controls, load, mayStopEarly, seed -> plan.createLoadReduction(load, seed)));
     return samplePoint(controls, ownX, true, seed -> plan.createPoint(ownX, ownY, seed))
         .thenCompose(
             own ->
@@ -117,22 +124,32 @@ public final class Sweep {
   }
 
   private CompletableFuture<MapCell> samplePoint(
-      ControlSet controls, double value, boolean mayStopEarly, LongFunction<ScenarioDocument> documentOfSeed) {
+      ControlSet controls,
+      double value,
+      boolean mayStopEarly,
+      LongFunction<ScenarioDocument> documentOfSeed) {
     List<CompletableFuture<Classification>> runs =
         plan.seeds().stream()
-            .map(seed -> jobs.submitJob(() -> classifyRun(documentOfSeed.apply(seed), controls, mayStopEarly)))
+            .map(
+                seed ->
+                    jobs.submitJob(
+                        () -> classifyRun(documentOfSeed.apply(seed), controls, mayStopEarly)))
             .toList();
     return JobPool.collectAll(runs)
         .thenCompose(
             outcomes -> {
               long worstSeed =
-                  plan.seeds().get(outcomes.indexOf(Collections.max(outcomes, Classification.ORDER)));
+                  plan.seeds()
+                      .get(outcomes.indexOf(Collections.max(outcomes, Classification.ORDER)));
               return jobs.submitJob(
-                  () -> cellFiles.writeCell(value, outcomes, documentOfSeed.apply(worstSeed).resolve(), controls));
+                  () ->
+                      cellFiles.writeCell(
+                          value, outcomes, documentOfSeed.apply(worstSeed).resolve(), controls));
             });
   }
 
-  private Classification classifyRun(ScenarioDocument document, ControlSet controls, boolean mayStopEarly)
+  private Classification classifyRun(
+      ScenarioDocument document, ControlSet controls, boolean mayStopEarly)
       throws IOException, InterruptedException {
     Classification outcome = classifier.classifyPoint(document.resolve(), controls, mayStopEarly);
     countRun(outcome);

@@ -1,11 +1,10 @@
 package dev.marisol.testbed.sweep;
 
 import dev.marisol.checker.events.RunDescription;
-import dev.marisol.testbed.scenario.Expectation;
-import dev.marisol.testbed.scenario.RateProfile;
-import java.util.stream.Collectors;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Durations;
+import dev.marisol.testbed.scenario.Expectation;
+import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioException;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -144,7 +144,8 @@ public record SweepPlan(
 
   /**
    * Returns the scenario with its load lowered to {@code load}, in the units of {@code x}, after
-   * the collapse has lasted {@link #COLLAPSE_HOLD_TIME}. The recovery window starts then. A rate profile keeps its shape.
+   * the collapse has lasted {@link #COLLAPSE_HOLD_TIME}. The recovery window starts then. A rate
+   * profile keeps its shape.
    */
   ScenarioDocument createLoadReduction(double load, long seed) {
     ScenarioDocument point = createPoint(getOwnValue(x), getOwnValue(y), seed);
@@ -153,7 +154,9 @@ public record SweepPlan(
     Duration lastFullTime = reductionTime.minusMillis(1);
     RateProfile original = scenario.workload().rateProfile();
     String profile =
-        Stream.concat(original.points().stream().map(RateProfile.Point::at), Stream.of(lastFullTime, reductionTime))
+        Stream.concat(
+                original.points().stream().map(RateProfile.Point::at),
+                Stream.of(lastFullTime, reductionTime))
             .sorted()
             .distinct()
             .map(
@@ -161,7 +164,9 @@ public record SweepPlan(
                     "{at: %s, rate: %s}"
                         .formatted(
                             Durations.format(time),
-                            original.getRate(time.toNanos()) / scenario.scale() * (time.compareTo(reductionTime) < 0 ? 1 : load / getOwnValue(x))))
+                            original.getRate(time.toNanos())
+                                / scenario.scale()
+                                * (time.compareTo(reductionTime) < 0 ? 1 : load / getOwnValue(x))))
             .collect(Collectors.joining(", ", "[", "]"));
     return point
         .withValue("workload.rate_csv.file", "null", ORIGIN)

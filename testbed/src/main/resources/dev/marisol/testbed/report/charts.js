@@ -153,7 +153,8 @@ function createPlot(container, timelines, chart, runs, leading) {
   }, createColumns(timelines, chart), container);
   plot.content = content;
   plot.over.addEventListener('dblclick', () => setZoom(null));
-  plot.resizeObserver = new ResizeObserver(() => plot.setSize({width: container.clientWidth, height}));
+  plot.resizeObserver = new ResizeObserver(() =>
+    requestAnimationFrame(() => plot.setSize({width: container.clientWidth, height})));
   plot.resizeObserver.observe(container);
   return plot;
 }

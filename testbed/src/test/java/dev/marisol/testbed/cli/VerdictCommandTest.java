@@ -1,7 +1,5 @@
 package dev.marisol.testbed.cli;
 
-import java.util.List;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +9,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,16 +224,31 @@ class VerdictCommandTest {
         """);
     Path output = directory.resolve("map");
     List<String> sweep =
-        List.of("sweep", file, "--x=workload.rate=100..101", "--y=faults.0.duration=100ms..101ms", "--rows=0", "--seeds=1", "--output=" + output);
+        List.of(
+            "sweep",
+            file,
+            "--x=workload.rate=100..101",
+            "--y=faults.0.duration=100ms..101ms",
+            "--rows=0",
+            "--seeds=1",
+            "--output=" + output);
     for (String option : List.of("--controls=off", "--variant=larger")) {
-      assertThat(runCommand(Stream.concat(sweep.stream(), Stream.of(option)).toArray(String[]::new))).as(terminal.toString()).isZero();
+      assertThat(
+              runCommand(Stream.concat(sweep.stream(), Stream.of(option)).toArray(String[]::new)))
+          .as(terminal.toString())
+          .isZero();
       String command =
-          new ObjectMapper().readTree(output.resolve("sweep.json").toFile()).at("/panels/0/rows/0/samples/0/command").asText();
-      String arguments = command.replaceFirst("marisol ", "") + " --output " + directory.resolve("cell");
+          new ObjectMapper()
+              .readTree(output.resolve("sweep.json").toFile())
+              .at("/panels/0/rows/0/samples/0/command")
+              .asText();
+      String arguments =
+          command.replaceFirst("marisol ", "") + " --output " + directory.resolve("cell");
       assertThat(runCommand(arguments.split(" "))).as(terminal.toString()).isZero();
     }
     assertThat(terminal.toString())
-        .containsSubsequence("without the variants [larger]", "Controls industry", "store.capacity=7777");
+        .containsSubsequence(
+            "without the variants [larger]", "Controls industry", "store.capacity=7777");
   }
 
   @Test
@@ -249,15 +264,20 @@ class VerdictCommandTest {
         """,
         "0.04",
         "on");
-    JsonNode runs = new ObjectMapper().readTree(directory.resolve("output/result.json").toFile()).get("runs");
+    JsonNode runs =
+        new ObjectMapper().readTree(directory.resolve("output/result.json").toFile()).get("runs");
     assertThat(runs.at("/0/promises/shed_latency").asText()).isEqualTo("fail");
-    assertThat(runs.at("/0/lost_requests").asLong()).isLessThan(runs.at("/2/lost_requests").asLong());
+    assertThat(runs.at("/0/lost_requests").asLong())
+        .isLessThan(runs.at("/2/lost_requests").asLong());
     assertThat(terminal.toString()).contains("Best: in 'lossy'");
   }
 
   @Test
   void namesOriginOfEachRecoveryTimeOfRescue() throws IOException {
-    runScenario(SMALL_CHAIN + "faults: [{at: 2s, type: surge, factor: 10, duration: 2s}]", "0.04", "rescue");
+    runScenario(
+        SMALL_CHAIN + "faults: [{at: 2s, type: surge, factor: 10, duration: 2s}]",
+        "0.04",
+        "rescue");
     assertThat(Files.readString(directory.resolve("output/report.html")))
         .contains("recovery time from the trigger", "recovery time from the first action")
         .doesNotContain("\"recovery time\"");

@@ -13,7 +13,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,41 @@ class BrowserIT {
             "ended as timed_out after 1,000.0 ms",
             "<h2>Details</h2>")
         .doesNotContain("<img");
+  }
+
+  @Test
+  void fitsManyRunsAt768PixelsAndPrintsLightChartsWithExamples() throws Exception {
+    for (String controls :
+        List.of("off", "on", "industry", "rescue", "netflix", "sentinel", "resilience4j")) {
+      RecordedRuns.writeRun(directory, controls, Behavior.COLLAPSE, null);
+    }
+    ResultCommands.checkDirectories(
+        List.of(directory), directory, new PrintWriter(Writer.nullWriter()));
+    Path report = directory.resolve("report.html");
+    Files.writeString(
+        report,
+        """
+        <script>
+        const cells = [...document.querySelectorAll('.figures td, .figures th')];
+        const overflowCount = cells.filter(cell => cell.scrollWidth > cell.clientWidth + 1).length;
+        const readCanvas = () => document.querySelector('canvas').toDataURL();
+        redrawPlots();
+        const screenImage = readCanvas();
+        dispatchEvent(new Event('beforeprint'));
+        const closedCount = document.querySelectorAll('details:not([open])').length;
+        const isRedrawn = readCanvas() !== screenImage;
+        document.title = `overflow ${overflowCount}, closed ${closedCount}, redrawn ${isRedrawn}, text ${getColor('--text')}`;
+        </script>
+        """,
+        StandardOpenOption.APPEND);
+
+    assertThat(
+            Chromium.renderPage(
+                report.toUri(),
+                directory,
+                "--window-size=768,1000",
+                "--blink-settings=preferredColorScheme=0"))
+        .contains("<title>overflow 0, closed 0, redrawn true, text #17202b</title>");
   }
 
   @Test

@@ -27,7 +27,8 @@ final class Chromium {
    * Returns the DOM of {@code page}, without scripts and styles, after 3 s of virtual time. Fails
    * on any console message. Without Chromium it skips the test, or fails it if CI is {@code true}.
    */
-  static String renderPage(URI page, Path workDirectory) throws IOException, InterruptedException {
+  static String renderPage(URI page, Path workDirectory, String... options)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -46,6 +47,7 @@ final class Chromium {
     if (System.getProperty("user.name").equals("root")) {
       command.add("--no-sandbox"); // Chromium does not start as root without it.
     }
+    command.addAll(List.of(options));
     command.add(page.toString());
     Path dom = workDirectory.resolve("dom.html");
     Path log = workDirectory.resolve("chromium.log");

@@ -1,11 +1,11 @@
 package dev.marisol.testbed.report;
 
-import dev.marisol.checker.events.FaultType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.services.settings.ControlSet;
@@ -81,7 +81,9 @@ class LiveStatusTest {
   }
 
   private void addFault(int index, FaultType type, List<Integer> nodes) {
-    page.addEvent(new Event.FaultStarted(index * SECOND, index, type, "gateway", nodes, List.of(), 1, 0, false));
+    page.addEvent(
+        new Event.FaultStarted(
+            index * SECOND, index, type, "gateway", nodes, List.of(), 1, 0, false));
     page.addEvent(new Event.FaultEnded(index * SECOND + 1, index));
   }
 }

@@ -66,14 +66,17 @@ class RunClassifierTest {
   @ParameterizedTest
   @CsvSource({"null, 1, false", "5000, 1, true", "5000, 10, false"})
   void appliesDefaultLossLimitOrThatOfExpectAtItsScale(
-      String maxLostRequests, double limitScale, boolean expected, @TempDir Path directory) throws Exception {
+      String maxLostRequests, double limitScale, boolean expected, @TempDir Path directory)
+      throws Exception {
     Scenario scenario =
         ScenarioDocument.load("bronson-retries")
             .withAssignment("workload.rate=135")
-            .withAssignment("expect={controls_off: {max_lost_requests: %s}}".formatted(maxLostRequests))
+            .withAssignment(
+                "expect={controls_off: {max_lost_requests: %s}}".formatted(maxLostRequests))
             .resolve();
     PointClassifier.Classification outcome =
-        new RunClassifier(new SimulatedRunner(), directory, true, limitScale).classifyPoint(scenario, ControlSet.OFF, true);
+        new RunClassifier(new SimulatedRunner(), directory, true, limitScale)
+            .classifyPoint(scenario, ControlSet.OFF, true);
 
     assertThat(outcome.region()).isEqualTo(Region.STABLE);
     assertThat(outcome.withinLimits()).isEqualTo(expected);

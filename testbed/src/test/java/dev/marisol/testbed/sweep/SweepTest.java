@@ -1,10 +1,5 @@
 package dev.marisol.testbed.sweep;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.regex.Pattern;
-import java.util.regex.MatchResult;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,7 +15,12 @@ import dev.marisol.testbed.sweep.VulnerabilityMap.Confirmation;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +35,8 @@ class SweepTest {
 
   /**
    * Overloaded above 11 times the store's capacity. With controls off, vulnerable if rate times
-   * trigger seconds exceeds 100,000 (80,000 for seed 2) and the final rate is above 3,000. Loses 19% above 30,000 requests/s.
+   * trigger seconds exceeds 100,000 (80,000 for seed 2) and the final rate is above 3,000. Loses
+   * 19% above 30,000 requests/s.
    */
   private static PointClassifier.Classification classifyByFormula(
       Scenario scenario, ControlSet controls, boolean mayStopEarly) {
@@ -53,10 +54,15 @@ class SweepTest {
     return createOutcome(region, mayStopEarly, rate > 30_000 ? 0.19 : 0);
   }
 
-  private static PointClassifier.Classification createOutcome(Region region, boolean mayStopEarly, double lossRatio) {
+  private static PointClassifier.Classification createOutcome(
+      Region region, boolean mayStopEarly, double lossRatio) {
     boolean stopsEarly = mayStopEarly && region != Region.STABLE;
     return new PointClassifier.Classification(
-        region, stopsEarly, false, stopsEarly ? Double.NaN : lossRatio, region == Region.STABLE && lossRatio == 0);
+        region,
+        stopsEarly,
+        false,
+        stopsEarly ? Double.NaN : lossRatio,
+        region == Region.STABLE && lossRatio == 0);
   }
 
   private static SweepPlan createPlan(Axis x) {
@@ -94,7 +100,8 @@ class SweepTest {
     assertBrackets(off.hiddenCapacity(), 3_000);
     assertBrackets(on.safeLoad(), 55_000);
     assertBrackets(on.lowLossLoad(), 30_000);
-    assertThat(new MapPage(map).renderPage()).contains("and loses under 0.1% at 29,", ">19.0% lost<");
+    assertThat(new MapPage(map).renderPage())
+        .contains("and loses under 0.1% at 29,", ">19.0% lost<");
     assertThat(on.smallestTrigger()).isEqualTo(new Boundary(10.0, null));
     assertThat(on.hiddenCapacity()).isNull();
     assertThat(off.rows()).extracting(VulnerabilityMap.Row::y).containsExactly(0.1, 5.0, 10.0);
@@ -106,10 +113,13 @@ class SweepTest {
     PointClassifier pessimistic =
         (scenario, controls, mayStopEarly) ->
             createOutcome(
-                scenario.workload().rateProfile().getRate(0) > (mayStopEarly ? 20_000 : 25_000) ? Region.VULNERABLE : Region.STABLE,
+                scenario.workload().rateProfile().getRate(0) > (mayStopEarly ? 20_000 : 25_000)
+                    ? Region.VULNERABLE
+                    : Region.STABLE,
                 mayStopEarly,
                 0);
-    VulnerabilityMap map = computeMap(createPlan(SweepPlan.createDefaultX(DOCUMENT)), pessimistic, 2);
+    VulnerabilityMap map =
+        computeMap(createPlan(SweepPlan.createDefaultX(DOCUMENT)), pessimistic, 2);
 
     assertBrackets(map.panels().get(0).safeLoad(), 25_000);
     assertThat(map.runCounts().stoppedEarly()).isPositive();
@@ -119,14 +129,23 @@ class SweepTest {
   void keepsShapeOfProfileWhenLoadIsLowered() {
     ScenarioDocument document =
         DOCUMENT
-            .withAssignment("workload.rate_profile=[{at: 10s, rate: 100}, {at: 20s, rate: 900}, {at: 140s, rate: 300}]")
+            .withAssignment(
+                "workload.rate_profile=[{at: 10s, rate: 100}, {at: 20s, rate: 900}, {at: 140s, rate: 300}]")
             .withAssignment("trigger={at: 15s, duration: 15s}");
     SweepPlan plan =
-        new SweepPlan(document, SweepPlan.createDefaultX(document), SweepPlan.createDefaultY(document), 0, List.of(ControlSet.OFF), List.of(1L));
+        new SweepPlan(
+            document,
+            SweepPlan.createDefaultX(document),
+            SweepPlan.createDefaultY(document),
+            0,
+            List.of(ControlSet.OFF),
+            List.of(1L));
 
     RateProfile profile = plan.createLoadReduction(0.5, 1).resolve().workload().rateProfile();
 
-    assertThat(Stream.of(10, 20, 30, 40, 140).map(second -> Math.round(profile.getRate(second * 1_000_000_000L))))
+    assertThat(
+            Stream.of(10, 20, 30, 40, 140)
+                .map(second -> Math.round(profile.getRate(second * 1_000_000_000L))))
         .containsExactly(100L, 900L, 850L, 400L, 150L);
   }
 
@@ -142,7 +161,8 @@ class SweepTest {
       Map<String, Double> lastPercentsByLine = new HashMap<>();
       for (MatchResult match : dot.matcher(row).results().toList()) {
         double percent = Double.parseDouble(match.group(1));
-        assertThat(percent - lastPercentsByLine.getOrDefault(match.group(2), -100.0)).isGreaterThan(2.95);
+        assertThat(percent - lastPercentsByLine.getOrDefault(match.group(2), -100.0))
+            .isGreaterThan(2.95);
         lastPercentsByLine.put(match.group(2), percent);
       }
     }
