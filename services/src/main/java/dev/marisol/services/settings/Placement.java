@@ -4,12 +4,19 @@ import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * Maps keys to nodes. The shard hash is part of the store's disk format. Cache and booking nodes
- * divide one hash range, so that a booking node's keys are on few cache nodes.
+ * divide one hash range, so that a booking node's keys are on few cache nodes. With {@link
+ * CachePlacement#ALIGNED} it is the shards' range.
  */
 public final class Placement {
   private static final long SHARD_SALT = 1L << 32;
   private static final long CACHE_SALT = 2L << 32;
   private static final long FALLBACK_SALT = 3L << 32;
+
+  /**
+   * The parts from {@code start} up to {@code end}, of {@code partCount} equal parts of the hash
+   * range.
+   */
+  private record CacheRange(long start, long end, long partCount) {}
 
   private Placement() {}
 
@@ -19,22 +26,50 @@ public final class Placement {
 
   /** Returns the index within the cache tier of the node that holds {@code key}. */
   public static int getCacheNode(int key, Topology topology) {
-    return hashToRange(CACHE_SALT + key, topology.cacheNodes());
+    if (topology.cachePlacement() == CachePlacement.INDEPENDENT) {
+      return hashToRange(CACHE_SALT + key, topology.cacheNodes());
+    }
+    int shard = getShard(key, topology);
+    int firstNode = getFirstAlignedNode(shard, topology);
+    int nodeCount = Math.max(1, getFirstAlignedNode(shard + 1, topology) - firstNode);
+    return firstNode
+        + hashToRange(SHARD_SALT + key, topology.storeShards() * nodeCount) % nodeCount;
   }
 
   /** Returns the index within the booking tier of the node that {@code key} has affinity to. */
   public static int getBookingNode(int key, Topology topology) {
-    return hashToRange(CACHE_SALT + key, topology.bookingNodes());
+    long salt = topology.cachePlacement() == CachePlacement.ALIGNED ? SHARD_SALT : CACHE_SALT;
+    return hashToRange(salt + key, topology.bookingNodes());
   }
 
   /** Returns the share of a cache node's keys that have affinity to one booking node. */
   public static double getSharedRange(int cacheIndex, int bookingIndex, Topology topology) {
-    long cacheCount = topology.cacheNodes();
+    CacheRange range = getCacheRange(cacheIndex, topology);
     long bookingCount = topology.bookingNodes();
     long overlap =
-        Math.min((cacheIndex + 1) * bookingCount, (bookingIndex + 1) * cacheCount)
-            - Math.max(cacheIndex * bookingCount, bookingIndex * cacheCount);
-    return (double) Math.max(0, overlap) / (double) bookingCount;
+        Math.min(range.end() * bookingCount, (bookingIndex + 1L) * range.partCount())
+            - Math.max(range.start() * bookingCount, bookingIndex * range.partCount());
+    return (double) Math.max(0, overlap) / (double) ((range.end() - range.start()) * bookingCount);
+  }
+
+  private static CacheRange getCacheRange(int cacheIndex, Topology topology) {
+    if (topology.cachePlacement() == CachePlacement.INDEPENDENT) {
+      return new CacheRange(cacheIndex, cacheIndex + 1L, topology.cacheNodes());
+    }
+    int shardCount = topology.storeShards();
+    int endShard = -Math.floorDiv(-(cacheIndex + 1) * shardCount, topology.cacheNodes());
+    if (topology.cacheNodes() < shardCount) {
+      int firstShard = -Math.floorDiv(-cacheIndex * shardCount, topology.cacheNodes());
+      return new CacheRange(firstShard, endShard, shardCount);
+    }
+    int firstNode = getFirstAlignedNode(endShard - 1, topology);
+    long nodeCount = (long) getFirstAlignedNode(endShard, topology) - firstNode;
+    long start = (endShard - 1L) * nodeCount + cacheIndex - firstNode;
+    return new CacheRange(start, start + 1, shardCount * nodeCount);
+  }
+
+  private static int getFirstAlignedNode(int shard, Topology topology) {
+    return shard * topology.cacheNodes() / topology.storeShards();
   }
 
   /** Returns a third independent hash in {@code [0, bound)}, to spread a failed node's keys. */

@@ -4,7 +4,16 @@ package dev.marisol.services.settings;
  * Node counts. Node indexes run through the tiers in order, and through the store shard by shard.
  */
 public record Topology(
-    int gateways, int bookingNodes, int cacheNodes, int storeShards, int replicas) {
+    int gateways,
+    int bookingNodes,
+    int cacheNodes,
+    int storeShards,
+    int replicas,
+    CachePlacement cachePlacement) {
+  public Topology(int gateways, int bookingNodes, int cacheNodes, int storeShards, int replicas) {
+    this(gateways, bookingNodes, cacheNodes, storeShards, replicas, CachePlacement.INDEPENDENT);
+  }
+
   public int countNodes() {
     return getFirstIndex(Tier.STORE) + countNodes(Tier.STORE);
   }

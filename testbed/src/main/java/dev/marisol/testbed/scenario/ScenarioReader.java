@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import dev.marisol.services.settings.CachePlacement;
 import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Tier;
@@ -71,7 +72,9 @@ final class ScenarioReader {
         root.get("duration").readDuration(Duration.ofSeconds(1)),
         root.get("recovery_window").readDuration(Duration.ofSeconds(1)),
         scale,
-        service == null ? readTopology(root.get("topology")) : service.toTopology(),
+        service == null
+            ? readTopology(root.get("topology"), root.get("cache").get("placement"))
+            : service.toTopology(),
         service == null ? readInventory(root.get("inventory")) : service.toInventory(),
         workload,
         new Scenario.Rider(
@@ -95,14 +98,15 @@ final class ScenarioReader {
             service == null ? root.value() : ServiceReader.createEffectiveDocument(root)));
   }
 
-  private static Topology readTopology(Field section) {
+  private static Topology readTopology(Field section, Field placement) {
     Topology topology =
         new Topology(
             section.get("gateways").readInt(1, MAX_NODES),
             section.get("booking_nodes").readInt(1, MAX_NODES),
             section.get("cache_nodes").readInt(1, MAX_NODES),
             section.get("store_shards").readInt(1, MAX_NODES),
-            Integer.parseInt(section.get("replicas").readChoice(List.of("1", "3", "5"))));
+            Integer.parseInt(section.get("replicas").readChoice(List.of("1", "3", "5"))),
+            placement.readEnum(CachePlacement.class));
     if (topology.countNodes() > MAX_NODES) {
       throw findLargestCount(section, topology)
           .createError(

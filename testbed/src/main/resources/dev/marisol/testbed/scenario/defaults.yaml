@@ -25,7 +25,7 @@ rider:   {timeout: 1s, retries: 3, backoff: 0ms, cooperative: true, protocol: h2
 gateway: {timeout: 500ms, retries: 3, backoff: 0ms, max_concurrency: 131072, queue_timeout: 10s, capacity: null, cpu: null}
 booking: {timeout: 250ms, retries: 3, backoff: 0ms, max_concurrency: 512, queue_timeout: 10s, capacity: null, cpu: null}
 # The TTL is set to reproduce a 92% hit ratio with the default key space and rate.
-cache:   {ttl: 30s, max_staleness: 2s, change_feed: true, max_entries: 100000, eviction: lru, queue_timeout: 10s, capacity: null, cpu: null}
+cache:   {ttl: 30s, max_staleness: 2s, change_feed: true, max_entries: 100000, eviction: lru, placement: independent, queue_timeout: 10s, capacity: null, cpu: null}
 store:   {capacity: 5000, service_time: 5ms, queue_timeout: 10s, cpu: null,
           distribution: uniform, booking_cost: 1, refusal_cost: 0, poll_cost: 0}
 

@@ -8,6 +8,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,18 @@ class ReferenceScenariosTest {
   @Test
   void coldStartKeepsEveryPromiseWithControlsOn() throws Exception {
     assertEveryPromisePasses(simulateScenario("cold-start", "on", "recovery_window=14s"));
+  }
+
+  @Test
+  void emptiedAlignedCacheNodeCollapsesTheChainOnlyWithoutControls() throws Exception {
+    String[] assignments = {"scale=0.16", "topology.store_shards=4", "faults.0.at=5s"};
+    assertEveryPromisePasses(simulateScenario("cache-flush", "on", assignments));
+    Scenario scenario = SmallScenarios.shrink(ScenarioDocument.load("cache-flush"), assignments);
+    Path offDirectory = Files.createDirectory(runDirectory.resolve("off"));
+    assertThat(
+            SmallScenarios.simulateAndCheck(scenario, "off", offDirectory, SimulationHooks.NONE)
+                .verdict())
+        .isEqualTo(Verdict.COLLAPSED);
   }
 
   @Test
