@@ -8,11 +8,15 @@ import dev.marisol.checker.history.Nanos;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
 
 /** The reads that one node of a tier can serve in each bin. No limit is infinity. */
 final class NodeCapacities {
   /** Workers make up for a completion that their event loop handles this much too late. */
   private static final long CATCH_UP_NANOS = 20 * Nanos.MILLISECOND;
+
+  /** A process is throttled only between two tasks. */
+  private static final long CPU_OVERDRAFT_NANOS = Nanos.MILLISECOND;
 
   private final TimeBins bins;
   private final FaultTimeline faults;
@@ -49,12 +53,11 @@ final class NodeCapacities {
         costs.bookingCost(), variation, nodeCount * workInProgress * variation * variation);
   }
 
-  Resource.Costs getCpuCosts(int nodeCount) {
-    ChainModel.CpuCosts cpu = costs.cpu();
+  Resource.Costs getCpuCosts(List<Integer> nodes) {
     return new Resource.Costs(
-        (double) cpu.bookingNanos() / (double) cpu.readNanos(),
+        (double) costs.cpu().bookingNanos() / (double) costs.cpu().readNanos(),
         0,
-        nodeCount * (1 + (double) cpu.burstNanos() / (double) cpu.readNanos()));
+        nodes.stream().mapToDouble(this::computeCpuBurst).sum());
   }
 
   double[] measureWorkers(int node) {
@@ -77,15 +80,27 @@ final class NodeCapacities {
   double[] measureCpu(int node) {
     double readNanos = (double) costs.cpu().readNanos();
     double[] capacities = createCapacities(costs.cpu().cores() / readNanos);
-    for (FaultTimeline.Effect limit : faults.listEffects(FaultType.CPU_LIMIT, node)) {
+    List<FaultTimeline.Effect> limits = faults.listEffects(FaultType.CPU_LIMIT, node);
+    for (FaultTimeline.Effect limit : limits) {
       double maxCapacity = limit.factor() * (double) bins.widthNanos() / readNanos;
       applyChange(capacities, limit.period(), capacity -> Math.min(capacity, maxCapacity));
     }
     applyStops(capacities, node);
-    for (Interval stop : faults.listStops(node)) {
-      capacities[bins.getIndex(stop.endNanos())] += getCpuCosts(1).headStart();
-    }
+    // The quota is full again after a stop, and when a limit rises.
+    Stream.concat(
+            faults.listStops(node).stream(), limits.stream().map(FaultTimeline.Effect::period))
+        .forEach(period -> capacities[bins.getIndex(period.endNanos())] += computeCpuBurst(node));
     return capacities;
+  }
+
+  /** Returns the reads that {@code node} can answer ahead of its highest limit. */
+  private double computeCpuBurst(int node) {
+    double maxCores =
+        faults.listEffects(FaultType.CPU_LIMIT, node).stream()
+            .mapToDouble(FaultTimeline.Effect::factor)
+            .reduce(costs.cpu().cores(), Math::max);
+    return (maxCores * (double) costs.cpu().burstPeriodNanos() + CPU_OVERDRAFT_NANOS)
+        / (double) costs.cpu().readNanos();
   }
 
   private double[] createCapacities(double rate) {

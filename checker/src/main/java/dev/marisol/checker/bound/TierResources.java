@@ -32,7 +32,7 @@ record TierResources(LossBound chain, Tier tier, NodeCapacities capacities) {
     if (nodes.stream().noneMatch(capacities::hasCpuLimit)) {
       return resources;
     }
-    Resource.Costs cpuCosts = capacities.getCpuCosts(nodes.size());
+    Resource.Costs cpuCosts = capacities.getCpuCosts(nodes);
     resources.add(createResource(nodes, capacities::measureCpu, reply, cpuCosts));
     if (tier != Tier.STORE
         && capacities.hasWorkers()

@@ -47,7 +47,7 @@ public record ChainModel(
    *
    * @param bookingCost the mean service time of a booking, as a multiple of a read's
    * @param serviceTimeVariation the standard deviation of a service time divided by its mean
-   * @param cpu the least CPU that answers take, all zero if that is unknown
+   * @param cpu its CPU limit, and the least CPU time that answers take
    */
   public record TierCosts(
       Tier tier, double bookingCost, double serviceTimeVariation, CpuCosts cpu) {
@@ -61,11 +61,10 @@ public record ChainModel(
    * The CPU of one node.
    *
    * @param cores its limit without a fault, or 0 for none
-   * @param burstNanos the most CPU time that it can use ahead of a limit
+   * @param burstPeriodNanos the period whose quota it can save up, and then use at once
+   * @param readNanos 0 if the costs are unknown
    */
-  public record CpuCosts(double cores, long burstNanos, long readNanos, long bookingNanos) {
-    public static final CpuCosts UNKNOWN = new CpuCosts(0, 0, 0, 0);
-  }
+  public record CpuCosts(double cores, long burstPeriodNanos, long readNanos, long bookingNanos) {}
 
   /** The directions are those of a partition, seen from its targets. */
   public record ScheduledFault(long durationNanos, boolean dropsInbound, boolean dropsOutbound) {

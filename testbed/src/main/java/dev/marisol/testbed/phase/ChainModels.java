@@ -1,5 +1,6 @@
 package dev.marisol.testbed.phase;
 
+import dev.marisol.runtime.fault.CpuQuota;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.checker.events.ChainModel;
@@ -28,20 +29,32 @@ public final class ChainModels {
 
   /** {@code startupNanos} is the time that a simulated node takes to start. */
   public static ChainModel describeSimulation(
-      Scenario scenario, CachePreload preload, long startupNanos) {
-    return describeChain(
-        scenario,
-        preload,
-        SIMULATED_FAULT_LAG_NANOS,
-        startupNanos,
-        tier -> ChainModel.CpuCosts.UNKNOWN);
+      Scenario scenario,
+      CachePreload preload,
+      long startupNanos,
+      Function<Tier, ChainModel.CpuCosts> cpuOfTier) {
+    return describeChain(scenario, preload, SIMULATED_FAULT_LAG_NANOS, startupNanos, cpuOfTier);
   }
 
   /** What a request costs a real CPU depends on the machine, so CPU limits bound nothing. */
   public static ChainModel describeProcesses(Scenario scenario) {
     CachePreload preload = new CachePreload(scenario, ControlSet.OFF);
     return describeChain(
-        scenario, preload, REAL_FAULT_LAG_NANOS, 0, tier -> ChainModel.CpuCosts.UNKNOWN);
+        scenario, preload, REAL_FAULT_LAG_NANOS, 0, tier -> describeCpu(scenario, tier, 0, 0));
+  }
+
+  public static ChainModel.CpuCosts describeCpu(
+      Scenario scenario, Tier tier, long readNanos, long bookingNanos) {
+    double cores = scenario.getCpuLimit(tier);
+    return new ChainModel.CpuCosts(
+        Double.isInfinite(cores) ? 0 : cores, CpuQuota.BURST_PERIOD_NANOS, readNanos, bookingNanos);
+  }
+
+  /** Returns whether some control set lets a gateway answer reads by itself. */
+  public static boolean hasGatewayCaches(Scenario scenario) {
+    Map<String, String> parameters = scenario.controlParameters();
+    return CacheLayout.parseGatewayShare(parameters) > 0
+        || CacheLayout.parseGatewayFallback(parameters);
   }
 
   private static ChainModel describeChain(
@@ -52,12 +65,10 @@ public final class ChainModels {
       Function<Tier, ChainModel.CpuCosts> cpuOfTier) {
     ChainSettings settings = scenario.toChainSettings(ControlSet.ON);
     Scenario.Calls rider = scenario.rider().calls();
-    Map<String, String> parameters = scenario.controlParameters();
     return new ChainModel(
         scenario.inventory().days(),
         findUncachedKeys(scenario, preload).toByteArray(),
-        CacheLayout.parseGatewayShare(parameters) > 0
-            || CacheLayout.parseGatewayFallback(parameters),
+        hasGatewayCaches(scenario),
         faultLagNanos,
         startupNanos,
         Math.min(

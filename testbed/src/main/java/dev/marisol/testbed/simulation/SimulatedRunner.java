@@ -64,7 +64,11 @@ public final class SimulatedRunner implements ChainRunner {
       events.writeEvent(
           new Event.ChainDescribed(
               0,
-              ChainModels.describeSimulation(scenario, preload, SimulatedCluster.RESTART_NANOS)));
+              ChainModels.describeSimulation(
+                  scenario,
+                  preload,
+                  SimulatedCluster.RESTART_NANOS,
+                  new LeastCpuCosts(scenario, hooks.getCpuCosts())::describeTier)));
       SimulatedCluster cluster =
           new SimulatedCluster(world, scenario, controls, preload, hooks, recorder);
       cluster.startAllNodes();

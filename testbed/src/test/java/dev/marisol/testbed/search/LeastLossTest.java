@@ -1,5 +1,9 @@
 package dev.marisol.testbed.search;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import dev.marisol.testbed.simulation.Work;
+import dev.marisol.testbed.simulation.CpuCosts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,6 +113,26 @@ class LeastLossTest {
     RunResult.MinLoss bound = requireNonNull(result.minLoss());
     assertNear(bound.lostRequests(), requests, result.loss().lostRequests());
     assertNear(bound.lostBookings(), bookings, result.loss().lostBookings());
+  }
+
+  @Test
+  void cpuLimitBoundsTheAnswersOfASimulation() throws Exception {
+    double answerNanos =
+        Stream.of(Work.RIDER_REQUEST, Work.RIDER_ANSWER, Work.CALL, Work.CALL, Work.HTTP1_REQUEST)
+            .mapToDouble(work -> CpuCosts.SHIPPED.getNanos(work, false))
+            .sum();
+    // Each gateway can answer 100 requests/s, and both together 800 of the first 3 s of arrivals.
+    String fault =
+        "{at: 2s, type: cpu_limit, target: gateway, cpu: %s, duration: 4s}"
+            .formatted(100 * answerNanos / 1e9);
+
+    RunResult result =
+        simulate(
+            ScenarioDocument.parse(
+                CHAIN + "rider: {protocol: http1}\nfaults: [" + fault + "]", "chain"),
+            "on");
+
+    assertNear(requireNonNull(result.minLoss()).lostRequests(), 2200, result.loss().lostRequests());
   }
 
   private static void assertNear(long bound, long expected, long actualLoss) {

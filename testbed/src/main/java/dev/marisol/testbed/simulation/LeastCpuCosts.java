@@ -1,0 +1,48 @@
+package dev.marisol.testbed.simulation;
+
+import dev.marisol.checker.events.ChainModel;
+import dev.marisol.node.process.JvmCommand;
+import dev.marisol.runtime.fault.CpuQuota;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.testbed.phase.ChainModels;
+import dev.marisol.testbed.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The CPU that a simulated node pays for an answer, however well it batches its work. */
+record LeastCpuCosts(Scenario scenario, CpuCosts costs) {
+  ChainModel.CpuCosts describeTier(Tier tier) {
+    return ChainModels.describeCpu(scenario, tier,
+        sumNanos(tier, /* isBooking= */ false),
+        sumNanos(tier, /* isBooking= */ true));
+  }
+
+  private long sumNanos(Tier tier, boolean isBooking) {
+    boolean isOptimized =
+        JvmCommand.usesOptimizingCompiler(
+            scenario.toChainSettings(ControlSet.ON),
+            tier,
+            scenario.workload().rateProfile().getMaxRate());
+    return listWork(tier, isBooking).stream()
+        .mapToLong(work -> (long) costs.getNanos(work, isOptimized))
+        .sum();
+  }
+
+  private List<Work> listWork(Tier tier, boolean isBooking) {
+    if (tier == Tier.STORE) {
+      return List.of(Work.REQUEST, isBooking ? Work.STORE_BOOKING : Work.STORE_READ);
+    }
+    if (tier != Tier.GATEWAY) {
+      return List.of(Work.REQUEST, Work.ANSWER);
+    }
+    List<Work> work = new ArrayList<>(List.of(Work.RIDER_REQUEST, Work.RIDER_ANSWER));
+    if (isBooking || !ChainModels.hasGatewayCaches(scenario)) {
+      work.addAll(List.of(Work.CALL, Work.CALL));
+    }
+    if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
+      work.add(Work.HTTP1_REQUEST);
+    }
+    return work;
+  }
+}
