@@ -26,7 +26,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 /** Many, idle, abandoned and stalled connections. */
-@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ConnectionLimitsTest {
   private static final String HEALTH = "GET /healthz HTTP/1.1\r\n\r\n";
   private static final String READ = "GET /v1/trains/1/days/1/availability HTTP/1.1\r\n\r\n";

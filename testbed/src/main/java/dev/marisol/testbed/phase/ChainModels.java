@@ -1,10 +1,10 @@
 package dev.marisol.testbed.phase;
 
-import dev.marisol.runtime.fault.CpuQuota;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.checker.events.ChainModel;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.runtime.fault.CpuQuota;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;

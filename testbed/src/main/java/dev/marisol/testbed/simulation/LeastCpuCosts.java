@@ -2,7 +2,6 @@ package dev.marisol.testbed.simulation;
 
 import dev.marisol.checker.events.ChainModel;
 import dev.marisol.node.process.JvmCommand;
-import dev.marisol.runtime.fault.CpuQuota;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.phase.ChainModels;
@@ -13,7 +12,9 @@ import java.util.List;
 /** The CPU that a simulated node pays for an answer, however well it batches its work. */
 record LeastCpuCosts(Scenario scenario, CpuCosts costs) {
   ChainModel.CpuCosts describeTier(Tier tier) {
-    return ChainModels.describeCpu(scenario, tier,
+    return ChainModels.describeCpu(
+        scenario,
+        tier,
         sumNanos(tier, /* isBooking= */ false),
         sumNanos(tier, /* isBooking= */ true));
   }

@@ -34,9 +34,13 @@ class IncidentsTest {
     "incidents/unreachable-leader, 500, 100",
     "incidents/brief-partition, 100, 0",
     "incidents/feed-partition, 2000, 0",
-    "incidents/long-timeout, 95000, 0",
+    "incidents/long-timeout, 275, 0",
     "incidents/two-overloaded-tiers, 185000, 20",
-    "incidents/slow-refill, Infinity, 0"
+    "incidents/slow-refill, Infinity, 0",
+    // These losses do not shrink with the load: a shard keeps one worker, and a train its seats.
+    "incidents/slow-leader, 800, 750",
+    "incidents/short-timeout, Infinity, 1000",
+    "incidents/sold-out-train, 10000, 7500"
   })
   void losesAtMostItsScaledLimits(String name, double maxLostRequests, double maxLostBookings)
       throws Exception {
@@ -47,7 +51,7 @@ class IncidentsTest {
         SCALE * maxLostBookings);
   }
 
-  /** These do not shrink with the load: a shard keeps one worker, and a train its seats. */
+  /** The fault comes sooner and the run ends sooner, to save time. */
   @ParameterizedTest
   @CsvSource({
     "incidents/slow-leader, 800, 150",

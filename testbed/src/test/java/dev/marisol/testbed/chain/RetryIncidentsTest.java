@@ -1,5 +1,6 @@
 package dev.marisol.testbed.chain;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Promise;
@@ -83,6 +84,22 @@ class RetryIncidentsTest {
 
     assertThat((double) (result.loss().attemptCount() - result.loss().requestCount()))
         .isLessThan(1.6 * (double) result.loss().lostRequests());
+  }
+
+  /** Riders share no state, so none can know that the gateways have been silent for others. */
+  @Test
+  void ridersWaitOneTimeoutWhileEveryGatewayIsSilentAndLoseLittleElse() throws Exception {
+    RunResult result =
+        runAndAssertPromises(
+            """
+        scale: 0.02
+        rider: {timeout: 300ms}
+        faults: [{at: 5s, type: pause, target: gateway, duration: 5s}]
+        """);
+
+    long minLostRequests = requireNonNull(result.minLoss()).lostRequests();
+    assertThat(result.loss().slowLostRequests()).isGreaterThanOrEqualTo(minLostRequests);
+    assertThat((double) result.loss().lostRequests()).isLessThan(1.05 * minLostRequests);
   }
 
   @Test

@@ -49,12 +49,13 @@ class VerdictCommandTest {
   @Test
   void takesSpikeOfProfileAsTrigger() throws IOException {
     String yaml =
-        SMALL_CHAIN
+        // The queues hold 10 s of the spike's first attempts. Retries dominate only after those.
+        SMALL_CHAIN.replace("duration: 1s", "duration: 60s")
             + "workload: {rate_profile: [{at: 20s, rate: 30000}, {at: 22s, rate: 300000}, {at: 24s, rate: 30000}]}";
     runScenario(yaml, "0.04", "off,on");
     assertThat(terminal.toString())
         .containsPattern("verdict +collapsed +recovered")
-        .containsPattern("per first attempt, worst 10 s +(?!1\\.0)[1-9]")
+        .containsPattern("per first attempt, worst 10 s +([2-9]|1\\d)\\.")
         .contains(
             "exempt late failures",
             "20.0 s: Trigger: the rate changed, for 4.0 s.",

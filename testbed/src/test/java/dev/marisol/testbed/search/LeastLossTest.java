@@ -1,9 +1,5 @@
 package dev.marisol.testbed.search;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import dev.marisol.testbed.simulation.Work;
-import dev.marisol.testbed.simulation.CpuCosts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,14 +9,18 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.SimulatedRunner;
+import dev.marisol.testbed.simulation.Work;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
