@@ -29,7 +29,7 @@ with the fallback.
 "Only plain words and a unit" still dropped the words. `K req/s`, `Requests (000s) per minute` and `Million requests per hour`
 were read 1,000 or 1,000,000 times too low, which turned the tutorial's no-go into a go. A list of multipliers alone would
 misread the next one, such as `lakh` or `per node`. Now every word must be a multiplier, a unit or one of about 35 names
-for traffic, and any other is refused by name. The cost is that `Checkout req/s` needs `rate_unit`.
+for traffic, and any other is refused by name. So is a multiplier in a row above the header. The cost is that `Checkout req/s` needs `rate_unit`.
 
 ## A day at one row a second
 

@@ -17,9 +17,11 @@ import java.util.stream.IntStream;
 /**
  * Converts the cells of a rate column to requests/s.
  *
+ * @param titleCells the cells above the header
  * @param bucketSeconds supplies the time between two rows, for {@link RateUnit#PER_ROW}
  */
-record RateColumn(String header, RateCsv.Options options, DoubleSupplier bucketSeconds) {
+record RateColumn(
+    List<Cell> titleCells, String header, RateCsv.Options options, DoubleSupplier bucketSeconds) {
   private static final Set<String> MISSING_VALUES =
       Set.of("", "null", "nan", "undefined", "n/a", "na", "#n/a", "-");
 
@@ -35,6 +37,9 @@ record RateColumn(String header, RateCsv.Options options, DoubleSupplier bucketS
   List<Double> parseRates(List<Cell> cells) {
     // The header "rate" means what the scenario key of that name does.
     RateLabel label = RateLabel.parseLabel(header.equalsIgnoreCase("rate") ? "req/s" : header);
+    if (options.rateUnit() == null && label.multiplier() == 1) {
+      titleCells.forEach(RateColumn::rejectMultiplier);
+    }
     Optional<RateUnit> columnUnit = Optional.ofNullable(options.rateUnit()).or(label::findUnit);
     double secondsPerRow = options.rateUnit() == RateUnit.PER_ROW ? bucketSeconds.getAsDouble() : 1;
     Map<String, RateLabel> cellLabels = new HashMap<>();
@@ -79,6 +84,16 @@ record RateColumn(String header, RateCsv.Options options, DoubleSupplier bucketS
         .mapToObj(index -> numbers.get(index).multiply(BigDecimal.valueOf(multipliers.get(index))))
         .map(rate -> rate.setScale(6, RoundingMode.HALF_UP).doubleValue())
         .toList();
+  }
+
+  /** A title such as {@code Figures in thousands} may or may not describe the rate column. */
+  private static void rejectMultiplier(Cell title) {
+    if (RateLabel.parseLabel(title.text()).multiplier() != 1) {
+      throw new RateCsvException(
+          title,
+          "has a multiplier above the header; move it into the header, or set"
+              + " workload.rate_csv.rate_unit, and workload.rate_factor if the multiplier applies");
+    }
   }
 
   /** A cell may leave out the word for requests, as {@code 45K} and {@code 900/s} do. */

@@ -54,7 +54,10 @@ public final class RateCsv {
     Duration start = Collections.min(times);
     Iterator<Double> rates =
         new RateColumn(
-                table.header().get(rateIndex), options, () -> getBucketSeconds(timeCells, times))
+                table.titleCells(),
+                table.header().get(rateIndex),
+                options,
+                () -> getBucketSeconds(timeCells, times))
             .parseRates(rateCells)
             .iterator();
     List<Row> result = new ArrayList<>();

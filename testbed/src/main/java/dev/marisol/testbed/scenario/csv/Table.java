@@ -20,9 +20,9 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
  * The data rows of a CSV file, all as wide as {@code header}, which is the row above them. Anything
- * above that, such as a title or Excel's {@code sep=} line, is skipped.
+ * above that, such as a title or Excel's {@code sep=} line, is in {@code titleCells}.
  */
-record Table(List<String> header, List<List<Cell>> rows) {
+record Table(List<Cell> titleCells, List<String> header, List<List<Cell>> rows) {
   private static final long MAX_BYTES = 16 << 20;
   private static final int MAX_COLUMNS = 200;
 
@@ -53,6 +53,9 @@ record Table(List<String> header, List<List<Cell>> rows) {
             ? rows.get(firstDataIndex - 1).stream().map(Cell::text).toList()
             : Collections.nCopies(width, "");
     return new Table(
+        rows.subList(0, firstDataIndex - (hasHeader ? 1 : 0)).stream()
+            .flatMap(List::stream)
+            .toList(),
         header,
         rows.subList(firstDataIndex, rows.size()).stream()
             .map(row -> fitToWidth(row, header.size()))

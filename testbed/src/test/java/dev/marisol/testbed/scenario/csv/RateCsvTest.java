@@ -82,6 +82,8 @@ class RateCsvTest {
           s,"10,000s req/s"~0,60~5,120                   | row 2: "60" has no unit, and
           s,K req/s~0,60K~5,120K                         | row 2: "60K" has its own unit or multiplier
           s,rate~0,6 dozen req/s~5,7 dozen req/s         | row 2: "6 dozen req/s" is not a rate
+          Figures in thousands~s,req/s~0,60~5,120        | row 1: "Figures in thousands" has a multiplier above
+          Time,Requests (000s)~s,req/s~0,60~5,120        | row 1: "Requests (000s)" has a multiplier above
           s,count~0,60~5,120                             | row 2: "60" has no unit
           s,rate~0,60 ms~5,120 ms                        | row 2: "60 ms" is not a rate
           t,a,b~0,1,2~1,3,4                              | 2 columns [a, b] could be the rate column
