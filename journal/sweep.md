@@ -46,6 +46,10 @@ collapsed 30 s after the trigger. No window of healthy seconds proves that a cha
 | Never stop early | Right, but most of the cost is in collapsed runs far from any boundary |
 | Stop only collapsed runs, and repeat those next to a stable point | Chosen. It deletes the rule for recoveries and its exception |
 
+The safe load of `branch-line` is now 240. The price is time: `sweep cache-restart --rows 0 --seeds 1 --jobs 2` took 566 s
+of CPU for 50 runs, against 267 s for 44 in 0.2.0, with the same boundaries. That is one run each on a busy machine, and
+includes other changes to the chain.
+
 Complete runs also give the loss. `forecast-peak` "recovered over the whole range" while losing 19% at its top, so the map
 now has a second boundary for the loss. Only the scenario's own row bisects it, since each bisection adds about 15 runs.
 
