@@ -2,6 +2,7 @@ package dev.marisol.checker.explanation;
 
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription.Tier;
+import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.OverloadCause;
 import dev.marisol.checker.samples.SampledMetric;
 import dev.marisol.checker.traffic.RequestCounts;
@@ -11,6 +12,7 @@ import dev.marisol.checker.verdict.RunEvents;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * The demand on one resource at the end of a run, per second. Requests that wait in an earlier tier
@@ -72,7 +74,9 @@ record Demand(
             Math.max(queryRate, firstRate / resendFactor) - healthyRate);
     double originalRate = healthyRate + Math.max(0, missRate);
     return new Demand(
-        resource.getCapacity(last),
+        resource.isOutOfCpu(last)
+            ? measureCpuCapacity(resource, before, last)
+            : resource.getCapacity(last),
         healthyRate,
         originalRate,
         resource.isServingAbandonedWork(last)
@@ -111,12 +115,26 @@ record Demand(
             node.getRate(SampledMetric.CONNECTIONS_ACCEPTED, last)
                 - growth * node.getRate(SampledMetric.CONNECTIONS_ACCEPTED, before));
     return new Demand(
-        node.getCapacity(last) + connectionRate / node.getUtilization(last),
+        node.isOutOfCpu(last)
+            ? measureCpuCapacity(node, before, last)
+            : node.getCapacity(last) + connectionRate / node.getUtilization(last),
         healthyRate,
         healthyRate,
         healthyRate,
         Math.max(resendFactor, nodeRate / healthyRate),
         connectionRate);
+  }
+
+  /**
+   * Returns the most that the resource has shown it can serve. What it serves at the end is no
+   * measure, since refusals and connections take their share of the same CPU.
+   */
+  private static double measureCpuCapacity(Resource resource, Interval before, Interval last) {
+    return LongStream.iterate(
+            before.startNanos(), time -> time < last.endNanos(), time -> time + Nanos.SECOND)
+        .mapToObj(time -> new Interval(time, time + Nanos.SECOND))
+        .mapToDouble(second -> resource.getRate(SampledMetric.SERVED, second))
+        .reduce(resource.getCapacity(before), Math::max);
   }
 
   double getTotalRate() {

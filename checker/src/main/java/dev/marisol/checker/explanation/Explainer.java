@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes the explanation of a valid run from its record. */
 public final class Explainer {
   private static final int MAX_FAULTS_NAMED = 3;
+  private static final double MIN_SUSTAINING_REFUSED_SHARE = 0.5;
 
   private final RunEvents events;
   private final Traffic traffic;
@@ -58,6 +59,9 @@ public final class Explainer {
     Explanation.Overload overload = measureOverload(bottlenecks, last);
     List<Explanation.Step> steps =
         new ArrayList<>(new OverloadOnset(events, traffic, resources).findSteps());
+    bottlenecks.stream()
+        .filter(resource -> resource.isOutOfCpu(last))
+        .forEach(resource -> steps.add(describeCpu(resource, last)));
     steps.add(describeDemand(overload));
     if (!overload.causes().isEmpty()) {
       steps.add(describeRemedy(overload));
@@ -117,7 +121,20 @@ public final class Explainer {
     if (resource.isServingAbandonedWork(last) && (causes.isEmpty() || drainsTooSlowly)) {
       causes.add(OverloadCause.ABANDONED_WORK);
     }
+    if (resource.isOutOfCpu(last)
+        && resource.getRefusedShare(last) > MIN_SUSTAINING_REFUSED_SHARE) {
+      causes.add(OverloadCause.REFUSALS);
+    }
     return causes;
+  }
+
+  private Explanation.Step describeCpu(Resource resource, Interval last) {
+    return createStep(
+        events.endNanos(),
+        "%s was out of CPU at %.2f cores, and refused %.0f%% of the requests that it read.",
+        resource.name(),
+        resource.cpu().getCores(last),
+        100 * resource.getRefusedShare(last));
   }
 
   private Explanation.Step describeDemand(Explanation.Overload overload) {

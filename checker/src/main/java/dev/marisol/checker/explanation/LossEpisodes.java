@@ -207,9 +207,8 @@ record LossEpisodes(
             - 1;
     double slowdown = busiest.getCapacity(before) / busiest.getCapacity(episode);
     return busiest.name()
-        + (otherCount == 0
-            ? " was saturated"
-            : " and " + otherCount + " more of its tier were saturated")
+        + (otherCount == 0 ? " was " : " and " + otherCount + " more of its tier were ")
+        + (busiest.isOutOfCpu(episode) ? "out of CPU" : "saturated")
         + (slowdown > NOTABLE_FACTOR
             ? String.format(Locale.ROOT, ", serving %.1f times slower than before.", slowdown)
             : ".");

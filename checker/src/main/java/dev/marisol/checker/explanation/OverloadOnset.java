@@ -63,8 +63,11 @@ final class OverloadOnset {
       steps.add(
           createStep(
               first.timeNanos(),
-              "%s saturated first%s.",
+              "%s %s first%s.",
               first.resource().name(),
+              first.resource().isOutOfCpu(createSecondFrom(first.timeNanos() + Nanos.SECOND))
+                  ? "ran out of CPU"
+                  : "saturated",
               otherCount == 0 ? "" : ", and " + otherCount + " more of its tier within 1 s"));
     }
     events.run().tiers().forEach(tier -> findTimeoutStep(tier).ifPresent(steps::add));

@@ -13,24 +13,32 @@ import java.util.List;
 import java.util.Optional;
 
 /** What can saturate: a shard, or one node of another tier. Rates are per second. */
-record Resource(String name, Tier tier, int group, List<Integer> nodes, ClusterSamples samples) {
+record Resource(
+    String name, Tier tier, int group, List<Integer> nodes, ClusterSamples samples, CpuUse cpu) {
   private static final double SATURATED_UTILIZATION = 0.95;
+
+  private static final double EXHAUSTED_CPU_SHARE = 0.9;
 
   static List<Resource> listResources(RunEvents events) {
     ClusterSamples samples = events.samples();
     List<Resource> resources = new ArrayList<>();
     for (int shard = 0; shard < events.run().countGroups(Tier.STORE); shard++) {
       resources.add(
-          new Resource("store-" + shard, Tier.STORE, shard, samples.getReplicas(shard), samples));
+          create(events, "store-" + shard, Tier.STORE, shard, samples.getReplicas(shard)));
     }
     for (int index = 0; index < events.run().nodes().size(); index++) {
       RunDescription.Node node = events.run().nodes().get(index);
       if (node.tier() != Tier.STORE) {
-        resources.add(
-            new Resource(node.name(), node.tier(), node.group(), List.of(index), samples));
+        resources.add(create(events, node.name(), node.tier(), node.group(), List.of(index)));
       }
     }
     return resources;
+  }
+
+  private static Resource create(
+      RunEvents events, String name, Tier tier, int group, List<Integer> nodes) {
+    return new Resource(
+        name, tier, group, nodes, events.samples(), new CpuUse(events, tier, nodes));
   }
 
   static Optional<Resource> findBusiest(List<Resource> resources, Interval interval) {
@@ -42,8 +50,25 @@ record Resource(String name, Tier tier, int group, List<Integer> nodes, ClusterS
     return samples.sumIncreases(nodes, counter, interval) / interval.getLengthSeconds();
   }
 
+  /** Returns the busy share of its workers or its loop, or of its CPU limit if that is higher. */
   double getUtilization(Interval interval) {
-    return Math.min(1, Nanos.toSeconds(getRate(SampledMetric.BUSY_NANOS, interval)));
+    double busyShare = Nanos.toSeconds(getRate(SampledMetric.BUSY_NANOS, interval));
+    return Math.min(1, Math.max(busyShare, cpu.getShareOfLimit(interval)));
+  }
+
+  /** Returns whether it was saturated, and used all of its limit or of its loop's one core. */
+  boolean isOutOfCpu(Interval interval) {
+    return isSaturated(interval)
+        && Math.max(cpu.getShareOfLimit(interval), cpu.getCores(interval)) >= EXHAUSTED_CPU_SHARE;
+  }
+
+  /** Returns the share of the requests that it read and then refused. */
+  double getRefusedShare(Interval interval) {
+    double refusalRate =
+        Math.max(
+            getRate(SampledMetric.RIDER_FAILURES, interval),
+            getRate(SampledMetric.SHED, interval) + getRate(SampledMetric.EXPIRED, interval));
+    return Math.min(1, refusalRate / Math.max(1, getRate(SampledMetric.REQUESTS, interval)));
   }
 
   boolean isSaturated(Interval interval) {
@@ -52,7 +77,9 @@ record Resource(String name, Tier tier, int group, List<Integer> nodes, ClusterS
 
   /** Shards behind one exhausted pool saturate in turn, so that none is busy all the time. */
   boolean isOverloaded(Interval interval) {
-    return isSaturated(interval) || isServingAbandonedWork(interval);
+    return isSaturated(interval)
+        || (isServingAbandonedWork(interval)
+            && getRate(SampledMetric.QUEUE_DELAY_NANOS, interval) > 0);
   }
 
   boolean isServingAbandonedWork(Interval interval) {
@@ -65,7 +92,8 @@ record Resource(String name, Tier tier, int group, List<Integer> nodes, ClusterS
   }
 
   double getAbandonedShare(Interval interval) {
-    return getRate(SampledMetric.WASTED, interval) / getRate(SampledMetric.SERVED, interval);
+    return getRate(SampledMetric.WASTED, interval)
+        / Math.max(Double.MIN_NORMAL, getRate(SampledMetric.SERVED, interval));
   }
 
   /**

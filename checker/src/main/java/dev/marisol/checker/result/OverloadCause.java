@@ -11,6 +11,8 @@ public enum OverloadCause {
   ABANDONED_WORK("abandoned work", "deadlines", "admission"),
   /** Each timeout closes a rider's connection, and the gateway has to accept a new one. */
   RECONNECTIONS("reconnections", "admission"),
+  /** The resource is out of CPU, and spends it on reading requests that it then refuses. */
+  REFUSALS("refusals that use up the CPU", "retry-budget"),
   /** The original requests alone exceed the capacity, even with a healthy cache. */
   EXCESS_LOAD("the load itself", "admission", "priority", "deferred-expiry");
 

@@ -32,13 +32,17 @@ public final class DirectStage implements NodeStage {
   @Override
   public void submit(Message request, RequestContext context, Work work) {
     metrics.increment(Metric.REQUESTS);
-    if (isExpired(context)) {
+    long nowNanos = loop.nanoTime();
+    if (deadlines.isExpired(context, nowNanos)) {
       metrics.increment(Metric.EXPIRED);
       work.onRefused(Refusal.SHED);
       return;
     }
     detector.recordRequest(context.deadline().getStartNanos());
     metrics.increment(Metric.SERVED);
+    if (nowNanos > context.deadline().getExpiryNanos()) {
+      metrics.increment(Metric.WASTED);
+    }
     work.onServed();
   }
 

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.commons.io.IOUtils;
 
 /**
@@ -78,13 +79,24 @@ public final class Calibration {
               scenario.toChainSettings(workload.controls()),
               tier,
               scenario.workload().rateProfile().getMaxRate());
-      double cores = samples.getCores(RunDescription.Tier.valueOf(tier.name()), WINDOW);
+      double cores = measureCores(samples, tier);
       if (!(cores > 0)) {
         throw new IOException("workload '" + name + "' recorded no CPU time of " + tier.getName());
       }
       observations.add(new Observation(name, tier, isOptimized, rates, cores));
     }
     return observations;
+  }
+
+  /** Takes the median of the window's thirds, since a compiler or the host can disturb one. */
+  private static double measureCores(ClusterSamples samples, Tier tier) {
+    long thirdNanos = (WINDOW.endNanos() - WINDOW.startNanos()) / 3;
+    return LongStream.range(0, 3)
+        .map(index -> WINDOW.startNanos() + index * thirdNanos)
+        .mapToObj(startNanos -> new Interval(startNanos, startNanos + thirdNanos))
+        .mapToDouble(third -> samples.getCores(RunDescription.Tier.valueOf(tier.name()), third))
+        .sorted()
+        .toArray()[1];
   }
 
   private static ClusterSamples readSamples(Path runDirectory) throws IOException {

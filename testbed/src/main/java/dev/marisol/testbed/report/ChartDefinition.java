@@ -57,6 +57,20 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
                   new Line("mean", Figure.STORE_UTILIZATION),
                   new Line("busiest shard", Figure.BUSIEST_SHARD_UTILIZATION))),
           new ChartDefinition(
+              "CPU of the upper tiers",
+              "Cores that all processes of a tier used",
+              Axis.COUNT,
+              List.of(
+                  new Line("gateway", Figure.GATEWAY_CPU_CORES),
+                  new Line("booking", Figure.BOOKING_CPU_CORES))),
+          new ChartDefinition(
+              "CPU of the lower tiers",
+              "Cores that all processes of a tier used",
+              Axis.COUNT,
+              List.of(
+                  new Line("store", Figure.STORE_CPU_CORES),
+                  new Line("cache", Figure.CACHE_CPU_CORES))),
+          new ChartDefinition(
               "Cache hit ratio",
               "Share of reads that a cache answered",
               Axis.PERCENT,

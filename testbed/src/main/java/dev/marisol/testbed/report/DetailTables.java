@@ -62,6 +62,7 @@ final class DetailTables {
 
   private record PeriodRow(String label, Figure figure, Function<Double, String> format) {
     static final Function<Double, String> RATE = value -> formatNumber(value, 0, "/s");
+    static final Function<Double, String> CORES = value -> formatNumber(value, 2, " cores");
     static final List<PeriodRow> ALL =
         List.of(
             new PeriodRow("Requests", Figure.REQUEST_RATE, RATE),
@@ -84,6 +85,10 @@ final class DetailTables {
             new PeriodRow("Wasted store work", Figure.STORE_WASTED_SHARE, Formats::formatPercent),
             new PeriodRow("Store queue delay", Figure.STORE_QUEUE_DELAY_MS, Formats::formatMillis),
             new PeriodRow("Change feed polls", Figure.FEED_POLL_RATE, RATE),
+            new PeriodRow("CPU of the gateway tier", Figure.GATEWAY_CPU_CORES, CORES),
+            new PeriodRow("CPU of the booking tier", Figure.BOOKING_CPU_CORES, CORES),
+            new PeriodRow("CPU of the cache tier", Figure.CACHE_CPU_CORES, CORES),
+            new PeriodRow("CPU of the store tier", Figure.STORE_CPU_CORES, CORES),
             new PeriodRow(
                 "CPU per request",
                 Figure.CPU_US_PER_REQUEST,

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.node.process.PollSchedules;
 import dev.marisol.runtime.simulated.CpuModel;
 import dev.marisol.runtime.simulated.SimulatedNode;
@@ -9,10 +11,17 @@ import java.util.Arrays;
 /** Charges the processes of one simulated node for their {@link Work}. */
 @SuppressWarnings("EnumOrdinal") // The ordinals index arrays that never leave this class.
 final class CpuMeter {
+  /** What a restarted node spends on compiling after it listens; see journal/cpu-limits.md. */
+  private static final long C1_COMPILATION_NANOS = MILLISECONDS.toNanos(300);
+
+  private static final long C2_COMPILATION_NANOS = MILLISECONDS.toNanos(3500);
+
   private final SimulatedNode host;
   private final int nodeIndex;
   private final SimulationHooks hooks;
   private final double[] nanosByWork;
+  private final boolean isOptimized;
+  private long remainingCompilationNanos;
 
   /** Makes each later process of {@code host} pay. {@code isOptimized} if it would use C2. */
   CpuMeter(
@@ -20,12 +29,18 @@ final class CpuMeter {
     this.host = host;
     this.nodeIndex = nodeIndex;
     this.hooks = hooks;
+    this.isOptimized = isOptimized;
     CpuCosts costs = hooks.getCpuCosts();
     nanosByWork =
         Arrays.stream(Work.values())
             .mapToDouble(work -> costs.getNanos(work, isOptimized))
             .toArray();
     host.setCpuModel(new CpuModel(PollSchedules.DEFAULT.getSchedule(tier), this::countOverhead));
+  }
+
+  /** Doubles every charge until a new process has paid for its compiler. */
+  void beginCompilation() {
+    remainingCompilationNanos = isOptimized ? C2_COMPILATION_NANOS : C1_COMPILATION_NANOS;
   }
 
   void chargeWork(Work work) {
@@ -53,6 +68,9 @@ final class CpuMeter {
 
   private long countWork(Work work, int unitCount) {
     hooks.onWork(nodeIndex, work, unitCount);
-    return (long) (unitCount * nanosByWork[work.ordinal()]);
+    long workNanos = (long) (unitCount * nanosByWork[work.ordinal()]);
+    long compilationNanos = Math.min(workNanos, remainingCompilationNanos);
+    remainingCompilationNanos -= compilationNanos;
+    return workNanos + compilationNanos;
   }
 }

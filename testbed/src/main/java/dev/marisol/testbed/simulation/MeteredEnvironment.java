@@ -7,12 +7,10 @@ import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.Storage;
 import dev.marisol.runtime.Transport;
-import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.CacheMessage;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage;
-import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.StatusMessage;
 import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.settings.Tier;
 import java.io.IOException;
@@ -67,7 +65,7 @@ final class MeteredEnvironment {
     } else if (frame instanceof Frame.Request) {
       meter.chargeWork(Work.REQUEST);
     } else if (!isRefusal(message)) {
-      Work storeWork = message instanceof Availability ? Work.STORE_READ : Work.STORE_BOOKING;
+      Work storeWork = isBookingResult(message) ? Work.STORE_BOOKING : Work.STORE_READ;
       meter.chargeWork(tier == Tier.STORE ? storeWork : Work.ANSWER);
     }
   }
@@ -84,12 +82,15 @@ final class MeteredEnvironment {
   }
 
   private static boolean isRiderWork(Message message) {
-    return message instanceof Availability
-        || message instanceof RiderRequest
-        || message instanceof CacheMessage
-        || message instanceof BookingResult
-        || message instanceof StoreMessage.SoldOutConflict
-        || isRefusal(message);
+    return isRefusal(message)
+        || isBookingResult(message)
+        || !(message instanceof StatusMessage
+            || message instanceof RelayMessage
+            || message instanceof StoreMessage);
+  }
+
+  private static boolean isBookingResult(Message message) {
+    return message instanceof BookingResult || message instanceof StoreMessage.SoldOutConflict;
   }
 
   private static boolean isRefusal(Message message) {

@@ -21,6 +21,7 @@ import dev.marisol.testbed.scenario.Scenario;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -92,6 +93,7 @@ final class SimulatedCluster implements ClusterControl {
             RESTART_NANOS,
             () -> {
               startProcess(node);
+              Optional.ofNullable(meters.get(node)).ifPresent(CpuMeter::beginCompilation);
               setConditions(node, conditions, onReady);
             });
   }

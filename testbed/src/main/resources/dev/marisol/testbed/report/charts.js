@@ -28,7 +28,7 @@ const AXES = {
   count: {
     formatTick: compactFormat.format,
     formatValue: formatCount,
-    getRange: (plot, min, max) => [0, Math.max(4, max) * 1.08],
+    getRange: (plot, min, max) => [0, (max || 4) * 1.08],
   },
   log_count: createLogAxis(1, compactFormat.format, formatCount),
   log_millis: createLogAxis(0.1, formatMillis, formatMillis),

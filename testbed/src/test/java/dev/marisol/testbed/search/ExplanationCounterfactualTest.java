@@ -174,6 +174,7 @@ class ExplanationCounterfactualTest {
         limited = limitQueue(limited, "booking", scenario.gateway().calls());
         yield limitQueue(limited, "gateway", scenario.rider().calls());
       }
+      case REFUSALS -> assign(document, "gateway.cpu=null", "booking.cpu=null", "store.cpu=null");
       case RECONNECTIONS -> assign(document, "rider.protocol=h2c");
       case EXCESS_LOAD -> assign(document, "workload.rate_factor=0.7");
     };

@@ -1,0 +1,10 @@
+# yaml-language-server: $schema=scenario.schema.json
+description: A surge of 3 s uses up the CPU of a small gateway, and riders retry whatever fails.
+topology: {gateways: 1, booking_nodes: 2, cache_nodes: 4, store_shards: 2}
+inventory: {trains: 300}
+workload: {rate: 20000}
+rider: {cooperative: false, retries: 5}
+gateway: {cpu: 0.4}
+faults:
+  - {at: 20s, type: surge, factor: 5, duration: 3s}
+expect: {controls_off: collapsed, controls_on: recovered}

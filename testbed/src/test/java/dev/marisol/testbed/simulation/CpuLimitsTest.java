@@ -1,0 +1,89 @@
+package dev.marisol.testbed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.OverloadCause;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The costs are high and fixed here, so that low rates saturate a node after any calibration. */
+class CpuLimitsTest {
+  private static final String CHAIN =
+      """
+      workload: {rate: 25000}
+      rider: {cooperative: false}
+      gateway: {cpu: 0.1}
+      store: {capacity: 500000}
+      """;
+  private static final String STARVATION =
+      "faults=[{at: 5s, type: cpu_limit, target: gateway, cpu: 0.01, duration: 4s}]";
+
+  private static final SimulationHooks FIXED_COSTS =
+      new SimulationHooks() {
+        @Override
+        public CpuCosts getCpuCosts() {
+          Map<Work, Double> nanos = new EnumMap<>(Work.class);
+          for (Work work : Work.values()) {
+            nanos.put(work, 100.0);
+          }
+          nanos.put(Work.RIDER_REQUEST, 100_000.0);
+          nanos.put(Work.HTTP1_REQUEST, 50_000.0);
+          nanos.put(Work.CONNECTION, 400_000.0);
+          return new CpuCosts(CpuCosts.FORMAT_VERSION, nanos, 1);
+        }
+      };
+
+  @TempDir private Path directory;
+
+  @Test
+  void retriesKeepGatewaysOutOfCpuAfterTheFault() throws Exception {
+    RunResult result = simulate("off-with-deadlines", STARVATION);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.COLLAPSED);
+    assertThat(result.periods().preTrigger().get(Figure.GATEWAY_CPU_CORES))
+        .isCloseTo(0.1, withinPercentage(10));
+    assertThat(result.periods().duringTrigger().get(Figure.GATEWAY_CPU_CORES)).isLessThan(0.07);
+    assertThat(result.periods().last().get(Figure.GATEWAY_CPU_CORES))
+        .isCloseTo(0.2, withinPercentage(2));
+    assertThat(result.explanation().overload().causes())
+        .containsExactly(OverloadCause.RETRIES, OverloadCause.REFUSALS);
+    assertThat(String.join("\n", result.explanation().formatLines()))
+        .contains("ran out of CPU first", "was out of CPU at 0.10 cores");
+  }
+
+  @Test
+  void recoversWithoutRetriesUnlessEachTimeoutCostsConnection() throws Exception {
+    assertThat(simulate("off", STARVATION, "rider.retries=0").verdict())
+        .isEqualTo(Verdict.RECOVERED);
+    assertThat(simulate("off", STARVATION, "rider.retries=0", "rider.protocol=http1").verdict())
+        .isEqualTo(Verdict.COLLAPSED);
+  }
+
+  @Test
+  void restartedNodeKeepsTheLimitOfItsTier() throws Exception {
+    RunResult result =
+        simulate(
+            "off",
+            "faults=[{at: 5s, type: restart, target: gateway, duration: 1s},"
+                + " {at: 10s, type: surge, factor: 4, duration: 1s}]");
+
+    assertThat(result.periods().last().get(Figure.GATEWAY_CPU_CORES))
+        .isCloseTo(0.2, withinPercentage(2));
+  }
+
+  private RunResult simulate(String controls, String... assignments) throws Exception {
+    return SmallScenarios.simulateAndCheck(
+        SmallScenarios.shrink(ScenarioDocument.parse(CHAIN, "cpu"), assignments),
+        controls,
+        directory,
+        FIXED_COSTS);
+  }
+}
