@@ -54,18 +54,9 @@ class ProcessRunnerIT {
 
   @Test
   void staysCollapsedWithControlsOffAndHttp1Riders() throws Exception {
-    RunResult result =
-        runAndCheck(
-            () -> {
-              Path runDirectory = Files.createTempDirectory(directory, "run");
-              new ProcessRunner()
-                  .run(
-                      createScenario("http1"),
-                      ControlSet.OFF,
-                      runDirectory,
-                      ProgressListener.SILENT);
-              return List.of(runDirectory);
-            });
+    new ProcessRunner().run(createScenario("http1"), ControlSet.OFF, directory, ProgressListener.SILENT);
+
+    RunResult result = checkSafety(List.of(directory));
     assertOutcome(result, Verdict.COLLAPSED);
     assertThat(result.periods().last().get(Figure.GOODPUT)).isLessThan(0.5);
     // The cause is the store's queue, not the host.
@@ -74,7 +65,7 @@ class ProcessRunnerIT {
 
   @Test
   void recoversWithControlsOnAcrossThreeHosts() throws Exception {
-    RunResult result = runAndCheck(() -> runOnThreeHosts(createScenario("h2c")));
+    RunResult result = checkSafety(runOnThreeHosts(createScenario("h2c")));
 
     assertOutcome(result, Verdict.RECOVERED);
     assertThat(result.periods().last().get(Figure.GOODPUT)).isGreaterThan(0.9);
@@ -107,20 +98,14 @@ class ProcessRunnerIT {
     return shares;
   }
 
-  /** Returns the result of the last run. The safety promises must hold in an invalid one too. */
-  private static RunResult runAndCheck(Callable<List<Path>> run) throws Exception {
-    for (int runCount = 1; ; runCount++) {
-      List<Path> directories = run.call();
-      boolean hasHostNoise = HostNoise.removeHostSamples(directories);
-      RunResult result = RunChecker.checkRun(directories);
-      assertThat(result.safety().acknowledgedBookings()).isPositive();
-      assertThat(List.of(Promise.DURABILITY, Promise.NO_DOUBLE_SALE, Promise.STALENESS))
-          .map(promise -> result.getPromise(promise).status())
-          .containsOnly(PromiseStatus.PASS);
-      if (!hasHostNoise || !HostNoise.needsRepeat(result.invalidReasons(), runCount)) {
-        return result;
-      }
-    }
+  private static RunResult checkSafety(List<Path> directories) throws Exception {
+    HostNoise.removeHostSamples(directories);
+    RunResult result = RunChecker.checkRun(directories);
+    assertThat(result.safety().acknowledgedBookings()).isPositive();
+    assertThat(List.of(Promise.DURABILITY, Promise.NO_DOUBLE_SALE, Promise.STALENESS))
+        .map(promise -> result.getPromise(promise).status())
+        .containsOnly(PromiseStatus.PASS);
+    return result;
   }
 
   private static Scenario createScenario(String protocol) {

@@ -128,12 +128,18 @@ class OwnServiceIT {
     process = builder.start();
   }
 
-  private JsonNode readRun() throws IOException {
-    return new ObjectMapper().readTree(directory.resolve("out/result.json").toFile()).at("/runs/0");
+  private JsonNode readResult() throws IOException {
+    return new ObjectMapper().readTree(directory.resolve("out/result.json").toFile());
   }
 
-  private List<String> readInvalidReasons() throws IOException {
-    return readRun().get("invalid_reasons").valueStream().map(JsonNode::asText).toList();
+  private JsonNode readRun() throws IOException {
+    return readResult().at("/runs/0");
+  }
+
+  private void checkWithoutHostSamples(String runName) throws Exception {
+    assertThat(process.exitValue()).as(waitForOutput()).isEqualTo(readResult().get("exit_status").asInt());
+    HostNoise.removeHostSamples(List.of(directory.resolve("out").resolve(runName)));
+    startCommand(List.of("check", "out", "--output=out"));
   }
 
   private String waitForOutput() throws Exception {
@@ -149,21 +155,12 @@ class OwnServiceIT {
 
   @Test
   void judgesTheServiceAndWritesNoSecret() throws Exception {
-    int runCount = 0;
-    boolean hasHostNoise;
-    do {
-      orderPaths.clear();
-      answeredOrderIds.clear();
       startRun(
           "--allow-commands",
           "--set=expect={verdict: recovered, max_lost_bookings: 0}",
           "--set=service.verify=[sh, -c, 'cp $MARISOL_ANSWERED_IDS ids; printenv; exit 4']");
       assertThat(waitForOutput()).contains("Report: ").doesNotContain("s3cr3t");
-      assertExit(readInvalidReasons().isEmpty() ? 1 : 3, "max_lost_bookings");
-      hasHostNoise = HostNoise.removeHostSamples(List.of(directory.resolve("out/service")));
-      startCommand(List.of("check", "out", "--output=out"));
-      assertThat(waitForOutput()).contains("Report: ");
-    } while (hasHostNoise && HostNoise.needsRepeat(readInvalidReasons(), ++runCount));
+    checkWithoutHostSamples("service");
 
     assertExit(1, "The service recovered");
     assertExit(1, "service.verify exited with status 4");
@@ -201,6 +198,9 @@ class OwnServiceIT {
         "--set=service.reset=[rm, -f, orders-broken]",
         "--set=faults.0={at: 2s, type: command, duration: 1s, start: [touch, orders-broken]}",
         "--set=variants=[{name: a}, {name: b, set: {faults.0.start: [sh, -c, 'exit 7']}}]");
+
+    assertThat(waitForOutput()).contains("Report: ");
+    checkWithoutHostSamples("01-a");
 
     assertExit(1, "with 'order' collapsed");
     assertExit(1, "(status 302: ");
