@@ -2,8 +2,6 @@ package dev.marisol.testbed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.marisol.checker.events.EventLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +14,9 @@ import org.junit.jupiter.api.condition.OS;
 public final class HostNoise {
   private HostNoise() {}
 
-  /** Removes the CPU samples of the whole host, for which the checker would call the run invalid. */
+  /**
+   * Removes the CPU samples of the whole host, for which the checker would call the run invalid.
+   */
   public static void removeHostSamples(List<Path> runDirectories) throws IOException {
     for (Path directory : runDirectories) {
       for (EventLog log : EventLog.findLogs(directory)) {

@@ -54,7 +54,8 @@ class ProcessRunnerIT {
 
   @Test
   void staysCollapsedWithControlsOffAndHttp1Riders() throws Exception {
-    new ProcessRunner().run(createScenario("http1"), ControlSet.OFF, directory, ProgressListener.SILENT);
+    new ProcessRunner()
+        .run(createScenario("http1"), ControlSet.OFF, directory, ProgressListener.SILENT);
 
     RunResult result = checkSafety(List.of(directory));
     assertOutcome(result, Verdict.COLLAPSED);

@@ -137,7 +137,9 @@ class OwnServiceIT {
   }
 
   private void checkWithoutHostSamples(String runName) throws Exception {
-    assertThat(process.exitValue()).as(waitForOutput()).isEqualTo(readResult().get("exit_status").asInt());
+    assertThat(process.exitValue())
+        .as(waitForOutput())
+        .isEqualTo(readResult().get("exit_status").asInt());
     HostNoise.removeHostSamples(List.of(directory.resolve("out").resolve(runName)));
     startCommand(List.of("check", "out", "--output=out"));
   }
@@ -155,11 +157,11 @@ class OwnServiceIT {
 
   @Test
   void judgesTheServiceAndWritesNoSecret() throws Exception {
-      startRun(
-          "--allow-commands",
-          "--set=expect={verdict: recovered, max_lost_bookings: 0}",
-          "--set=service.verify=[sh, -c, 'cp $MARISOL_ANSWERED_IDS ids; printenv; exit 4']");
-      assertThat(waitForOutput()).contains("Report: ").doesNotContain("s3cr3t");
+    startRun(
+        "--allow-commands",
+        "--set=expect={verdict: recovered, max_lost_bookings: 0}",
+        "--set=service.verify=[sh, -c, 'cp $MARISOL_ANSWERED_IDS ids; printenv; exit 4']");
+    assertThat(waitForOutput()).contains("Report: ").doesNotContain("s3cr3t");
     checkWithoutHostSamples("service");
 
     assertExit(1, "The service recovered");

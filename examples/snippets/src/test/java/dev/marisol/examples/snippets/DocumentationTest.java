@@ -15,12 +15,17 @@ class DocumentationTest {
   @CsvSource({
     "library-cache.md, java, src/test/java/dev/marisol/examples/snippets/CacheSnippetsTest.java",
     "library.md, java, src/test/java/dev/marisol/examples/snippets/SnippetsTest.java",
-    "library-routing.md, java, src/test/java/dev/marisol/examples/snippets/RoutingSnippetsTest.java",
+    "library-routing.md, java, src/test/java/dev/marisol/examples/snippets/RoutingSnippetsTest.java"
+        + " ../seat-service/src/main/java/dev/marisol/examples/frontend/FrontEndApplication.java",
     "library.md, xml, consumer-pom.xml"
   })
-  void everyCodeBlockOfTheManualIsInTheBuild(String page, String language, Path sourceFile)
+  void everyCodeBlockOfTheManualIsInTheBuild(String page, String language, String sourceFiles)
       throws IOException {
-    String source = normalizeWhitespace(Files.readString(sourceFile));
+    StringBuilder text = new StringBuilder();
+    for (String file : sourceFiles.split(" ", -1)) {
+      text.append(Files.readString(Path.of(file)));
+    }
+    String source = normalizeWhitespace(text.toString());
 
     List<String> blocks =
         Pattern.compile("```" + language + "(.*?)```", Pattern.DOTALL)
@@ -29,7 +34,7 @@ class DocumentationTest {
             .map(match -> normalizeWhitespace(match.group(1)))
             .toList();
 
-    assertThat(blocks).isNotEmpty().allMatch(source::contains, "is part of " + sourceFile);
+    assertThat(blocks).isNotEmpty().allMatch(source::contains, "is part of " + sourceFiles);
   }
 
   private static String normalizeWhitespace(String text) {

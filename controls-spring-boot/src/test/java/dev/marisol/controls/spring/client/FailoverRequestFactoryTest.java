@@ -1,0 +1,230 @@
+package dev.marisol.controls.spring.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.marisol.controls.ContextHeaders;
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.retry.RetryBudget;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.http.HttpMethod;
+import org.springframework.web.client.RestClient;
+
+/** The budget's clock stands still, so its credit does not depend on the speed of the host. */
+@Timeout(60)
+class FailoverRequestFactoryTest {
+  private static final int SILENT = 0;
+  private static final int ENDLESS_BODY = 1;
+
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<Server> servers = new ArrayList<>();
+  private final RetryBudget budget = new RetryBudget(0.1, Duration.ofSeconds(1), () -> 0);
+
+  /** Responds with one status, and the request's URI and body in a header. */
+  private final class Server {
+    final HttpServer http;
+    final List<Headers> requests = new CopyOnWriteArrayList<>();
+    final int status;
+
+    Server(int status) throws IOException {
+      this.status = status;
+      http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      http.setExecutor(threads);
+      http.createContext("/", this::handleRequest);
+      http.start();
+      servers.add(this);
+    }
+
+    URI getOrigin() {
+      return URI.create("http://127.0.0.1:" + http.getAddress().getPort());
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+      requests.add(exchange.getRequestHeaders());
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      if (status == ENDLESS_BODY) {
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().flush();
+      } else if (status != SILENT) {
+        // A response in two writes would wait for a delayed ACK.
+        exchange.getResponseHeaders().add("Echo", exchange.getRequestURI() + " " + body);
+        exchange.sendResponseHeaders(status, -1);
+        exchange.close();
+      }
+    }
+  }
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.http.stop(0));
+    threads.shutdownNow();
+  }
+
+  private RestClient createClient(Server... replicas) {
+    List<URI> origins = Stream.of(replicas).map(Server::getOrigin).toList();
+    return RestClient.builder()
+        .baseUrl(origins.get(0).toString())
+        .requestFactory(FailoverRequestFactory.builder(budget).replicas(origins).build())
+        .build();
+  }
+
+  private static List<Integer> sendRequests(RestClient client, String method, int requestCount) {
+    return IntStream.range(0, requestCount)
+        .mapToObj(
+            index ->
+                client
+                    .method(HttpMethod.valueOf(method))
+                    .uri("/fares")
+                    .exchange((request, response) -> response.getStatusCode().value()))
+        .toList();
+  }
+
+  private void addCredit() {
+    IntStream.range(0, 1000).forEach(index -> budget.recordRequest());
+  }
+
+  private static RequestContext.Scope attachTimeout(Duration timeout) {
+    return RequestContext.DEFAULT.withDeadline(Deadline.after(timeout)).attach();
+  }
+
+  @Test
+  void sendsTheContextAndRepeatsTheWholeRequestAsARetry() throws IOException {
+    Server failing = new Server(502);
+    Server healthy = new Server(200);
+    RestClient client = createClient(failing, healthy);
+    addCredit();
+
+    try (RequestContext.Scope unused = attachTimeout(Duration.ofSeconds(50))) {
+      while (failing.requests.isEmpty()) {
+        var response =
+            client.put().uri("/a?b={b}", "c d").body("fare").retrieve().toBodilessEntity();
+        assertThat(response.getHeaders().getFirst("Echo")).isEqualTo("/a?b=c%20d fare");
+      }
+    }
+
+    Headers retry = healthy.requests.get(healthy.requests.size() - 1);
+    assertThat(retry.getFirst(ContextHeaders.RETRY_HEADER)).isEqualTo("1");
+    assertThat(Long.parseLong(retry.getFirst(ContextHeaders.TIMEOUT_HEADER)))
+        .isBetween(1L, 50_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET, 500, 110", "POST, 500, 100", "GET, 429, 100", "GET, 404, 100"})
+  void retriesOnlyIdempotentFailuresAndWithinTheBudget(
+      String method, int status, int expectedAttemptCount) throws IOException {
+    Server server = new Server(status);
+
+    assertThat(sendRequests(createClient(server), method, 100)).containsOnly(status);
+    assertThat(server.requests).hasSize(expectedAttemptCount);
+  }
+
+  @Test
+  void requestThatIsARetryEarnsNoCredit() throws IOException {
+    Server server = new Server(500);
+
+    RequestContext.DEFAULT.asRetry().runTask(() -> sendRequests(createClient(server), "GET", 30));
+
+    assertThat(server.requests).hasSize(30);
+  }
+
+  @Test
+  void anyMethodLeavesAStoppedReplicaWithoutCredit() throws IOException {
+    Server stopped = new Server(200);
+    Server healthy = new Server(200);
+    RestClient client = createClient(stopped, healthy);
+    stopped.http.stop(0);
+
+    assertThat(sendRequests(client, "POST", 40)).containsOnly(200);
+    assertThat(healthy.requests).hasSize(40);
+    assertThat(budget.getGrantedCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SILENT, 500})
+  void answersEveryRequestAndAvoidsABrokenReplica(int status) throws IOException {
+    Server broken = new Server(status);
+    RestClient client = createClient(broken, new Server(200));
+    addCredit();
+
+    // Without avoidance, each batch would send about 20 requests there.
+    int previousCount;
+    do {
+      previousCount = broken.requests.size();
+      assertThat(sendRequests(client, "GET", 40)).containsOnly(200);
+    } while (broken.requests.size() - previousCount > 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SILENT, ENDLESS_BODY})
+  void deadlineEndsAPostThatIsNeverSentTwice(int status) throws IOException {
+    RestClient client = createClient(new Server(status), new Server(status));
+    addCredit();
+
+    try (RequestContext.Scope unused = attachTimeout(Duration.ofMillis(300))) {
+      assertThatThrownBy(() -> sendRequests(client, "POST", 1))
+          .hasCauseInstanceOf(HttpTimeoutException.class);
+      assertThatThrownBy(() -> sendRequests(client, "POST", 1))
+          .hasMessageContaining("before the request was sent");
+    }
+
+    assertThat(servers.stream().flatMap(server -> server.requests.stream())).hasSizeLessThan(2);
+  }
+
+  @Test
+  void ownTimeoutAppliesWithoutADeadline() throws IOException {
+    var factory = FailoverRequestFactory.builder(budget).timeout(Duration.ofMillis(100)).build();
+    String url = new Server(SILENT).getOrigin().toString();
+
+    assertThatThrownBy(
+            () ->
+                sendRequests(
+                    RestClient.builder().baseUrl(url).requestFactory(factory).build(), "GET", 1))
+        .hasCauseInstanceOf(HttpTimeoutException.class);
+  }
+
+  @Test
+  void requestToAnotherOriginGoesThere() throws IOException {
+    Server other = new Server(200);
+
+    createClient(new Server(200), new Server(200))
+        .get()
+        .uri(other.getOrigin())
+        .retrieve()
+        .toBodilessEntity();
+
+    assertThat(other.requests).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"fares:80", "http://fares/api", "http://user:s3cr3t@fares", "ftp://fares"})
+  void refusesAReplicaThatIsNotAnOrigin(String text) {
+    assertThatThrownBy(
+            () -> FailoverRequestFactory.builder(budget).replicas(List.of(URI.create(text))))
+        .hasMessageContaining("must be an origin")
+        .hasMessageNotContaining("s3cr3t");
+  }
+}
