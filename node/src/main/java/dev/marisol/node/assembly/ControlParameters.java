@@ -29,7 +29,7 @@ public final class ControlParameters {
     PeerPresets.validateParameters(parameters);
     getSlowdownTolerance(parameters);
     CacheLayout.parseGatewayShare(parameters);
-    CacheLayout.parseGatewayFallback(parameters);
+
     for (String key : parameters.keySet()) {
       if (!KEYS.contains(key)
           && Stream.of(PeerLimiter.values())

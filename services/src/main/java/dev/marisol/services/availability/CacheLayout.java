@@ -16,10 +16,7 @@ public record CacheLayout(ChainSettings settings) {
   public static final String GATEWAY_SHARE = "near_cache.gateway_share";
 
   /**
-   * Whether {@code failover} gives gateways a fallback cache, which saves 4% of the requests that
-   * searched incidents lose. It is off by default, since a booking tier that is over 90% busy fills
-   * it before any fault, and control sets then differ in cache size. Turn it on to study a booking
-   * tier that saturates. See journal/gateway-fallback-cache.md.
+   * A parameter of 0.2.0. True stands for a {@link #GATEWAY_SHARE} of 0.25, unless one is given.
    */
   public static final String GATEWAY_FALLBACK = "failover.gateway_cache";
 
@@ -29,35 +26,24 @@ public record CacheLayout(ChainSettings settings) {
   /** Keys that are not cached must be counted too, or none would ever be admitted. */
   private static final int COUNTED_KEYS_PER_ENTRY = 4;
 
-  /** Fits a gateway's heap, which is not sized by the inventory. */
-  private static final int MAX_GATEWAY_FALLBACK_ENTRIES = 32_768;
-
   /**
    * Returns the {@link #GATEWAY_SHARE} in {@code controlParameters}.
    *
    * @throws IllegalArgumentException naming the key and value
    */
   public static double parseGatewayShare(Map<String, String> controlParameters) {
-    String value = controlParameters.getOrDefault(GATEWAY_SHARE, "0");
+    String fallback = controlParameters.getOrDefault(GATEWAY_FALLBACK, "false");
+    if (!fallback.matches("true|false")) {
+      throw new IllegalArgumentException(
+          GATEWAY_FALLBACK + " must be true or false, got '" + fallback + "'");
+    }
+    String value =
+        controlParameters.getOrDefault(GATEWAY_SHARE, fallback.equals("true") ? "0.25" : "0");
     if (!value.matches("0(\\.[0-9]{1,9})?|1(\\.0{1,9})?")) {
       throw new IllegalArgumentException(
           GATEWAY_SHARE + " must be a number in [0, 1], got '" + value + "'");
     }
     return Double.parseDouble(value);
-  }
-
-  /**
-   * Returns the {@link #GATEWAY_FALLBACK} in {@code controlParameters}.
-   *
-   * @throws IllegalArgumentException naming the key and value
-   */
-  public static boolean parseGatewayFallback(Map<String, String> controlParameters) {
-    String value = controlParameters.getOrDefault(GATEWAY_FALLBACK, "false");
-    if (!value.matches("true|false")) {
-      throw new IllegalArgumentException(
-          GATEWAY_FALLBACK + " must be true or false, got '" + value + "'");
-    }
-    return Boolean.parseBoolean(value);
   }
 
   /** Returns whether all reads of a key go to one booking node. */
@@ -84,14 +70,6 @@ public record CacheLayout(ChainSettings settings) {
             : 0;
     long entryCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
     return (int) (share * NEAR_SHARE * (double) entryCount / settings.topology().gateways());
-  }
-
-  /** Returns the size of each gateway's fallback cache: its share of the cache tier's entries. */
-  public int countGatewayFallbackEntries() {
-    long entryCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
-    return (int)
-        Math.max(
-            1, Math.min(MAX_GATEWAY_FALLBACK_ENTRIES, entryCount / settings.topology().gateways()));
   }
 
   /** Returns one booking node's share of the cache tier's capacity. */

@@ -62,13 +62,12 @@ final class BookingTierClient implements Destination {
   private final Metrics metrics;
   private final BookingNode[] nodes;
   private final EndpointSelector selector;
-  private final TierSaturation saturation;
+
   private final FailureRates shedRates;
   private final CallStacks calls;
 
-  BookingTierClient(
-      Topology topology, GatewayService.Controls controls, TierSaturation saturation) {
-    this.saturation = saturation;
+  BookingTierClient(Topology topology, GatewayService.Controls controls) {
+
     EndpointFactory endpoints = controls.calls().getEndpoints();
     this.topology = topology;
     this.loop = endpoints.environment().loop();
@@ -140,7 +139,7 @@ final class BookingTierClient implements Destination {
             Placement.getFallbackOffset(key, Integer.MAX_VALUE),
             call.context(),
             call.route());
-    saturation.recordCall(index != EndpointSelector.NO_ENDPOINT && nodes[index].hasBacklog());
+
     // A suspect node is chosen only if all are silent, which is then why a marked call is repeated.
     if (index == EndpointSelector.NO_ENDPOINT
         || (call.context().isRetry() && nodes[index].getHealth() == Health.SUSPECT)) {

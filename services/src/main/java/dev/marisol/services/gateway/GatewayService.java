@@ -19,7 +19,6 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Control;
 import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
@@ -45,7 +44,7 @@ public final class GatewayService implements Service, CacheHolder {
   private final CapacityAdvertiser advertiser;
   private final Destination filteredBookingTier;
   private final @Nullable GatewayNearCache nearCache;
-  private final @Nullable GatewayFallbackCache fallbackCache;
+
   private final RequestHandler riderHandler;
 
   public GatewayService(
@@ -59,8 +58,8 @@ public final class GatewayService implements Service, CacheHolder {
     this.loop = environment.loop();
     this.controls = controls;
     this.metrics = controls.calls().getEndpoints().metrics();
-    TierSaturation saturation = new TierSaturation(loop);
-    this.bookingTier = new BookingTierClient(settings.topology(), controls, saturation);
+
+    this.bookingTier = new BookingTierClient(settings.topology(), controls);
 
     this.advertiser = new CapacityAdvertiser(settings, environment);
     this.filteredBookingTier = controls.calls().wrapBookingTier(bookingTier);
@@ -68,12 +67,7 @@ public final class GatewayService implements Service, CacheHolder {
         new CacheLayout(settings).countGatewayEntries() == 0
             ? null
             : new GatewayNearCache(settings, nodeIndex, environment, filteredBookingTier, metrics);
-    this.fallbackCache =
-        settings.controls().has(Control.FAILOVER)
-                && CacheLayout.parseGatewayFallback(settings.controlParameters())
-            ? new GatewayFallbackCache(
-                settings, nodeIndex, environment, filteredBookingTier, saturation, controls.calls())
-            : null;
+
     this.riderHandler =
         controls
             .calls()
@@ -94,9 +88,6 @@ public final class GatewayService implements Service, CacheHolder {
     if (nearCache != null) {
       nearCache.resetCaches(state);
     }
-    if (fallbackCache != null) {
-      fallbackCache.resetCaches(state);
-    }
   }
 
   @Override
@@ -113,8 +104,7 @@ public final class GatewayService implements Service, CacheHolder {
   private void executeRequest(Message request, RequestContext context, Responder responder) {
     if (nearCache != null && request instanceof RiderRequest.ReadAvailability) {
       nearCache.handle(request, context, responder);
-    } else if (fallbackCache != null) {
-      fallbackCache.handle(request, context, responder);
+
     } else {
       filteredBookingTier.call(request, context, responder);
     }

@@ -53,8 +53,7 @@ public final class ChainModels {
   /** Returns whether some control set lets a gateway answer reads by itself. */
   public static boolean hasGatewayCaches(Scenario scenario) {
     Map<String, String> parameters = scenario.controlParameters();
-    return CacheLayout.parseGatewayShare(parameters) > 0
-        || CacheLayout.parseGatewayFallback(parameters);
+    return CacheLayout.parseGatewayShare(parameters) > 0;
   }
 
   private static ChainModel describeChain(
