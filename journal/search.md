@@ -30,6 +30,21 @@ The store is therefore sized last, from the predicted load on its busiest shard.
 at 100 requests/s it leaves 3 trains, a pool of 1, and shards whose one worker takes half a second. None of the first
 100 varied incidents was invalid.
 
+## What the first draws missed
+
+Seven inputs restated from public outage reports each lost far more than they had to, and 2,004 drawn incidents had none
+like them. The search drew only unrelated and mostly severe faults, on chains at most 75% busy, with free CPU and
+cooperative riders. Severe faults are the easy ones: a dead node is detected and avoided, and one that fails 25% is not.
+
+It now draws patterns (mild, siblings, rolling, recurring), a bottleneck, riders and CPU limits. In the first 300 incidents
+at a tenth of the scale, eight of the ten largest losses above the [least possible](least-loss.md) came from the new patterns.
+Each addition has its own random stream, so the earlier options still give the earlier incidents, and the tests that use them keep their workloads.
+
+A fixed range for `cpu_limit` (0.01 to 0.3 cores) is trivial at 100 requests/s and total at 45,000. Limits are therefore relative
+to an estimate of the node's use, fitted to 16 simulations (two topologies, 100 to 30,000 requests/s, two booking shares):
+idle cores, a polling term that saturates, and a cost per request. Computing it from the calibrated costs would change every
+incident at each calibration. None of 120 incidents with only CPU limits and surges was invalid, and three collapsed with controls on.
+
 ## Shrinking
 
 The shrinker is greedy over a fixed list of steps. It tries several at once and takes the first in list order, so the result

@@ -44,9 +44,12 @@ class LeastLossTest {
 
   @TempDir private Path directory;
 
+  /** Few incidents have a bound above zero. The default seeds are the first that do. */
   static LongStream streamSeeds() {
-    long firstSeed = Long.getLong("leastLoss.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("leastLoss.incidents", 15));
+    Long firstSeed = Long.getLong("leastLoss.firstSeed");
+    return firstSeed == null
+        ? LongStream.of(2, 21, 66, 84, 99, 144)
+        : LongStream.range(firstSeed, firstSeed + Long.getLong("leastLoss.incidents", 100));
   }
 
   @ParameterizedTest
