@@ -1,5 +1,6 @@
 package dev.marisol.controls.retry;
 
+import dev.marisol.controls.Ab;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.NanoClock;
 import java.time.Duration;
@@ -182,7 +183,7 @@ public final class RetryBudget {
    */
   private void limitCreditToCurrentRate() {
     int requestCount = requestCounts[newestIndex];
-    if (requestCount > 0) {
+    if (requestCount > 0 && Ab.on("limitCredit")) {
       int recentCount = Math.max(requestCount, previousRequestCount);
       double maxCredit =
           retryRatio * LIFETIME_BUCKET_COUNT * (recentCount + 2 * Math.sqrt(recentCount));

@@ -1,5 +1,6 @@
 package dev.marisol.controls.retry;
 
+import dev.marisol.controls.Ab;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import java.time.Duration;
@@ -104,7 +105,7 @@ public final class RetryExecutor {
 
   /** Charges again for a hedge that won against an attempt which then succeeded too. */
   void revokeRefund() {
-    if (refundsOnSuccess && budget.getCredit() >= 1) {
+    if (Ab.on("revoke") && refundsOnSuccess && budget.getCredit() >= 1) {
       budget.tryAcquireRetry();
     }
   }

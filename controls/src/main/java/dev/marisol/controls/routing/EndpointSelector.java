@@ -1,30 +1,40 @@
 package dev.marisol.controls.routing;
 
+import dev.marisol.controls.Ab;
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
 
 /**
  * Chooses the endpoint for each attempt of a call. Thread-safe if its candidates are.
  *
- * <p>A call has a home endpoint, which belongs to a cell of eight neighbours. The selector takes
- * the best endpoint of that cell, and looks further only if none there is healthy. From best to
- * worst: without a backlog; with one; tried once by this call; ejected; tried more often; without
- * headroom; suspect. So an ejection never removes capacity that the load needs, and when all
- * endpoints are silent, calls are still sent. An endpoint that is down is never chosen.
+ * <p>An endpoint has one cost, its expected time to an answer: {@code backlog + round trip + scale *
+ * (expected failures + 2 * attempts that this call has made there)}. A call leaves its home for a
+ * cheaper endpoint with a probability that grows with the difference, from 0 at a fifth of the scale to
+ * 1 a whole scale later. Reports are one round trip old, so the scale grows by a round trip for each
+ * endpoint that may send its calls to the same substitute. Traffic therefore moves in proportion, and
+ * a partly failing endpoint keeps what the others have no room for.
+ *
+ * <p>The home belongs to a cell of eight neighbours, and a call leaves it only if none there is healthy.
+ * An endpoint without headroom, and after it a suspect one, is the last resort. One that is down is
+ * never chosen. See journal/client-stack.md.
  */
 public final class EndpointSelector {
   /** The result of {@link #selectEndpoint} when every endpoint is down. */
   public static final int NO_ENDPOINT = -1;
 
+  /** The number of neighbours that share their calls. */
   public static final int MAX_CELL_SIZE = 8;
-  private static final int BACKLOG_COST = 1;
-  private static final int ATTEMPT_COST = 4;
-  private static final int EJECTED_COST = 6;
-  private static final int NO_HEADROOM_COST = 1 << 20;
-  private static final int SUSPECT_COST = 1 << 21;
-  private static final int DOWN_COST = Integer.MAX_VALUE;
+
+  private static final double IGNORED_SHARE = Integer.getInteger("dead", 20) / 100.0;
+  private static final double ATTEMPT_COST = 2;
+  private static final double NO_HEADROOM_NANOS = 1e13;
+  private static final double SUSPECT_NANOS = 1e14;
 
   /** What the selector knows of one endpoint. */
   @FunctionalInterface
@@ -32,9 +42,14 @@ public final class EndpointSelector {
     /** Returns the endpoint's health, as from {@link FailureDetector#getHealth}. */
     Health getHealth();
 
-    /** Returns whether work is queued there. */
-    default boolean hasBacklog() {
-      return false;
+    /** Returns the round trip of its link, or 0 if none is measured. */
+    default long getRoundTripNanos() {
+      return 0;
+    }
+
+    /** Returns the queue delay that a call sent now would meet there. */
+    default long getBacklogNanos() {
+      return 0;
     }
 
     /** Returns false if the endpoint would shed a call with {@code context}. */
@@ -52,27 +67,49 @@ public final class EndpointSelector {
   }
 
   private final Candidate[] candidates;
+  private final FailureRate[] failureRates;
   private final Balancing balancing;
-  private final @Nullable OutlierDetector outliers;
+  private final double scaleNanos;
+  private final RandomGenerator random;
   private final int cellSize;
   private final AtomicLong selectionCount = new AtomicLong();
+  private volatile boolean countsFailures = true;
+
+  /** Creates a selector with a scale of 50 ms, on the system clock. */
+  public EndpointSelector(List<? extends Candidate> candidates, Balancing balancing) {
+    this(candidates, balancing, Duration.ofMillis(50), NanoClock.SYSTEM, new SplittableRandom());
+  }
 
   /**
    * Creates a selector.
    *
-   * @param outliers has the same indexes as {@code candidates}; null ejects nothing
+   * @param scale the difference in cost that moves about all calls; a twentieth of the timeout suits
+   * @param random never called concurrently
    */
   public EndpointSelector(
       List<? extends Candidate> candidates,
       Balancing balancing,
-      @Nullable OutlierDetector outliers) {
+      Duration scale,
+      NanoClock clock,
+      RandomGenerator random) {
     if (candidates.isEmpty()) {
       throw new IllegalArgumentException("candidates must not be empty");
     }
+    if (scale.isNegative() || scale.isZero()) {
+      throw new IllegalArgumentException("scale must be positive, got " + scale);
+    }
     this.candidates = candidates.toArray(Candidate[]::new);
+    this.failureRates = new FailureRate[candidates.size()];
+    Arrays.setAll(failureRates, index -> new FailureRate(clock));
     this.balancing = balancing;
-    this.outliers = outliers;
+    this.scaleNanos = (double) scale.toNanos();
+    this.random = random;
     this.cellSize = Math.min(MAX_CELL_SIZE, candidates.size());
+  }
+
+  /** Sets whether failures add to an endpoint's cost, as they do by default. */
+  public void setCountsFailures(boolean countsFailures) {
+    this.countsFailures = countsFailures;
   }
 
   /**
@@ -83,36 +120,34 @@ public final class EndpointSelector {
    * @param substituteHash a second, independent hash of the key. A key keeps one substitute, and a
    *     failed endpoint's keys spread evenly
    */
-  public int selectEndpoint(
-      int homeIndex, int substituteHash, RequestContext context, Route route) {
-    int cellStart = Math.min(homeIndex - homeIndex % cellSize, candidates.length - cellSize);
+  public int selectEndpoint(int homeIndex, int substituteHash, RequestContext context, Route route) {
+    int cellStart = getCellStart(homeIndex);
     int firstIndex =
         balancing == Balancing.AFFINITY
             ? homeIndex
             : cellStart + (int) (selectionCount.getAndIncrement() % cellSize);
     int bestIndex = firstIndex;
-    int bestCost = getCost(firstIndex, context, route);
-    if (bestCost == EJECTED_COST && outliers != null && outliers.tryStartTrial(firstIndex)) {
-      bestCost = 0;
-    }
+    double bestCost = getCostNanos(firstIndex, context, route);
+    double threshold = bestCost > IGNORED_SHARE * scaleNanos ? drawThreshold() : IGNORED_SHARE;
     int neighbourCount = cellSize - 1;
     for (int step = 0;
-        step < candidates.length - 1 && bestCost >= (step < neighbourCount ? 1 : SUSPECT_COST);
+        step < candidates.length - 1
+            && bestCost > (step < neighbourCount ? threshold * scaleNanos : SUSPECT_NANOS / 2);
         step++) {
       long offset = (long) substituteHash + step;
       int index =
           step < neighbourCount
-              ? cellStart
-                  + (firstIndex - cellStart + 1 + Math.floorMod(offset, neighbourCount)) % cellSize
-              : (cellStart + cellSize + Math.floorMod(offset, candidates.length - cellSize))
-                  % candidates.length;
-      int cost = getCost(index, context, route);
-      if (cost < bestCost) {
+              ? cellStart + (firstIndex - cellStart + 1 + Math.floorMod(offset, neighbourCount)) % cellSize
+              : (cellStart + cellSize + Math.floorMod(offset, candidates.length - cellSize)) % candidates.length;
+      double cost = getCostNanos(index, context, route);
+      double reportAgeNanos = Ab.on("rttScale") ? (double) cellSize * candidates[index].getRoundTripNanos() : 0;
+      boolean wasTried = route.countAttempts(bestIndex) > route.countAttempts(index);
+      if (bestCost - cost > threshold * (scaleNanos + (wasTried ? 0 : reportAgeNanos))) {
         bestIndex = index;
         bestCost = cost;
       }
     }
-    if (bestCost == DOWN_COST) {
+    if (bestCost == Double.POSITIVE_INFINITY) {
       return NO_ENDPOINT;
     }
     route.add(bestIndex);
@@ -120,46 +155,57 @@ public final class EndpointSelector {
   }
 
   /**
-   * Notes that the endpoint at {@code index} answered the call with {@code route}; only the first
-   * answer counts. Only now do the endpoints tried before it count as having failed, so a failure
-   * that no endpoint could avoid counts against none.
+   * Notes that the endpoint at {@code index} answered the call with {@code route}. An answer that
+   * another endpoint has already given counts as a failure.
    */
   public void recordAnswer(int index, Route route) {
-    if (outliers == null || route.isAnswered) {
-      return;
-    }
-    route.isAnswered = true;
-    outliers.recordSuccess(index);
-    for (int attemptIndex = 0;
-        !route.wasShed && attemptIndex < route.size() && route.get(attemptIndex) != index;
-        attemptIndex++) {
-      recordFailure(route.get(attemptIndex));
+    if (route.isAnswered && Ab.on("lateAnswer")) {
+      recordFailure(index);
+    } else {
+      route.isAnswered = true;
+      failureRates[index].recordSuccess();
     }
   }
 
-  /**
-   * Counts a failure against the endpoint at {@code index}, for a call that gets no second attempt.
-   */
+  /** Notes that the endpoint at {@code index} failed a call. A shed is no failure. */
   public void recordFailure(int index) {
     // A silent endpoint is avoided already, and must be usable as soon as it answers again.
-    if (outliers != null && candidates[index].getHealth() == Health.HEALTHY) {
-      outliers.recordFailure(index);
+    if (countsFailures && Ab.on("failures") && candidates[index].getHealth() == Health.HEALTHY) {
+      failureRates[index].recordFailure();
     }
   }
 
-  private int getCost(int index, RequestContext context, Route route) {
+  /** Returns whether a healthy neighbour has less than half the backlog of the endpoint at {@code index}. */
+  public boolean hasShorterQueue(int index) {
+    double maxNanos = candidates[index].getBacklogNanos() / 2.0 - IGNORED_SHARE * scaleNanos / 2;
+    int cellStart = getCellStart(index);
+    for (int other = cellStart; maxNanos > 0 && other < cellStart + cellSize; other++) {
+      if (candidates[other].getHealth() == Health.HEALTHY && candidates[other].getBacklogNanos() < maxNanos) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int getCellStart(int index) {
+    return Math.min(index - index % cellSize, candidates.length - cellSize);
+  }
+
+  private synchronized double drawThreshold() {
+    return IGNORED_SHARE + (Ab.on("proportion") ? random.nextDouble() : 0);
+  }
+
+  private double getCostNanos(int index, RequestContext context, Route route) {
     Candidate candidate = candidates[index];
     Health health = candidate.getHealth();
     if (health == Health.DOWN) {
-      return DOWN_COST;
+      return Double.POSITIVE_INFINITY;
     }
-    int cost = ATTEMPT_COST * route.countAttempts(index);
-    if (health == Health.SUSPECT) {
-      return cost + SUSPECT_COST;
-    }
-    if (candidate.hasBacklog()) {
-      cost += candidate.hasHeadroom(context) ? BACKLOG_COST : NO_HEADROOM_COST;
-    }
-    return outliers != null && outliers.isEjected(index) ? cost + EJECTED_COST : cost;
+    double failureRate = Math.min(0.99, failureRates[index].getRate());
+    return candidate.getBacklogNanos()
+        + candidate.getRoundTripNanos()
+        + scaleNanos * (failureRate / (1 - failureRate) + ATTEMPT_COST * route.countAttempts(index))
+        + (health == Health.SUSPECT ? SUSPECT_NANOS : 0)
+        + (candidate.hasHeadroom(context) ? 0 : NO_HEADROOM_NANOS);
   }
 }

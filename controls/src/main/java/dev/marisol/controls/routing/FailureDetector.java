@@ -1,5 +1,6 @@
 package dev.marisol.controls.routing;
 
+import dev.marisol.controls.Ab;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Deadline;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Replies prove the endpoint alive. After 10 ms without any it is probed. A probe that stays
  * unanswered for 18 ms plus two round trips makes it suspect, and silence for the hold time makes
  * it down. Any answered probe restores it: latency is not failure, and is left to {@link
- * OutlierDetector}.
+ * EndpointSelector}.
  *
  * <p>For 2 s after a late reply, a probe may be twice as late, up to a quarter of the hold time.
  *
@@ -282,7 +283,7 @@ public final class FailureDetector {
 
   /** A busy host pauses again and again, and hedging each time would make it busier. */
   private long getPauseAllowanceNanos(long nowNanos) {
-    return nowNanos - pauseEndNanos < PAUSE_MEMORY_NANOS ? pauseAllowanceNanos : 0;
+    return Ab.on("pauseAllowance") && nowNanos - pauseEndNanos < PAUSE_MEMORY_NANOS ? pauseAllowanceNanos : 0;
   }
 
   private void beginSilence(long nowNanos) {

@@ -2,46 +2,25 @@ package dev.marisol.controls.routing;
 
 import java.util.Arrays;
 
-/** The endpoints that the attempts of one call were sent to, in order. Not thread-safe. */
+/** The endpoints that the attempts of one call were sent to. Thread-safe. */
 public final class Route {
   private static final int[] NO_INDEXES = {};
 
-  private int firstIndex = EndpointSelector.NO_ENDPOINT;
-  private int[] laterIndexes = NO_INDEXES;
-  boolean isAnswered;
-  boolean wasShed;
+  private volatile int[] indexes = NO_INDEXES;
+  volatile boolean isAnswered;
 
   /** Creates the route of a call that has made no attempt. */
   public Route() {}
 
-  /**
-   * Notes that an attempt was shed. The call then counts against no endpoint, since ejecting an
-   * overloaded one removes capacity.
-   */
-  public void recordShed() {
-    wasShed = true;
-  }
-
-  int size() {
-    return firstIndex == EndpointSelector.NO_ENDPOINT ? 0 : 1 + laterIndexes.length;
-  }
-
-  int get(int attemptIndex) {
-    return attemptIndex == 0 ? firstIndex : laterIndexes[attemptIndex - 1];
-  }
-
-  void add(int endpointIndex) {
-    if (firstIndex == EndpointSelector.NO_ENDPOINT) {
-      firstIndex = endpointIndex;
-    } else {
-      laterIndexes = Arrays.copyOf(laterIndexes, laterIndexes.length + 1);
-      laterIndexes[laterIndexes.length - 1] = endpointIndex;
-    }
+  synchronized void add(int endpointIndex) {
+    int[] extended = Arrays.copyOf(indexes, indexes.length + 1);
+    extended[indexes.length] = endpointIndex;
+    indexes = extended;
   }
 
   int countAttempts(int endpointIndex) {
-    int attemptCount = firstIndex == endpointIndex ? 1 : 0;
-    for (int index : laterIndexes) {
+    int attemptCount = 0;
+    for (int index : indexes) {
       attemptCount += index == endpointIndex ? 1 : 0;
     }
     return attemptCount;

@@ -1,5 +1,6 @@
 package dev.marisol.controls.routing;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.ManualClock;
@@ -14,6 +15,7 @@ class EndpointSelectorTest {
   private static final class FakeEndpoint implements EndpointSelector.Candidate {
     Health health = Health.HEALTHY;
     boolean isFull;
+    long backlogNanos;
 
     @Override
     public Health getHealth() {
@@ -21,8 +23,8 @@ class EndpointSelectorTest {
     }
 
     @Override
-    public boolean hasBacklog() {
-      return isFull;
+    public long getBacklogNanos() {
+      return backlogNanos;
     }
 
     @Override
@@ -34,9 +36,8 @@ class EndpointSelectorTest {
   private final List<FakeEndpoint> endpoints =
       Stream.generate(FakeEndpoint::new).limit(10).toList();
   private final ManualClock clock = new ManualClock();
-  private final OutlierDetector outliers = new OutlierDetector(10, Duration.ZERO, clock);
   private final EndpointSelector selector =
-      new EndpointSelector(endpoints, EndpointSelector.Balancing.AFFINITY, outliers);
+      new EndpointSelector(endpoints, EndpointSelector.Balancing.AFFINITY, Duration.ofMillis(50), clock, new SplittableRandom(1));
 
   @Test
   void spreadsFailedEndpointsKeysOverItsCellAndThenBeyond() {
@@ -65,13 +66,8 @@ class EndpointSelectorTest {
   }
 
   @Test
-  void avoidsEndpointWhoseCallsOthersAnswerUnlessTheyAreFull() {
-    for (int hash = 0; hash < 20; hash++) {
-      clock.advance(Duration.ofMillis(10));
-      Route route = new Route();
-      selectEndpoint(hash, route);
-      selector.recordAnswer(selectEndpoint(hash, route), route);
-    }
+  void avoidsFailingEndpointUnlessTheOthersAreFull() {
+    IntStream.range(0, 20).forEach(count -> selector.recordFailure(3));
     assertThat(selectForEachHash()).doesNotContain(3);
 
     endpoints.forEach(endpoint -> endpoint.isFull = true);
@@ -80,16 +76,26 @@ class EndpointSelectorTest {
   }
 
   @Test
-  void keepsEndpointWhoseShedsOthersAnswer() {
-    for (int hash = 0; hash < 20; hash++) {
-      clock.advance(Duration.ofMillis(10));
-      Route route = new Route();
-      selectEndpoint(hash, route);
-      route.recordShed();
-      selector.recordAnswer(selectEndpoint(hash, route), route);
-    }
-
+  void returnsToEndpointWhoseFailuresAreOld() {
+    IntStream.range(0, 20).forEach(count -> selector.recordFailure(3));
+    clock.advance(Duration.ofSeconds(4));
     assertThat(selectForEachHash()).containsExactly(3);
+  }
+
+  @Test
+  void movesCallsInProportionToTheDifferenceInBacklog() {
+    assertThat(countMovedCalls(5)).isZero();
+    assertThat(countMovedCalls(20)).isBetween(150L, 250L);
+    assertThat(countMovedCalls(35)).isBetween(450L, 550L);
+    assertThat(countMovedCalls(70)).isEqualTo(1000);
+
+    endpoints.forEach(endpoint -> endpoint.backlogNanos = Duration.ofMillis(65).toNanos());
+    assertThat(countMovedCalls(70)).isZero();
+  }
+
+  private long countMovedCalls(long homeBacklogMillis) {
+    endpoints.get(3).backlogNanos = Duration.ofMillis(homeBacklogMillis).toNanos();
+    return IntStream.range(0, 1000).filter(hash -> selectEndpoint(hash, new Route()) != 3).count();
   }
 
   private int selectEndpoint(int hash, Route route) {

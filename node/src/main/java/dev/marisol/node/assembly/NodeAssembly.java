@@ -1,5 +1,7 @@
 package dev.marisol.node.assembly;
 
+import dev.marisol.services.call.FailoverTimes;
+import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.routing.EndpointSelector;
@@ -140,6 +142,15 @@ public final class NodeAssembly {
   }
 
   private CallStacks createCallStacks() {
-    return new CallStacks(settings, tier, environment, limit, deadlines, pool, metrics);
+    FailoverTimes failover =
+        controls.has(Control.FAILOVER) ? new FailoverTimes(settings.riderTimeoutNanos()) : null;
+    return new CallStacks(
+        tier,
+        tier == Tier.GATEWAY ? settings.gatewayCalls() : settings.bookingCalls(),
+        new EndpointFactory(environment, limit, metrics, failover),
+        controls.has(Control.RETRY_BUDGET),
+        deadlines,
+        // A shared lookup must not wait for a slot, since the reads that wait for it hold the slots.
+        controls.has(Control.COALESCING) ? ConcurrencyPool.UNBOUNDED : pool);
   }
 }

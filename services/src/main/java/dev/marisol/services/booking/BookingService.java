@@ -1,5 +1,6 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.services.tier.StagedHandler;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
@@ -35,9 +36,8 @@ public final class BookingService implements Service, CacheHolder {
       ServiceStage stage,
       Metrics metrics,
       BookingControls controls) {
-    EventLoop loop = environment.loop();
 
-    this.downstream = new Downstream(settings.topology(), loop, controls);
+    this.downstream = new Downstream(settings.topology(), controls);
     this.poller =
         new FeedPoller(settings, nodeIndex, environment, downstream.getShardClients(), metrics);
     this.reader =
@@ -54,7 +54,7 @@ public final class BookingService implements Service, CacheHolder {
         controls
             .calls()
             .wrapHandler(
-                controls.pool().wrap(controls.calls().wrapStage(stage, this::executeRequest)));
+                controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
   }
 
   @Override

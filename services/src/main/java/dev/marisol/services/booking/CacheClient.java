@@ -1,51 +1,42 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.controls.Ab;
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.Health;
-import dev.marisol.runtime.EventLoop;
-import dev.marisol.runtime.rpc.ReplyHandler;
-import dev.marisol.services.call.Call;
+import dev.marisol.runtime.Message;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.call.Endpoint;
-import dev.marisol.services.call.HoldingDestination;
-import java.util.function.BooleanSupplier;
+import dev.marisol.services.call.FailoverTimes;
 
 /** Calls one cache node. Calls made while it is suspect wait until it recovers or is down. */
 final class CacheClient implements Destination {
   private final Endpoint endpoint;
-  private final BooleanSupplier isEjected;
   private final Destination filtered;
+  private final long maxRoundTripNanos;
 
-  CacheClient(EventLoop loop, Endpoint endpoint, BooleanSupplier isEjected, CallStacks calls) {
-    this.endpoint = endpoint;
-    this.isEjected = isEjected;
-    this.filtered =
-        calls.wrapCache(
-            new HoldingDestination(loop) {
-              @Override
-              public Health getHealth() {
-                return endpoint.getHealth();
-              }
-
-              @Override
-              protected void sendToEndpoint(Call call, ReplyHandler handler) {
-                endpoint.call(call.request(), call.context(), call.timeoutNanos(), handler);
-              }
-            });
+  CacheClient(int nodeIndex, CallStacks calls) {
+    FailoverTimes failover = calls.getEndpoints().failover();
+    this.endpoint = calls.getEndpoints().createEndpoint(nodeIndex, new Endpoint.Observer() {});
+    this.filtered = calls.wrapCache(endpoint);
+    this.maxRoundTripNanos = failover == null || !Ab.on("slowCache") ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
+    // An idle connection must not count as healthy throughout a partition.
+    endpoint.keepAlive();
   }
 
   Endpoint getEndpoint() {
     return endpoint;
   }
 
-  /** A node that is far slower than its siblings counts as down. */
+  /** A node whose every reply takes longer than a silent one is waited for counts as down. */
   @Override
   public Health getHealth() {
-    return isEjected.getAsBoolean() ? Health.DOWN : endpoint.getHealth();
+    return endpoint.getRoundTripNanos() > maxRoundTripNanos ? Health.DOWN : endpoint.getHealth();
   }
 
   @Override
-  public void sendCall(Call call, ReplyHandler handler) {
-    filtered.sendCall(call, handler);
+  public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
+    filtered.sendCall(call, listener);
   }
 }

@@ -1,6 +1,5 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.controls.routing.OutlierDetector;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
@@ -16,26 +15,21 @@ import org.jspecify.annotations.Nullable;
 /** A booking node's clients of the cache and store tiers, addressed by key. */
 final class Downstream {
   private final Topology topology;
-  private final EventLoop loop;
   private final CallStacks calls;
-  private final @Nullable OutlierDetector cacheOutliers;
   private final List<ShardClient> shards;
   private final List<Destination> retryingShards = new ArrayList<>();
   private final List<Destination> singleAttemptShards = new ArrayList<>();
   private final @Nullable CacheClient[] caches;
 
-  Downstream(Topology topology, EventLoop loop, BookingControls controls) {
+  Downstream(Topology topology, BookingControls controls) {
     this.topology = topology;
-    this.loop = loop;
     this.calls = controls.calls();
     this.shards = ShardClient.createAll(topology, Tier.BOOKING, calls.getEndpoints());
     for (ShardClient shard : shards) {
       AdmissionPolicy limiter = controls.shardPolicy().apply(shard);
-      retryingShards.add(calls.wrapShard(shard, limiter));
-      singleAttemptShards.add(calls.wrapShardOnce(shard, limiter));
+      retryingShards.add(calls.wrapShard(shard, limiter, /* isRetried= */ true));
+      singleAttemptShards.add(calls.wrapShard(shard, limiter, /* isRetried= */ false));
     }
-    this.cacheOutliers =
-        calls.getEndpoints().createOutlierDetector(topology.cacheNodes(), Tier.CACHE);
     this.caches = new CacheClient[topology.cacheNodes()];
   }
 
@@ -57,18 +51,8 @@ final class Downstream {
     int index = Placement.getCacheNode(key, topology);
     CacheClient cache = caches[index];
     if (cache == null) {
-      cache =
-          new CacheClient(
-              loop,
-              calls
-                  .getEndpoints()
-                  .createTierEndpoint(
-                      topology.getFirstIndex(Tier.CACHE) + index, index, cacheOutliers, () -> {}),
-              () -> cacheOutliers != null && cacheOutliers.isEjected(index),
-              calls);
+      cache = new CacheClient(topology.getFirstIndex(Tier.CACHE) + index, calls);
       caches[index] = cache;
-      // An idle connection must not count as healthy throughout a partition.
-      cache.getEndpoint().keepAlive();
     }
     return cache;
   }

@@ -1,207 +1,199 @@
 package dev.marisol.services.call;
 
-import static dev.marisol.services.call.FilteredDestination.wrapDestination;
-
+import dev.marisol.controls.Ab;
 import dev.marisol.controls.Mode;
-import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.client.AmplificationFilter;
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.CallFilter;
+import dev.marisol.controls.client.Client;
+import dev.marisol.controls.client.ClientStack;
+import dev.marisol.controls.client.DeadlineFilter;
+import dev.marisol.controls.client.HoldFilter;
+import dev.marisol.controls.client.Outcome;
+import dev.marisol.controls.client.RetryFilter;
+import dev.marisol.controls.client.RetryPolicy;
+import dev.marisol.controls.retry.AmplificationLimiter;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.retry.RetryExecutor;
+import dev.marisol.controls.routing.HoldQueue;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Control;
-import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.AdmissionPolicy;
 import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.DeadlinePolicy;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
-import dev.marisol.services.tier.ServiceStage;
-import dev.marisol.services.tier.StagedHandler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The controls on every call of one gateway or booking node, in the order in which a call passes
- * them.
- *
- * <p>The bound on store attempts is kept in one place: the {@link AmplificationFilter} of each
- * booking node. The budgets keep futile attempts far below that bound.
+ * The {@link ClientStack} of each client in one gateway or booking node. Each client has one retry
+ * budget, and a booking node's {@link AmplificationFilter} keeps the bound on store attempts.
  */
 public final class CallStacks {
-  /** The futile retries and hedges that a layer above the store's callers may make per request. */
-  public static final double FUTILE_RETRY_RATIO = 0.1;
+  /** The retries and hedges without an answer that a client above the store may make per request. */
+  private static final double RETRY_RATIO = 0.1;
 
-  /**
-   * A node that sheds this much more than its siblings is overloaded alone, so its sheds are
-   * rerouted.
-   */
-  public static final double MIN_EXCESS_SHED_RATE = 0.15;
-
-  public static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
-
-  /**
-   * A booking node's own retries and hedges per request. A store with more spare capacity than this
-   * drains its queue even if every query times out.
-   */
+  /** A store with more spare capacity than this drains its queue even if every query times out. */
   private static final double STORE_RETRY_RATIO = 0.05;
 
+  /** The promised 10%, less a margin for the queries that are in transit as a window begins. */
+  private static final double AMPLIFICATION_RATIO = Integer.getInteger("amp", 9) / 100.0;
+
+  private static final Duration AMPLIFICATION_WINDOW = Duration.ofSeconds(10);
+  private static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
+
+  private final Environment environment;
   private final EventLoop loop;
-  private final ControlSet controls;
-  private final DeadlinePolicy deadlines;
   private final Metrics metrics;
+  private final boolean hasBudget;
   private final EndpointFactory endpoints;
-  private final RetryAccount account;
-  private final boolean hasRetries;
-  private final RetryFilter retries;
-  private final TimeoutFilter timeout;
-  private final @Nullable CallFilter retryCharge;
-  private final @Nullable CallFilter amplification;
-  private final @Nullable CallFilter cacheHedges;
+  private final ChainSettings.Calls calls;
+  private final List<RetryBudget> budgets = new ArrayList<>();
+  private final CallFilter<Message, Message> timeout;
+  private final CallFilter<Message, Message> retries;
+  private final @Nullable CallFilter<Message, Message> cacheHedges;
+  private final @Nullable AmplificationFilter<Message, Message> amplification;
 
+  /**
+   * Creates the stacks of a node of {@code tier}.
+   *
+   * @param retryPool the pool in which a retry waits for a slot
+   */
   public CallStacks(
-      ChainSettings settings,
       Tier tier,
-      Environment environment,
-      QueueDelayLimit limit,
+      ChainSettings.Calls calls,
+      EndpointFactory endpoints,
+      boolean hasBudget,
       DeadlinePolicy deadlines,
-      ConcurrencyPool pool,
-      Metrics metrics) {
+      ConcurrencyPool retryPool) {
+    this.environment = endpoints.environment();
     this.loop = environment.loop();
-    this.controls = settings.controls();
-    this.deadlines = deadlines;
-    this.metrics = metrics;
+    this.metrics = endpoints.metrics();
+    this.hasBudget = hasBudget;
+    this.endpoints = endpoints;
+    this.calls = calls;
+    this.timeout =
+        deadlines == DeadlinePolicy.END_TO_END
+            ? new DeadlineFilter<>(Duration.ofNanos(calls.timeoutNanos()))
+            : (call, listener, next) ->
+                next.sendCall(call.withTimeout(Math.min(call.timeoutNanos(), calls.timeoutNanos())), listener);
     boolean isGateway = tier == Tier.GATEWAY;
-    ChainSettings.Calls calls = isGateway ? settings.gatewayCalls() : settings.bookingCalls();
-    FailoverTimes failover =
-        controls.has(Control.FAILOVER) ? new FailoverTimes(settings.riderTimeoutNanos()) : null;
-    this.endpoints = new EndpointFactory(environment, limit, metrics, failover);
-    RetryBudget callBudget = createBudget(isGateway ? FUTILE_RETRY_RATIO : STORE_RETRY_RATIO);
-    RetryExecutor.Builder executor =
-        RetryExecutor.builder(callBudget, loop)
-            .maxRetries(calls.retries())
-            .backoff(calls.backoff())
-            .random(environment.random());
-    if (failover != null) {
-      executor.hedgeAfter(failover.getMinHedgeDelay(isGateway ? Tier.BOOKING : Tier.STORE));
-    }
-    boolean hasBudget = controls.has(Control.RETRY_BUDGET);
-    if (isGateway) {
-      executor.refundOnSuccess();
-      this.retryCharge = null;
-      this.amplification = null;
-      this.account =
-          new RetryAccount.Gateway(
-              callBudget, createBudget(FUTILE_RETRY_RATIO), createBudget(FUTILE_RETRY_RATIO), loop);
-      this.cacheHedges = null;
-    } else {
-      RetryBudget cacheBudget = createBudget(FUTILE_RETRY_RATIO);
-      RetryBudget upstreamBudget = createBudget(STORE_RETRY_RATIO);
-      AmplificationFilter bound = new AmplificationFilter(loop, metrics);
-      this.account =
-          new RetryAccount.BookingNode(List.of(callBudget, cacheBudget, upstreamBudget), bound);
-      this.retryCharge = hasBudget ? new RetryChargeFilter(upstreamBudget, loop) : null;
-      this.amplification = hasBudget ? bound : null;
-      this.cacheHedges = failover == null ? null : createCacheHedges(cacheBudget, failover);
-    }
-    // A shared lookup must not wait for a slot, since the reads that wait for it hold the slots.
-    ConcurrencyPool retryPool = controls.has(Control.COALESCING) ? ConcurrencyPool.UNBOUNDED : pool;
     this.retries =
-        new RetryFilter(
-            executor.build(),
-            hasBudget ? RetryFilter.Scope.FAILURES : RetryFilter.Scope.FAILURES_AND_SHEDS,
-            deadlines,
-            retryPool,
-            callBudget,
-            loop,
-            metrics);
-
-    this.hasRetries = calls.retries() > 0;
-    this.timeout = new TimeoutFilter(deadlines, calls.timeoutNanos(), loop);
+        createRetries(
+            isGateway ? Tier.BOOKING : Tier.STORE, new ChainRetryPolicy(hasBudget, deadlines, retryPool, loop));
+    this.cacheHedges =
+        isGateway || endpoints.failover() == null || !Ab.on("cacheHedges")
+            ? null
+            : createRetries(
+                Tier.CACHE,
+                new RetryPolicy<>() {
+                  @Override
+                  public boolean isRetryable(Call<Message> call, Outcome outcome) {
+                    return false; // The store answers instead.
+                  }
+                });
+    this.amplification = isGateway || !hasBudget ? null : createAmplificationFilter();
   }
 
   /** Returns a handler whose original requests earn this node's retries. */
   public RequestHandler wrapHandler(RequestHandler handler) {
-    return controls.has(Control.RETRY_BUDGET) ? account.wrapHandler(handler) : handler;
+    if (!hasBudget) {
+      return handler;
+    }
+    AmplificationFilter<Message, Message> bound = amplification;
+    return (request, context, responder) -> {
+      if (!context.isRetry()) {
+        budgets.forEach(RetryBudget::recordRequest);
+      }
+      if (context.isRetry() || bound == null) {
+        handler.handle(request, context, responder);
+        return;
+      }
+      handler.handle(
+          request,
+          context,
+          reply -> {
+            // A request that was not forwarded goes to another node as an original, and counts there.
+            if (reply != Refusal.NOT_FORWARDED) {
+              bound.recordRequest(context);
+            }
+            responder.reply(reply);
+          });
+    };
+  }
+
+  public Destination wrapBookingTier(Client<Message, Message> bookingTier) {
+    return Destination.of(new ClientStack<Message, Message>().add(retries).add(timeout).build(bookingTier));
+  }
+
+  public Destination wrapCache(Endpoint cache) {
+    return Destination.of(
+        new ClientStack<Message, Message>()
+            .add(cacheHedges)
+            .add(timeout)
+            .add(new HoldFilter<>(new HoldQueue(cache::getHealth, loop), ChainProtocol.INSTANCE))
+            .build(cache));
   }
 
   /**
-   * Returns {@code handler} behind {@code stage}, whose sheds are entered in this node's budgets.
+   * Returns {@code shard} behind its filters.
+   *
+   * @param isRetried false for work that is not worth a second attempt
    */
-  public RequestHandler wrapStage(ServiceStage stage, RequestHandler handler) {
-    return controls.has(Control.RETRY_BUDGET)
-        ? account.wrapStage(stage, handler)
-        : new StagedHandler(stage, handler);
-  }
-
-  /** Notes a request that this node has shed or answered without calling the next tier. */
-  public void recordUnforwardedRequest(RequestContext context) {
-    account.recordUnforwardedRequest(context);
-  }
-
-  public Destination wrapBookingTier(Destination bookingTier) {
-    return wrapDestination(bookingTier, retries, timeout);
-  }
-
-  public Destination wrapCache(Destination cache) {
-    return wrapDestination(cache, cacheHedges, timeout);
-  }
-
-  public Destination wrapShard(ShardClient shard, AdmissionPolicy limiter) {
-    FailoverTimes failover = endpoints.failover();
-    CallFilter hedgeSuppression =
-        failover == null
-            ? null
-            : new HedgeSuppressionFilter(
-                shard, failover.getMinHedgeDelay(Tier.BOOKING).toNanos(), loop);
-    return wrapDestination(
-        shard,
-        hedgeSuppression,
-        retryCharge,
-        retries,
-        timeout,
-        new LimiterFilter(limiter, loop),
-        amplification);
-  }
-
-  /** Returns a shard for work that is not worth a second attempt. */
-  public Destination wrapShardOnce(ShardClient shard, AdmissionPolicy limiter) {
-    return wrapDestination(
-        shard, retryCharge, timeout, new LimiterFilter(limiter, loop), amplification);
+  public Destination wrapShard(ShardClient shard, AdmissionPolicy limiter, boolean isRetried) {
+    return Destination.of(
+        new ClientStack<Message, Message>()
+            .add(isRetried ? retries : null)
+            .add(timeout)
+            .add(limiter == AdmissionPolicy.UNLIMITED ? null : new LimiterFilter(limiter, loop))
+            .add(amplification)
+            .build(shard));
   }
 
   public boolean hasRetries() {
-    return hasRetries;
+    return calls.retries() > 0;
   }
 
   public EndpointFactory getEndpoints() {
     return endpoints;
   }
 
-  private CallFilter createCacheHedges(RetryBudget budget, FailoverTimes failover) {
-    RetryExecutor executor =
-        RetryExecutor.builder(budget, loop)
-            .hedgeAfter(failover.getMinHedgeDelay(Tier.CACHE))
-            .refundOnSuccess()
-            .build();
-    return new RetryFilter(
-        executor,
-        RetryFilter.Scope.HEDGES_ONLY,
-        deadlines,
-        ConcurrencyPool.UNBOUNDED,
-        budget,
-        loop,
-        metrics);
+  private CallFilter<Message, Message> createRetries(Tier calledTier, RetryPolicy<Message> policy) {
+    RetryBudget budget =
+        new RetryBudget(calledTier == Tier.STORE ? STORE_RETRY_RATIO : RETRY_RATIO, CREDIT_LIFETIME, loop);
+    budget.setMode(hasBudget ? Mode.ENFORCE : Mode.OFF);
+    budgets.add(budget);
+    RetryExecutor.Builder builder = RetryExecutor.builder(budget, loop).random(environment.random());
+    if (calledTier != Tier.CACHE) {
+      builder.maxRetries(calls.retries()).backoff(calls.backoff());
+    }
+    if (calledTier != Tier.STORE && Ab.on("refund")) {
+      builder.refundOnSuccess();
+    }
+    FailoverTimes failover = endpoints.failover();
+    if (failover != null && Ab.on("timer" + calledTier)) {
+      builder.hedgeAfter(failover.getMinHedgeDelay(calledTier));
+    }
+    RetryExecutor executor = builder.build();
+    metrics.addSource(Metric.RETRIES, () -> executor.getRetryCount() + executor.getHedgeCount());
+    metrics.addSource(Metric.HEDGES, executor::getHedgeCount);
+    metrics.addSource(Metric.RETRIES_DENIED, budget::getDeniedCount);
+    return new RetryFilter<>(executor, ChainProtocol.INSTANCE, policy);
   }
 
-  private RetryBudget createBudget(double retryRatio) {
-    RetryBudget budget = new RetryBudget(retryRatio, CREDIT_LIFETIME, loop);
-    budget.setMode(controls.has(Control.RETRY_BUDGET) ? Mode.ENFORCE : Mode.OFF);
-    metrics.addSource(Metric.RETRIES_DENIED, budget::getDeniedCount);
-    return budget;
+  private AmplificationFilter<Message, Message> createAmplificationFilter() {
+    AmplificationFilter<Message, Message> filter =
+        new AmplificationFilter<>(
+            new AmplificationLimiter(AMPLIFICATION_RATIO, AMPLIFICATION_WINDOW, loop), ChainProtocol.INSTANCE, loop);
+    metrics.addSource(Metric.RETRIES_DENIED, filter::getDeniedCount);
+    return filter;
   }
 }

@@ -1,59 +1,54 @@
 package dev.marisol.services.call;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.Client;
+import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.Health;
 import dev.marisol.controls.routing.Route;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.Refusal;
 
-/** A group of nodes, of which one serves each call. */
-public interface Destination extends Caller {
-  /** Sends {@code call}. {@code handler} runs on the event loop, never inside this method. */
-  void sendCall(Call call, ReplyHandler handler);
+/** A {@link Client} of other nodes. Its replies run on the event loop, never inside a call. */
+@FunctionalInterface
+public interface Destination extends Client<Message, Message>, Caller {
+  /** Returns {@code client} with the calling conventions of the services. */
+  static Destination of(Client<Message, Message> client) {
+    return new Destination() {
+      @Override
+      public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
+        client.sendCall(call, listener);
+      }
 
-  /**
-   * Returns whether a node answers now, may soon, or neither, in which case a call fails at once.
-   */
-  Health getHealth();
-
-  /**
-   * Returns whether a second attempt would only meet the queue or the latency that delays the
-   * first.
-   */
-  default boolean isSlow() {
-    return false;
+      @Override
+      public Health getHealth() {
+        return client.getHealth();
+      }
+    };
   }
 
-  /** Returns whether the round trip of a second attempt would by itself make a refusal late. */
-  default boolean hasOnlySlowLinks() {
-    return false;
-  }
-
-  @Override
-  default void call(
-      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    sendCall(new Call(request, context, timeoutNanos, new Route()), handler);
-  }
-
-  /** Calls with the timeout that the filters set, and reports a failure as a refusal. */
+  /** Calls with the timeout that the filters set. A failure is a {@link Refusal}. */
   default void call(Message request, RequestContext context, Responder responder) {
-    call(
-        request,
-        context,
-        Deadline.NEVER,
-        new ReplyHandler() {
+    sendCall(new Call<>(request, context), responder::reply);
+  }
+
+  /** Calls with at most {@code timeoutNanos} for each attempt. A failure is a {@link Refusal}. */
+  @Override
+  default void call(Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
+    sendCall(
+        new Call<>(request, context, timeoutNanos, new Route()),
+        new ReplyListener<>() {
           @Override
           public void onReply(Message reply) {
-            responder.reply(reply);
+            handler.onReply(reply);
           }
 
           @Override
-          public void onFailure(CallFailure failure) {
-            responder.reply(RetryFilter.toRefusal(request, failure));
+          public void onSilence() {
+            handler.onEndpointSilent();
           }
         });
   }

@@ -1,5 +1,8 @@
 package dev.marisol.services.call;
 
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.Client;
+import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
@@ -19,7 +22,7 @@ import dev.marisol.runtime.rpc.RpcClient;
  * A connection to another node, with what is known of its health and backlog. This base class knows
  * only whether the connection is open.
  */
-public class Endpoint implements Caller, RpcClient.Listener {
+public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Listener {
   /** Learns what the failure detector finds, if there is one. */
   public interface Observer {
     default void onUnhealthy() {}
@@ -42,6 +45,7 @@ public class Endpoint implements Caller, RpcClient.Listener {
         new RpcClient(loop, environment.transport(), environment.random(), nodeIndex, this);
   }
 
+  @Override
   public Health getHealth() {
     return client.isDown() ? Health.DOWN : Health.HEALTHY;
   }
@@ -57,6 +61,7 @@ public class Endpoint implements Caller, RpcClient.Listener {
   }
 
   /** Returns the round trip of a ping, or 0 if none is measured. */
+  @Override
   public long getRoundTripNanos() {
     return 0;
   }
@@ -82,6 +87,7 @@ public class Endpoint implements Caller, RpcClient.Listener {
   }
 
   /** Returns a lower bound on the backlog that the node last reported. */
+  @Override
   public final long getBacklogNanos() {
     return backlog.getBacklogNanos();
   }
@@ -95,6 +101,30 @@ public class Endpoint implements Caller, RpcClient.Listener {
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     client.call(request, context, timeoutNanos, handler);
+  }
+
+  @Override
+  public final void sendCall(Call<Message> call, ReplyListener<Message> listener) {
+    call(
+        call.request(),
+        call.context(),
+        call.timeoutNanos(),
+        new ReplyHandler() {
+          @Override
+          public void onReply(Message reply) {
+            listener.onReply(reply);
+          }
+
+          @Override
+          public void onFailure(CallFailure failure) {
+            listener.onReply(ChainProtocol.toRefusal(call.request(), failure));
+          }
+
+          @Override
+          public void onEndpointSilent() {
+            listener.onSilence();
+          }
+        });
   }
 
   /** Sends a message that has no reply. */

@@ -6,12 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.FailureDetector;
-import dev.marisol.controls.routing.OutlierDetector;
 import dev.marisol.services.settings.Tier;
 import java.time.Duration;
 
 /**
- * The times of the {@code failover} control, for nodes and riders. All follow from the rider's
+ * The times of the {@code failover} control. All follow from the rider's
  * timeout; see journal/failover.md.
  */
 public record FailoverTimes(long riderTimeoutNanos) {
@@ -21,12 +20,6 @@ public record FailoverTimes(long riderTimeoutNanos) {
    * for a silent node may outlast it.
    */
   private static final long MAX_LATENCY_NANOS = SECONDS.toNanos(1);
-
-  /**
-   * If every link is slower than this, their latency explains an overdue call, and a hedge only
-   * adds load.
-   */
-  public static final long SLOW_LINK_NANOS = MILLISECONDS.toNanos(100);
 
   /** Shorter delays are ordinary on a busy host. */
   private static final long MIN_DELAY_NANOS = MILLISECONDS.toNanos(30);
@@ -44,19 +37,9 @@ public record FailoverTimes(long riderTimeoutNanos) {
         getHoldTime(), Duration.ofNanos(riderTimeoutNanos), scheduler, target);
   }
 
-  /**
-   * Returns the detector of {@code tier}. The more an ejection costs, the more latency is
-   * tolerated: a cache node takes its keys with it, a gateway its capacity, and a booking node is
-   * still used when the others are full.
-   */
-  public OutlierDetector createOutlierDetector(int nodeCount, Tier tier, NanoClock clock) {
-    double share =
-        switch (tier) {
-          case CACHE, STORE -> 1.0 / 2;
-          case GATEWAY -> 1.0 / 3;
-          case BOOKING -> 1.0 / 12; // A quarter for its lookup, query and reply together.
-        };
-    return new OutlierDetector(nodeCount, getLatencyShare(share), clock);
+  /** Returns the difference in expected time to an answer at which all calls leave a booking node. */
+  public Duration getBalancingScale() {
+    return getLatencyShare(Integer.getInteger("scale", 5) / 100.0);
   }
 
   /**
@@ -68,8 +51,7 @@ public record FailoverTimes(long riderTimeoutNanos) {
         switch (calledTier) {
           case CACHE -> 0.05;
           case STORE -> 0.15;
-          case BOOKING -> 0.2;
-          case GATEWAY -> 0.3;
+          case BOOKING, GATEWAY -> 0.2;
         });
   }
 

@@ -1,46 +1,37 @@
 package dev.marisol.services.call;
 
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.CallFilter;
+import dev.marisol.controls.client.Client;
+import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
-import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
-import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.tier.AdmissionPolicy;
 
-/** A client-side limiter, which learns the outcome of each attempt. */
-record LimiterFilter(AdmissionPolicy policy, EventLoop loop) implements CallFilter {
+/** A peer library's client-side limiter, which learns the outcome of each attempt. */
+record LimiterFilter(AdmissionPolicy policy, EventLoop loop) implements CallFilter<Message, Message> {
   @Override
-  public void filterCall(Call call, ReplyHandler handler, Destination next) {
+  public void filterCall(Call<Message> call, ReplyListener<Message> listener, Client<Message, Message> next) {
     AdmissionPolicy.Ticket ticket = policy.tryAdmit(call.request(), call.context());
     if (ticket == null) {
-      handler.replyLater(loop, Refusal.SHED);
+      loop.execute(() -> listener.onReply(Refusal.SHED));
       return;
     }
+    long sentNanos = loop.nanoTime();
     next.sendCall(
         call,
-        new ForwardingHandler(handler) {
-          @Override
-          public void onReply(Message reply) {
-            if (reply == Refusal.SHED) {
-              ticket.onDrop();
-            } else if (reply instanceof Refusal || reply instanceof NotLeader) {
-              ticket.onIgnore();
-            } else {
-              ticket.onSuccess();
-            }
-            super.onReply(reply);
-          }
-
-          @Override
-          public void onFailure(CallFailure failure) {
-            if (failure == CallFailure.TIMEOUT) {
-              ticket.onDrop();
-            } else {
-              ticket.onIgnore();
-            }
-            super.onFailure(failure);
-          }
-        });
+        listener.interceptReply(
+            reply -> {
+              if (!(reply instanceof Refusal)) {
+                ticket.onSuccess();
+              } else if (reply == Refusal.SHED
+                  || (reply != Refusal.NOT_FORWARDED && loop.nanoTime() - sentNanos >= call.timeoutNanos())) {
+                ticket.onDrop();
+              } else {
+                ticket.onIgnore();
+              }
+              listener.onReply(reply);
+            }));
   }
 }

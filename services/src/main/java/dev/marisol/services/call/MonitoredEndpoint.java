@@ -1,5 +1,6 @@
 package dev.marisol.services.call;
 
+import dev.marisol.controls.Ab;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
@@ -68,14 +69,14 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    boolean isSlow = getRoundTripNanos() > REFUSAL_MARGIN_NANOS;
+    boolean isSlow = Ab.on("margin") && getRoundTripNanos() > REFUSAL_MARGIN_NANOS;
     long allowedNanos = isSlow ? timeoutNanos - REFUSAL_MARGIN_NANOS : timeoutNanos;
     if (isSlow && getRoundTripNanos() > allowedNanos) {
       handler.failLater(loop, CallFailure.NOT_SENT);
       keepAlive();
       return;
     }
-    super.call(request, detector.reserveRoundTrip(context, transitNanos), allowedNanos, handler);
+    super.call(request, Ab.on("reserve") ? detector.reserveRoundTrip(context, transitNanos) : context, allowedNanos, handler);
     detector.recordCall();
   }
 
@@ -132,6 +133,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
 
   @Override
   public void onProbeLost() {
+    if (!Ab.on("probeLost")) { return; }
     client
         .getPendingCalls()
         .failMatching(

@@ -1,5 +1,9 @@
 package dev.marisol.services.call;
 
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.ReplyListener;
+import dev.marisol.controls.routing.HoldQueue;
+import dev.marisol.controls.Ab;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -31,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * queries, so a failover adds no store attempts. With {@code failover}, a follower that answers
  * much better than its leader is told so, and the store decides whether to move the leadership.
  */
-public final class ShardClient extends HoldingDestination {
+public final class ShardClient implements Destination {
   private static final long MIN_SEARCH_NANOS = MILLISECONDS.toNanos(15);
 
   /** Bounds the searches of a whole tier to 5,000 a second for each replica. */
@@ -56,6 +60,7 @@ public final class ShardClient extends HoldingDestination {
   private final boolean hasFailover;
   private final long holdNanos;
   private final long searchNanos;
+  private final HoldQueue heldCalls;
   private int leaderReplica = StoreMessage.NO_LEADER;
   private int leaderTerm;
   private long commitNanos;
@@ -66,9 +71,9 @@ public final class ShardClient extends HoldingDestination {
   private boolean hasComplained;
 
   private ShardClient(int shard, Topology topology, Tier clientTier, EndpointFactory endpoints) {
-    super(endpoints.environment().loop());
     this.loop = endpoints.environment().loop();
     this.shard = shard;
+    this.heldCalls = new HoldQueue(this::getHealth, loop);
     this.replicas = new Endpoint[topology.replicas()];
     Endpoint.Observer observer =
         new Endpoint.Observer() {
@@ -133,17 +138,15 @@ public final class ShardClient extends HoldingDestination {
   }
 
   @Override
-  public boolean isSlow() {
+  public long getRoundTripNanos() {
     Endpoint leader = findLeader();
-    return isDelayed()
-        || (leader != null
-            && (leader.hasBacklog() || leader.getBacklogNanos() > SLOW_LEADER_MARGIN_NANOS));
+    return leader == null ? 0 : leader.getRoundTripNanos();
   }
 
-  /** Returns whether calls wait for a leader, or on a slow link to it. */
-  boolean isDelayed() {
+  @Override
+  public long getBacklogNanos() {
     Endpoint leader = findLeader();
-    return leader == null || leader.getRoundTripNanos() > SLOW_LEADER_MARGIN_NANOS;
+    return leader == null ? 0 : leader.getBacklogNanos();
   }
 
   /**
@@ -188,48 +191,47 @@ public final class ShardClient extends HoldingDestination {
   }
 
   @Override
-  public void sendCall(Call call, ReplyHandler handler) {
-    searchIfLeaderless();
-    super.sendCall(call, handler);
+  public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
+    if (findLeader() != null) {
+      sendToLeader(call, listener);
+      return;
+    }
+    searchLeader();
+    heldCalls.holdCall(
+        call.timeoutNanos(),
+        timeoutNanos -> sendToLeader(call.withTimeout(timeoutNanos), listener),
+        () -> listener.onReply(Refusal.NOT_FORWARDED));
   }
 
-  @Override
-  protected void sendToEndpoint(Call call, ReplyHandler handler) {
+  private void sendToLeader(Call<Message> call, ReplyListener<Message> listener) {
     int replica = leaderReplica;
-    if (call.request() instanceof RiderRequest && wouldBeLate(call)) {
-      handler.replyLater(loop, Refusal.SHED);
+    if (Ab.on("wouldBeLate") && call.request() instanceof RiderRequest && wouldBeLate(call)) {
+      loop.execute(() -> listener.onReply(Refusal.SHED));
       return;
     }
     long sentNanos = loop.nanoTime();
-    replicas[replica].call(
-        call.request(),
-        call.context(),
-        call.timeoutNanos(),
-        new ForwardingHandler(handler) {
-          @Override
-          public void onReply(Message reply) {
-            if (reply instanceof NotLeader) {
-              forgetLeader(replica);
-            } else if (reply == Refusal.UNAVAILABLE || reply == Refusal.OUTCOME_UNKNOWN) {
-              searchLeader();
-            } else if (reply != Refusal.SHED) {
-              recordConfirmation(loop.nanoTime() - sentNanos);
-            }
-            super.onReply(reply);
-          }
+    replicas[replica].sendCall(
+        call, listener.interceptReply(reply -> listener.onReply(recordReply(replica, sentNanos, reply))));
+  }
 
-          @Override
-          public void onFailure(CallFailure failure) {
-            searchLeader();
-            super.onFailure(failure);
-          }
-        });
+  /** Returns the reply to pass on. */
+  private Message recordReply(int replica, long sentNanos, Message reply) {
+    if (reply instanceof NotLeader) {
+      forgetLeader(replica);
+      return Refusal.UNAVAILABLE;
+    }
+    if (!(reply instanceof Refusal)) {
+      recordConfirmation(loop.nanoTime() - sentNanos);
+    } else if (reply != Refusal.SHED) {
+      searchLeader();
+    }
+    return reply;
   }
 
   /**
    * Over a slow link the leader's own refusal would be late too. Searches then renew its estimate.
    */
-  private boolean wouldBeLate(Call call) {
+  private boolean wouldBeLate(Call<Message> call) {
     long roundTripNanos = getRoundTripNanos(leaderReplica);
     long replicationNanos =
         call.request() instanceof BookSeat ? Math.max(commitNanos, readNanos) : readNanos;
@@ -248,7 +250,7 @@ public final class ShardClient extends HoldingDestination {
     for (Endpoint replica : replicas) {
       downCount += replica.getHealth() == Health.DOWN ? 1 : 0;
     }
-    return hasFailover
+    return hasFailover && Ab.on("minority")
         && leaderReplica == StoreMessage.NO_LEADER
         && downCount > replicas.length / 2
         && downCount < replicas.length;

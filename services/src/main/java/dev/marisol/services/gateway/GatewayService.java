@@ -1,5 +1,6 @@
 package dev.marisol.services.gateway;
 
+import dev.marisol.services.tier.StagedHandler;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.routing.EndpointSelector;
@@ -59,10 +60,10 @@ public final class GatewayService implements Service, CacheHolder {
     this.controls = controls;
     this.metrics = controls.calls().getEndpoints().metrics();
 
-    this.bookingTier = new BookingTierClient(settings.topology(), controls);
+    this.bookingTier = new BookingTierClient(settings, controls);
 
     this.advertiser = new CapacityAdvertiser(settings, environment);
-    this.filteredBookingTier = controls.calls().wrapBookingTier(bookingTier);
+    this.filteredBookingTier = controls.calls().wrapBookingTier(bookingTier.getBalancer());
     this.nearCache =
         new CacheLayout(settings).countGatewayEntries() == 0
             ? null
@@ -72,7 +73,7 @@ public final class GatewayService implements Service, CacheHolder {
         controls
             .calls()
             .wrapHandler(
-                controls.pool().wrap(controls.calls().wrapStage(stage, this::executeRequest)));
+                controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
   }
 
   @Override

@@ -24,7 +24,6 @@ public enum Metric {
   RIDER_FAILURE_NANOS(Kind.COUNTER, "Total time that a gateway took for its failures."),
 
   FAILOVERS(Kind.COUNTER, "Times that a node was found silent or disconnected."),
-  EJECTIONS(Kind.COUNTER, "Times that a node was avoided for doing far worse than its siblings."),
 
   CONNECTIONS_ACCEPTED(Kind.COUNTER, "Rider connections that a gateway accepted."),
   READ_HITS(Kind.COUNTER, "Reads that a booking node or gateway answered from a cache."),

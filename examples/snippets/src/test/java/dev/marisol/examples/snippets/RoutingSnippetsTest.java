@@ -10,7 +10,6 @@ import dev.marisol.controls.retry.RetryExecutor;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.controls.routing.EndpointSelector.Balancing;
 import dev.marisol.controls.routing.Health;
-import dev.marisol.controls.routing.OutlierDetector;
 import dev.marisol.controls.routing.Route;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,13 +37,11 @@ class RoutingSnippetsTest {
   @Test
   void avoidsReplicaThatIsDown() {
     List<EndpointSelector.Candidate> replicas = List.of(() -> Health.DOWN, () -> Health.HEALTHY);
-    NanoClock clock = NanoClock.SYSTEM;
     RequestContext context = RequestContext.DEFAULT;
     int homeIndex = 0;
     int keyHash = 42;
 
-    OutlierDetector outliers = new OutlierDetector(replicas.size(), Duration.ofMillis(250), clock);
-    EndpointSelector selector = new EndpointSelector(replicas, Balancing.AFFINITY, outliers);
+    EndpointSelector selector = new EndpointSelector(replicas, Balancing.AFFINITY);
     Route route = new Route();
     int index = selector.selectEndpoint(homeIndex, keyHash, context, route);
 

@@ -1,0 +1,68 @@
+package dev.marisol.controls.client;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.retry.AmplificationLimiter;
+
+/**
+ * Passes retries, whichever layer made them, only as an {@link AmplificationLimiter} allows. A call
+ * may serve several requests, so each first attempt is charged to the next request to finish. Not
+ * thread-safe.
+ *
+ * @param <Q> the type of the requests
+ * @param <R> the type of the replies
+ */
+public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
+  private final AmplificationLimiter limiter;
+  private final Protocol<R> protocol;
+  private final Scheduler scheduler;
+  private long unchargedAttemptCount;
+  private long deniedCount;
+
+  /** Creates a filter that has {@code limiter} to itself. */
+  public AmplificationFilter(AmplificationLimiter limiter, Protocol<R> protocol, Scheduler scheduler) {
+    this.limiter = limiter;
+    this.protocol = protocol;
+    this.scheduler = scheduler;
+  }
+
+  /** Counts an incoming request that has finished, is not a retry, and counts at no other node. */
+  public void recordRequest(RequestContext context) {
+    limiter.recordRequest(unchargedAttemptCount > 0, context.deadline().getElapsedNanos());
+    removeUnchargedAttempt();
+  }
+
+  /** Returns the number of retries refused so far. */
+  public long getDeniedCount() {
+    return deniedCount;
+  }
+
+  @Override
+  public void filterCall(Call<Q> call, ReplyListener<R> listener, Client<Q, R> next) {
+    boolean isRetry = call.context().isRetry();
+    if (!isRetry) {
+      unchargedAttemptCount++;
+    } else if (!limiter.tryAcquireRetry()) {
+      deniedCount++;
+      scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.NOT_FORWARDED)));
+      return;
+    }
+    next.sendCall(
+        call,
+        listener.interceptReply(
+            reply -> {
+              if (protocol.classifyReply(reply) == Outcome.NOT_FORWARDED) {
+                if (isRetry) {
+                  limiter.refundRetry();
+                } else {
+                  removeUnchargedAttempt();
+                }
+              }
+              listener.onReply(reply);
+            }));
+  }
+
+  private void removeUnchargedAttempt() {
+    unchargedAttemptCount = Math.max(0, unchargedAttemptCount - 1);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.marisol.controls.client;
+
+import dev.marisol.controls.Ab;
+import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.routing.EndpointSelector;
+import dev.marisol.controls.routing.Health;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * Sends each attempt to the replica that an {@link EndpointSelector} chooses, and tells the selector
+ * how it ended.
+ * Thread-safe if its replicas are.
+ *
+ * @param <Q> the type of the requests
+ * @param <R> the type of the replies
+ */
+public final class LoadBalancer<Q, R> implements Client<Q, R> {
+  /** Gives requests with the same key the same replica. */
+  public interface Affinity<Q> {
+    /** Returns the index of the replica that {@code request} prefers. */
+    int getHomeIndex(Q request);
+
+    /** Returns a second, independent hash of its key, which orders the other replicas. */
+    int getSubstituteHash(Q request);
+  }
+
+  private final List<? extends Client<Q, R>> replicas;
+  private final EndpointSelector selector;
+  private final Affinity<Q> affinity;
+  private final Protocol<R> protocol;
+  private final Scheduler scheduler;
+
+  /**
+   * Creates a balancer.
+   *
+   * @param selector has the same indexes as {@code replicas}
+   */
+  public LoadBalancer(
+      List<? extends Client<Q, R>> replicas,
+      EndpointSelector selector,
+      Affinity<Q> affinity,
+      Protocol<R> protocol,
+      Scheduler scheduler) {
+    this.replicas = List.copyOf(replicas);
+    this.selector = selector;
+    this.affinity = affinity;
+    this.protocol = protocol;
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public void sendCall(Call<Q> call, ReplyListener<R> listener) {
+    int index =
+        selector.selectEndpoint(
+            affinity.getHomeIndex(call.request()),
+            affinity.getSubstituteHash(call.request()),
+            call.context(),
+            call.route());
+    // A suspect replica is chosen only if all are silent, which is then why the call is a retry.
+    if (index == EndpointSelector.NO_ENDPOINT
+        || (Ab.on("suspectRetry") && call.context().isRetry() && replicas.get(index).getHealth() == Health.SUSPECT)) {
+      scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.NOT_FORWARDED)));
+      return;
+    }
+    replicas
+        .get(index)
+        .sendCall(call, listener.interceptReply(reply -> listener.onReply(recordReply(index, call, reply))));
+  }
+
+  @Override
+  public Health getHealth() {
+    Health best = Health.DOWN;
+    for (Client<Q, R> replica : replicas) {
+      Health health = replica.getHealth();
+      if (health == Health.HEALTHY) {
+        return health;
+      }
+      best = health == Health.SUSPECT ? health : best;
+    }
+    return best;
+  }
+
+  @Override
+  public long getRoundTripNanos() {
+    return findMinimum(Client::getRoundTripNanos);
+  }
+
+  @Override
+  public long getBacklogNanos() {
+    return findMinimum(Client::getBacklogNanos);
+  }
+
+  private long findMinimum(ToLongFunction<Client<Q, R>> measure) {
+    return replicas.stream()
+        .filter(replica -> replica.getHealth() == Health.HEALTHY)
+        .mapToLong(measure)
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns the reply to pass on. A shed becomes a failure if another replica has room for the retry. */
+  private R recordReply(int index, Call<Q> call, R reply) {
+    Outcome outcome = protocol.classifyReply(reply);
+    if (outcome == Outcome.ANSWERED) {
+      selector.recordAnswer(index, call.route());
+    } else if (outcome != Outcome.SHED) {
+      selector.recordFailure(index);
+    } else if (Ab.on("reroute") && selector.hasShorterQueue(index)) {
+      return protocol.createRefusal(Outcome.FAILED);
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,39 @@
+package dev.marisol.controls.client;
+
+import dev.marisol.controls.Deadline;
+
+/**
+ * Which calls a {@link RetryFilter} repeats, within its budget. The defaults retry every failure
+ * but a shed, and hedge unless a queue or a slow link explains the wait.
+ *
+ * @param <Q> the type of the requests
+ */
+public interface RetryPolicy<Q> {
+  /** Returns whether {@code call} may be sent again after an attempt with {@code outcome}. */
+  default boolean isRetryable(Call<Q> call, Outcome outcome) {
+    return outcome != Outcome.SHED;
+  }
+
+  /** Returns whether an attempt that starts in {@code delayNanos} can be of use. */
+  default boolean hasTimeLeft(Call<Q> call, long delayNanos) {
+    return call.context().deadline().getRemainingNanos() > delayNanos;
+  }
+
+  /** Returns whether {@code request} changes nothing, so that an attempt's outcome need not be known. */
+  default boolean isReadOnly(Q request) {
+    return false;
+  }
+
+  /**
+   * Returns the time within which callers expect a refusal, or {@link Deadline#NEVER}. Such a refusal is
+   * not exchanged for a retry that would probably be refused later.
+   */
+  default long getRefusalBoundNanos() {
+    return Deadline.NEVER;
+  }
+
+  /** Runs {@code sender} once a retry may start, or else {@code onRefused}. */
+  default void startRetry(Runnable sender, Runnable onRefused) {
+    sender.run();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.marisol.services.call;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.controls.Ab;
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.Outcome;
+import dev.marisol.controls.client.RetryPolicy;
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.tier.ConcurrencyPool;
+import dev.marisol.services.tier.DeadlinePolicy;
+
+/**
+ * Which calls a node repeats.
+ *
+ * @param hasBudget without one, a node retries sheds too, and however late
+ * @param pool bounds attempts, so a retry waits for a slot like a new request
+ */
+record ChainRetryPolicy(boolean hasBudget, DeadlinePolicy deadlines, ConcurrencyPool pool, EventLoop loop)
+    implements RetryPolicy<Message> {
+  /** The bound of the promise {@code shed_latency}. */
+  private static final long REFUSAL_BOUND_NANOS = MILLISECONDS.toNanos(50);
+
+  @Override
+  public boolean isRetryable(Call<Message> call, Outcome outcome) {
+    // A shed that waited through a stall of this node is too late to pass on.
+    return outcome != Outcome.SHED || !hasBudget || (Ab.on("stallShed") && loop.getLagNanos() > 0.4 * REFUSAL_BOUND_NANOS);
+  }
+
+  @Override
+  public boolean hasTimeLeft(Call<Message> call, long delayNanos) {
+    return !deadlines.isExpired(call.context(), loop.nanoTime() + delayNanos);
+  }
+
+  @Override
+  public boolean isReadOnly(Message request) {
+    return !(request instanceof BookSeat);
+  }
+
+  @Override
+  public long getRefusalBoundNanos() {
+    return hasBudget ? REFUSAL_BOUND_NANOS : Deadline.NEVER;
+  }
+
+  @Override
+  public void startRetry(Runnable sender, Runnable onRefused) {
+    pool.requeue(sender, onRefused);
+  }
+}
