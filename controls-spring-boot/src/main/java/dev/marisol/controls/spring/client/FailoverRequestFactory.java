@@ -1,5 +1,6 @@
 package dev.marisol.controls.spring.client;
 
+import java.net.http.HttpTimeoutException;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
@@ -25,17 +26,13 @@ import org.springframework.http.client.ClientHttpRequestFactory;
  */
 public final class FailoverRequestFactory implements ClientHttpRequestFactory {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(50);
 
-  private final HttpClient client;
   private final RetryBudget budget;
   private final Duration timeout;
-  private final @Nullable Replicas replicas;
-  private final RetryExecutor retries;
-  private final RetryExecutor hedgedRetries;
+  private final HttpStacks stacks;
 
   private FailoverRequestFactory(Builder builder) {
-    client =
+    HttpClient client =
         builder.client != null
             ? builder.client
             : HttpClient.newBuilder()
@@ -44,13 +41,7 @@ public final class FailoverRequestFactory implements ClientHttpRequestFactory {
                 .build();
     budget = builder.budget;
     timeout = builder.timeout;
-    replicas = builder.replicas.size() < 2 ? null : new Replicas(builder.replicas);
-    retries = RetryExecutor.builder(budget, Scheduler.SYSTEM).build();
-    hedgedRetries =
-        RetryExecutor.builder(budget, Scheduler.SYSTEM)
-            .hedgeAfter(MIN_HEDGE_DELAY)
-            .refundOnSuccess()
-            .build();
+    stacks = new HttpStacks(client, budget, builder.replicas);
   }
 
   /** Returns a builder. The factory records its requests in {@code budget}, and spends it. */
@@ -69,13 +60,14 @@ public final class FailoverRequestFactory implements ClientHttpRequestFactory {
     if (ownDeadline.getTimeoutNanos() < context.deadline().getRemainingNanos()) {
       context = context.withDeadline(ownDeadline);
     }
-    if (!context.isRetry() && !context.deadline().isExpired()) {
+    if (context.deadline().isExpired()) {
+      throw new HttpTimeoutException("the deadline expired before the request was sent");
+    }
+    if (!context.isRetry()) {
       budget.recordRequest();
     }
-    return replicas != null && replicas.contains(request.uri())
-        ? new HttpCall(client, request, context, replicas).execute(hedgedRetries)
-        : new HttpCall(client, request, context, new Replicas(List.of(request.uri())))
-            .execute(retries);
+    HttpCall call = new HttpCall(request);
+    return call.execute(stacks.createClient(call), context);
   }
 
   /** Configures a {@link FailoverRequestFactory}. Not thread-safe. */
@@ -106,9 +98,17 @@ public final class FailoverRequestFactory implements ClientHttpRequestFactory {
      * of them goes to whichever is healthy, and a request to another origin goes there.
      */
     public Builder replicas(List<URI> origins) {
-      origins.forEach(Replicas::validateOrigin);
+      origins.forEach(Builder::validateOrigin);
       replicas = List.copyOf(origins);
       return this;
+    }
+
+    private static void validateOrigin(URI origin) {
+      if (origin.getHost() == null || !origin.toString().matches("https?://[^/?#@]+/?")) {
+        throw new IllegalArgumentException(
+            "a replica must be an origin such as http://fares-1:8080, with no user or path, got "
+                + origin.toString().replaceFirst("//.*@", "//"));
+      }
     }
 
     /** Sets the client, for TLS or a proxy. The default uses HTTP/1.1, and connects within 3 s. */

@@ -1,5 +1,13 @@
 package dev.marisol.examples.snippets;
 
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.Client;
+import dev.marisol.controls.client.ClientStack;
+import dev.marisol.controls.client.DeadlineFilter;
+import dev.marisol.controls.client.LoadBalancer;
+import dev.marisol.controls.client.Outcome;
+import dev.marisol.controls.client.Protocol;
+import dev.marisol.controls.client.RetryFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.NanoClock;
@@ -36,16 +44,49 @@ class RoutingSnippetsTest {
 
   @Test
   void avoidsReplicaThatIsDown() {
-    List<EndpointSelector.Candidate> replicas = List.of(() -> Health.DOWN, () -> Health.HEALTHY);
-    RequestContext context = RequestContext.DEFAULT;
-    int homeIndex = 0;
-    int keyHash = 42;
+    List<EndpointSelector.Candidate> candidates = List.of(() -> Health.DOWN, () -> Health.HEALTHY);
+    List<Client<String, Outcome>> replicas =
+        List.of(
+            (call, listener) -> listener.onReply(Outcome.FAILED),
+            (call, listener) -> listener.onReply(Outcome.ANSWERED));
+    RetryExecutor retries = RetryExecutor.builder(new RetryBudget(0), Scheduler.SYSTEM).build();
+    Protocol<Outcome> protocol = new OutcomeProtocol();
+    LoadBalancer.Affinity<String> affinity = new FirstReplicaAffinity();
+    CompletableFuture<Outcome> reply = new CompletableFuture<>();
 
-    EndpointSelector selector = new EndpointSelector(replicas, Balancing.AFFINITY);
-    Route route = new Route();
-    int index = selector.selectEndpoint(homeIndex, keyHash, context, route);
+    EndpointSelector selector = new EndpointSelector(candidates, Balancing.AFFINITY);
+    Client<String, Outcome> client =
+        new ClientStack<String, Outcome>()
+            .add(new RetryFilter<>(retries, protocol))
+            .add(new DeadlineFilter<>(Duration.ofSeconds(1)))
+            .build(new LoadBalancer<>(replicas, selector, affinity, protocol, Scheduler.SYSTEM));
+    client.sendCall(new Call<>("fare-12", RequestContext.getCurrent()), reply::complete);
 
-    assertThat(index).isEqualTo(1);
+    assertThat(reply.join()).isEqualTo(Outcome.ANSWERED);
+  }
+
+  private static final class OutcomeProtocol implements Protocol<Outcome> {
+    @Override
+    public Outcome classifyReply(Outcome reply) {
+      return reply;
+    }
+
+    @Override
+    public Outcome createRefusal(Outcome outcome) {
+      return outcome;
+    }
+  }
+
+  private static final class FirstReplicaAffinity implements LoadBalancer.Affinity<String> {
+    @Override
+    public int getHomeIndex(String key) {
+      return 0;
+    }
+
+    @Override
+    public int getSubstituteHash(String key) {
+      return key.hashCode();
+    }
   }
 
   private CompletableFuture<String> fetchFare(RequestContext context) {

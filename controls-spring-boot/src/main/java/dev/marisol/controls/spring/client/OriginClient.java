@@ -1,0 +1,78 @@
+package dev.marisol.controls.spring.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.controls.ContextHeaders;
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.Client;
+import dev.marisol.controls.client.Outcome;
+import dev.marisol.controls.client.ReplyListener;
+import dev.marisol.controls.routing.Health;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends attempts to one HTTP server, whichever origin their request names. Thread-safe. */
+final class OriginClient implements Client<HttpCall, HttpReply> {
+  /** How long a server that took no connection is used only if no other does. */
+  private static final long RECONNECT_DELAY_NANOS = SECONDS.toNanos(1);
+
+  private final HttpClient client;
+  private final String origin;
+  private volatile long reconnectNanos = System.nanoTime();
+
+  OriginClient(HttpClient client, URI uri) {
+    this.client = client;
+    origin = getOrigin(uri);
+  }
+
+  private static String getOrigin(URI uri) {
+    return uri.getScheme() + "://" + uri.getRawAuthority();
+  }
+
+  boolean servesUri(URI uri) {
+    return origin.equalsIgnoreCase(getOrigin(uri));
+  }
+
+  @Override
+  public Health getHealth() {
+    return System.nanoTime() - reconnectNanos < 0 ? Health.SUSPECT : Health.HEALTHY;
+  }
+
+  @Override
+  public void sendCall(Call<HttpCall> call, ReplyListener<HttpReply> listener) {
+    if (call.request().hasEnded()) {
+      listener.onReply(HttpReply.PROTOCOL.createRefusal(Outcome.SHED));
+      return;
+    }
+    CompletableFuture<HttpResponse<byte[]>> exchange =
+        client.sendAsync(createAttempt(call), HttpResponse.BodyHandlers.ofByteArray());
+    call.request().addExchange(exchange);
+    var unused =
+        exchange.whenComplete(
+            (response, failure) -> {
+              HttpReply reply =
+                  failure == null
+                      ? HttpReply.fromResponse(response)
+                      : HttpReply.fromFailure(failure);
+              if (reply.outcome() == Outcome.NOT_FORWARDED) {
+                reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+              }
+              call.request().recordReply(reply);
+              listener.onReply(reply);
+            });
+  }
+
+  private HttpRequest createAttempt(Call<HttpCall> call) {
+    HttpRequest request = call.request().getRequest();
+    URI uri = request.uri();
+    String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
+    HttpRequest.Builder attempt =
+        HttpRequest.newBuilder(request, (name, value) -> true)
+            .uri(URI.create(origin + uri.getRawPath() + query));
+    ContextHeaders.writeContext(call.context(), attempt::setHeader);
+    return attempt.build();
+  }
+}
