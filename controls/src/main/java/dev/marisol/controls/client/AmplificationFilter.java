@@ -20,7 +20,8 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
   private long deniedCount;
 
   /** Creates a filter that has {@code limiter} to itself. */
-  public AmplificationFilter(AmplificationLimiter limiter, Protocol<R> protocol, Scheduler scheduler) {
+  public AmplificationFilter(
+      AmplificationLimiter limiter, Protocol<R> protocol, Scheduler scheduler) {
     this.limiter = limiter;
     this.protocol = protocol;
     this.scheduler = scheduler;

@@ -1,6 +1,5 @@
 package dev.marisol.controls.client;
 
-
 /**
  * One control on a call. A {@link ClientStack} lists them in order.
  *

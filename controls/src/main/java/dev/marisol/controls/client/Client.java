@@ -13,12 +13,16 @@ public interface Client<Q, R> {
   /** Sends {@code call} without blocking. {@code listener} gets exactly one reply. */
   void sendCall(Call<Q> call, ReplyListener<R> listener);
 
-  /** Returns whether a server answers now, may soon, or neither, in which case a call fails at once. */
+  /**
+   * Returns whether a server answers now, may soon, or neither, in which case a call fails at once.
+   */
   default Health getHealth() {
     return Health.HEALTHY;
   }
 
-  /** Returns the round trip of the link, or of the fastest link to a group; 0 if none is measured. */
+  /**
+   * Returns the round trip of the link, or of the fastest link to a group; 0 if none is measured.
+   */
   default long getRoundTripNanos() {
     return 0;
   }

@@ -42,8 +42,8 @@ public final class ClientStack<Q, R> {
     return client;
   }
 
-  private record FilteredClient<Q, R>(CallFilter<Q, R> filter, Client<Q, R> next, Client<Q, R> transport)
-      implements Client<Q, R> {
+  private record FilteredClient<Q, R>(
+      CallFilter<Q, R> filter, Client<Q, R> next, Client<Q, R> transport) implements Client<Q, R> {
     @Override
     public void sendCall(Call<Q> call, ReplyListener<R> listener) {
       filter.filterCall(call, listener, next);

@@ -8,9 +8,8 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
- * Sends each attempt to the replica that an {@link EndpointSelector} chooses, and tells the selector
- * how it ended.
- * Thread-safe if its replicas are.
+ * Sends each attempt to the replica that an {@link EndpointSelector} chooses, and tells the
+ * selector how it ended. Thread-safe if its replicas are.
  *
  * @param <Q> the type of the requests
  * @param <R> the type of the replies
@@ -59,13 +58,17 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
             call.route());
     // A suspect replica is chosen only if all are silent, which is then why the call is a retry.
     if (index == EndpointSelector.NO_ENDPOINT
-        || (Ab.on("suspectRetry") && call.context().isRetry() && replicas.get(index).getHealth() == Health.SUSPECT)) {
+        || (Ab.on("suspectRetry")
+            && call.context().isRetry()
+            && replicas.get(index).getHealth() == Health.SUSPECT)) {
       scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.NOT_FORWARDED)));
       return;
     }
     replicas
         .get(index)
-        .sendCall(call, listener.interceptReply(reply -> listener.onReply(recordReply(index, call, reply))));
+        .sendCall(
+            call,
+            listener.interceptReply(reply -> listener.onReply(recordReply(index, call, reply))));
   }
 
   @Override
@@ -99,7 +102,10 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
         .orElse(0);
   }
 
-  /** Returns the reply to pass on. A shed becomes a failure if another replica has room for the retry. */
+  /**
+   * Returns the reply to pass on. A shed becomes a failure if another replica has room for the
+   * retry.
+   */
   private R recordReply(int index, Call<Q> call, R reply) {
     Outcome outcome = protocol.classifyReply(reply);
     if (outcome == Outcome.ANSWERED) {

@@ -1,6 +1,5 @@
 package dev.marisol.controls.client;
 
-
 /**
  * All that the filters of a {@link ClientStack} know about a transport's replies.
  *

@@ -15,7 +15,9 @@ public interface ReplyListener<R> {
   /** Warns that the server has gone silent or lost messages. The call may yet be answered. */
   default void onSilence() {}
 
-  /** Returns a listener that gives its reply to {@code replyHandler}, and its warnings to this one. */
+  /**
+   * Returns a listener that gives its reply to {@code replyHandler}, and its warnings to this one.
+   */
   default ReplyListener<R> interceptReply(Consumer<R> replyHandler) {
     ReplyListener<R> outer = this;
     return new ReplyListener<>() {

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, RetryPolicy<Q> policy)
     implements CallFilter<Q, R> {
-  /** From this delay on, a link or a queue explains a slow call, and a hedge would only add load. */
-  private static final long MAX_HEDGED_DELAY_NANOS = MILLISECONDS.toNanos(Integer.getInteger("hd", 30));
+  /**
+   * From this delay on, a link or a queue explains a slow call, and a hedge would only add load.
+   */
+  private static final long MAX_HEDGED_DELAY_NANOS =
+      MILLISECONDS.toNanos(Integer.getInteger("hd", 30));
 
   /** Creates a filter with the default {@link RetryPolicy}. */
   public RetryFilter(RetryExecutor executor, Protocol<R> protocol) {
@@ -78,7 +81,9 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
     public boolean canHedge() {
       return policy.hasTimeLeft(call, next.getRoundTripNanos())
           && next.getHealth() == Health.HEALTHY
-          && (mayBeLost || !Ab.on("hedgeDelay") || next.getRoundTripNanos() + next.getBacklogNanos() < MAX_HEDGED_DELAY_NANOS);
+          && (mayBeLost
+              || !Ab.on("hedgeDelay")
+              || next.getRoundTripNanos() + next.getBacklogNanos() < MAX_HEDGED_DELAY_NANOS);
     }
 
     @Override
@@ -101,7 +106,8 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
       AttemptListener(CallAttempt<R> attempt) {
         this.attempt = attempt;
-        this.startAgeNanos = attempt.getIndex() == 0 ? 0 : call.context().deadline().getElapsedNanos();
+        this.startAgeNanos =
+            attempt.getIndex() == 0 ? 0 : call.context().deadline().getElapsedNanos();
       }
 
       @Override
@@ -116,9 +122,11 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
         }
         // Waiting for an attempt that is probably lost would make the refusal of its hedge late.
         AttemptListener silent = silentAttempt;
-        if (Ab.on("abandon") && silent != null
+        if (Ab.on("abandon")
+            && silent != null
             && silent.attempt.getIndex() < attempt.getIndex()
-            && (policy.isReadOnly(call.request()) || (Ab.on("abandonWrite") && silent.followsRefusal))) {
+            && (policy.isReadOnly(call.request())
+                || (Ab.on("abandonWrite") && silent.followsRefusal))) {
           silent.abandon();
         }
         boolean isRetryable = policy.isRetryable(call, outcome) && !wouldRefuseLate(outcome);
@@ -153,8 +161,13 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
         long ageNanos = call.context().deadline().getElapsedNanos();
         long durationNanos = ageNanos - startAgeNanos;
         return (Ab.on("lateLink") && next.getRoundTripNanos() > 0.4 * boundNanos)
-            || (Ab.on("lateRepeat") && (followsRefusal || (Ab.on("lateFirst") && ageNanos < boundNanos && policy.isReadOnly(call.request())))
-                && ageNanos > 0.4 * boundNanos && durationNanos > 0.1 * boundNanos);
+            || (Ab.on("lateRepeat")
+                && (followsRefusal
+                    || (Ab.on("lateFirst")
+                        && ageNanos < boundNanos
+                        && policy.isReadOnly(call.request())))
+                && ageNanos > 0.4 * boundNanos
+                && durationNanos > 0.1 * boundNanos);
       }
 
       private void fail(R reply, Outcome outcome, boolean isRetryable) {

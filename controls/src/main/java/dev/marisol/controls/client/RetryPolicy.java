@@ -19,14 +19,17 @@ public interface RetryPolicy<Q> {
     return call.context().deadline().getRemainingNanos() > delayNanos;
   }
 
-  /** Returns whether {@code request} changes nothing, so that an attempt's outcome need not be known. */
+  /**
+   * Returns whether {@code request} changes nothing, so that an attempt's outcome need not be
+   * known.
+   */
   default boolean isReadOnly(Q request) {
     return false;
   }
 
   /**
-   * Returns the time within which callers expect a refusal, or {@link Deadline#NEVER}. Such a refusal is
-   * not exchanged for a retry that would probably be refused later.
+   * Returns the time within which callers expect a refusal, or {@link Deadline#NEVER}. Such a
+   * refusal is not exchanged for a retry that would probably be refused later.
    */
   default long getRefusalBoundNanos() {
     return Deadline.NEVER;

@@ -13,16 +13,16 @@ import java.util.random.RandomGenerator;
 /**
  * Chooses the endpoint for each attempt of a call. Thread-safe if its candidates are.
  *
- * <p>An endpoint has one cost, its expected time to an answer: {@code backlog + round trip + scale *
- * (expected failures + 2 * attempts that this call has made there)}. A call leaves its home for a
- * cheaper endpoint with a probability that grows with the difference, from 0 at a fifth of the scale to
- * 1 a whole scale later. Reports are one round trip old, so the scale grows by a round trip for each
- * endpoint that may send its calls to the same substitute. Traffic therefore moves in proportion, and
- * a partly failing endpoint keeps what the others have no room for.
+ * <p>An endpoint has one cost, its expected time to an answer: {@code backlog + round trip + scale
+ * * (expected failures + 2 * attempts that this call has made there)}. A call leaves its home for a
+ * cheaper endpoint with a probability that grows with the difference, from 0 at a fifth of the
+ * scale to 1 a whole scale later. Reports are one round trip old, so the scale grows by a round
+ * trip for each endpoint that may send its calls to the same substitute. Traffic therefore moves in
+ * proportion, and a partly failing endpoint keeps what the others have no room for.
  *
- * <p>The home belongs to a cell of eight neighbours, and a call leaves it only if none there is healthy.
- * An endpoint without headroom, and after it a suspect one, is the last resort. One that is down is
- * never chosen. See journal/client-stack.md.
+ * <p>The home belongs to a cell of eight neighbours, and a call leaves it only if none there is
+ * healthy. An endpoint without headroom, and after it a suspect one, is the last resort. One that
+ * is down is never chosen. See journal/client-stack.md.
  */
 public final class EndpointSelector {
   /** The result of {@link #selectEndpoint} when every endpoint is down. */
@@ -83,7 +83,8 @@ public final class EndpointSelector {
   /**
    * Creates a selector.
    *
-   * @param scale the difference in cost that moves about all calls; a twentieth of the timeout suits
+   * @param scale the difference in cost that moves about all calls; a twentieth of the timeout
+   *     suits
    * @param random never called concurrently
    */
   public EndpointSelector(
@@ -120,7 +121,8 @@ public final class EndpointSelector {
    * @param substituteHash a second, independent hash of the key. A key keeps one substitute, and a
    *     failed endpoint's keys spread evenly
    */
-  public int selectEndpoint(int homeIndex, int substituteHash, RequestContext context, Route route) {
+  public int selectEndpoint(
+      int homeIndex, int substituteHash, RequestContext context, Route route) {
     int cellStart = getCellStart(homeIndex);
     int firstIndex =
         balancing == Balancing.AFFINITY
@@ -137,10 +139,13 @@ public final class EndpointSelector {
       long offset = (long) substituteHash + step;
       int index =
           step < neighbourCount
-              ? cellStart + (firstIndex - cellStart + 1 + Math.floorMod(offset, neighbourCount)) % cellSize
-              : (cellStart + cellSize + Math.floorMod(offset, candidates.length - cellSize)) % candidates.length;
+              ? cellStart
+                  + (firstIndex - cellStart + 1 + Math.floorMod(offset, neighbourCount)) % cellSize
+              : (cellStart + cellSize + Math.floorMod(offset, candidates.length - cellSize))
+                  % candidates.length;
       double cost = getCostNanos(index, context, route);
-      double reportAgeNanos = Ab.on("rttScale") ? (double) cellSize * candidates[index].getRoundTripNanos() : 0;
+      double reportAgeNanos =
+          Ab.on("rttScale") ? (double) cellSize * candidates[index].getRoundTripNanos() : 0;
       boolean wasTried = route.countAttempts(bestIndex) > route.countAttempts(index);
       if (bestCost - cost > threshold * (scaleNanos + (wasTried ? 0 : reportAgeNanos))) {
         bestIndex = index;
@@ -175,12 +180,16 @@ public final class EndpointSelector {
     }
   }
 
-  /** Returns whether a healthy neighbour has less than half the backlog of the endpoint at {@code index}. */
+  /**
+   * Returns whether a healthy neighbour has less than half the backlog of the endpoint at {@code
+   * index}.
+   */
   public boolean hasShorterQueue(int index) {
     double maxNanos = candidates[index].getBacklogNanos() / 2.0 - IGNORED_SHARE * scaleNanos / 2;
     int cellStart = getCellStart(index);
     for (int other = cellStart; maxNanos > 0 && other < cellStart + cellSize; other++) {
-      if (candidates[other].getHealth() == Health.HEALTHY && candidates[other].getBacklogNanos() < maxNanos) {
+      if (candidates[other].getHealth() == Health.HEALTHY
+          && candidates[other].getBacklogNanos() < maxNanos) {
         return true;
       }
     }

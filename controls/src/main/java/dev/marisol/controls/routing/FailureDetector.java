@@ -1,8 +1,8 @@
 package dev.marisol.controls.routing;
 
-import dev.marisol.controls.Ab;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Ab;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
@@ -283,7 +283,9 @@ public final class FailureDetector {
 
   /** A busy host pauses again and again, and hedging each time would make it busier. */
   private long getPauseAllowanceNanos(long nowNanos) {
-    return Ab.on("pauseAllowance") && nowNanos - pauseEndNanos < PAUSE_MEMORY_NANOS ? pauseAllowanceNanos : 0;
+    return Ab.on("pauseAllowance") && nowNanos - pauseEndNanos < PAUSE_MEMORY_NANOS
+        ? pauseAllowanceNanos
+        : 0;
   }
 
   private void beginSilence(long nowNanos) {

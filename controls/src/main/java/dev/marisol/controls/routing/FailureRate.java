@@ -40,7 +40,8 @@ final class FailureRate {
 
   private synchronized double updateRate(double weight, double sample) {
     long nowNanos = clock.nanoTime();
-    double decayed = rate == 0 ? 0 : rate * StrictMath.exp((double) (updatedNanos - nowNanos) / DECAY_NANOS);
+    double decayed =
+        rate == 0 ? 0 : rate * StrictMath.exp((double) (updatedNanos - nowNanos) / DECAY_NANOS);
     double updated = decayed + weight * (sample - decayed);
     updatedNanos = nowNanos;
     rate = updated < NEGLIGIBLE_RATE ? 0 : updated;

@@ -116,7 +116,8 @@ class RetryFilterTest {
 
   private void startCall(String request, Mode budgetMode) {
     budget.setMode(budgetMode);
-    RetryExecutor executor = RetryExecutor.builder(budget, clock).maxRetries(1).backoff(Backoff.NONE).build();
+    RetryExecutor executor =
+        RetryExecutor.builder(budget, clock).maxRetries(1).backoff(Backoff.NONE).build();
     RetryPolicy<String> policy =
         new RetryPolicy<>() {
           @Override
@@ -132,7 +133,9 @@ class RetryFilterTest {
               attempts.add(listener);
             })
         .sendCall(
-            new Call<>(request, RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)))),
+            new Call<>(
+                request,
+                RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)))),
             replies::add);
   }
 }

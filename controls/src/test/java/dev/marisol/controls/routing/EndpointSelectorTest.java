@@ -1,12 +1,12 @@
 package dev.marisol.controls.routing;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.RequestContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +37,12 @@ class EndpointSelectorTest {
       Stream.generate(FakeEndpoint::new).limit(10).toList();
   private final ManualClock clock = new ManualClock();
   private final EndpointSelector selector =
-      new EndpointSelector(endpoints, EndpointSelector.Balancing.AFFINITY, Duration.ofMillis(50), clock, new SplittableRandom(1));
+      new EndpointSelector(
+          endpoints,
+          EndpointSelector.Balancing.AFFINITY,
+          Duration.ofMillis(50),
+          clock,
+          new SplittableRandom(1));
 
   @Test
   void spreadsFailedEndpointsKeysOverItsCellAndThenBeyond() {

@@ -1,7 +1,5 @@
 package dev.marisol.node.assembly;
 
-import dev.marisol.services.call.FailoverTimes;
-import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.routing.EndpointSelector;
@@ -16,6 +14,8 @@ import dev.marisol.services.booking.BookingControls;
 import dev.marisol.services.booking.BookingService;
 import dev.marisol.services.cache.CacheService;
 import dev.marisol.services.call.CallStacks;
+import dev.marisol.services.call.EndpointFactory;
+import dev.marisol.services.call.FailoverTimes;
 import dev.marisol.services.gateway.GatewayService;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
@@ -150,7 +150,8 @@ public final class NodeAssembly {
         new EndpointFactory(environment, limit, metrics, failover),
         controls.has(Control.RETRY_BUDGET),
         deadlines,
-        // A shared lookup must not wait for a slot, since the reads that wait for it hold the slots.
+        // A shared lookup must not wait for a slot, since the reads that wait for it hold the
+        // slots.
         controls.has(Control.COALESCING) ? ConcurrencyPool.UNBOUNDED : pool);
   }
 }

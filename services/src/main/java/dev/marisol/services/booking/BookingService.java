@@ -1,9 +1,7 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.services.tier.StagedHandler;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
-import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
@@ -19,6 +17,7 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
+import dev.marisol.services.tier.StagedHandler;
 
 /** The middle tier: reads availability through the cache, and passes bookings to their shard. */
 public final class BookingService implements Service, CacheHolder {
@@ -53,8 +52,7 @@ public final class BookingService implements Service, CacheHolder {
     this.riderHandler =
         controls
             .calls()
-            .wrapHandler(
-                controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
+            .wrapHandler(controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
   }
 
   @Override

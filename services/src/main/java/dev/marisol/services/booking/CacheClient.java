@@ -20,7 +20,8 @@ final class CacheClient implements Destination {
     FailoverTimes failover = calls.getEndpoints().failover();
     this.endpoint = calls.getEndpoints().createEndpoint(nodeIndex, new Endpoint.Observer() {});
     this.filtered = calls.wrapCache(endpoint);
-    this.maxRoundTripNanos = failover == null || !Ab.on("slowCache") ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
+    this.maxRoundTripNanos =
+        failover == null || !Ab.on("slowCache") ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
     // An idle connection must not count as healthy throughout a partition.
     endpoint.keepAlive();
   }

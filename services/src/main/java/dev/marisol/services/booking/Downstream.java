@@ -1,6 +1,5 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.call.ShardClient;

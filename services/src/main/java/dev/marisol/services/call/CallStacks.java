@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
  * budget, and a booking node's {@link AmplificationFilter} keeps the bound on store attempts.
  */
 public final class CallStacks {
-  /** The retries and hedges without an answer that a client above the store may make per request. */
+  /**
+   * The retries and hedges without an answer that a client above the store may make per request.
+   */
   private static final double RETRY_RATIO = 0.1;
 
   /** A store with more spare capacity than this drains its queue even if every query times out. */
@@ -84,11 +86,14 @@ public final class CallStacks {
         deadlines == DeadlinePolicy.END_TO_END
             ? new DeadlineFilter<>(Duration.ofNanos(calls.timeoutNanos()))
             : (call, listener, next) ->
-                next.sendCall(call.withTimeout(Math.min(call.timeoutNanos(), calls.timeoutNanos())), listener);
+                next.sendCall(
+                    call.withTimeout(Math.min(call.timeoutNanos(), calls.timeoutNanos())),
+                    listener);
     boolean isGateway = tier == Tier.GATEWAY;
     this.retries =
         createRetries(
-            isGateway ? Tier.BOOKING : Tier.STORE, new ChainRetryPolicy(hasBudget, deadlines, retryPool, loop));
+            isGateway ? Tier.BOOKING : Tier.STORE,
+            new ChainRetryPolicy(hasBudget, deadlines, retryPool, loop));
     this.cacheHedges =
         isGateway || endpoints.failover() == null || !Ab.on("cacheHedges")
             ? null
@@ -121,7 +126,8 @@ public final class CallStacks {
           request,
           context,
           reply -> {
-            // A request that was not forwarded goes to another node as an original, and counts there.
+            // A request that was not forwarded goes to another node as an original, and counts
+            // there.
             if (reply != Refusal.NOT_FORWARDED) {
               bound.recordRequest(context);
             }
@@ -131,7 +137,8 @@ public final class CallStacks {
   }
 
   public Destination wrapBookingTier(Client<Message, Message> bookingTier) {
-    return Destination.of(new ClientStack<Message, Message>().add(retries).add(timeout).build(bookingTier));
+    return Destination.of(
+        new ClientStack<Message, Message>().add(retries).add(timeout).build(bookingTier));
   }
 
   public Destination wrapCache(Endpoint cache) {
@@ -168,10 +175,12 @@ public final class CallStacks {
 
   private CallFilter<Message, Message> createRetries(Tier calledTier, RetryPolicy<Message> policy) {
     RetryBudget budget =
-        new RetryBudget(calledTier == Tier.STORE ? STORE_RETRY_RATIO : RETRY_RATIO, CREDIT_LIFETIME, loop);
+        new RetryBudget(
+            calledTier == Tier.STORE ? STORE_RETRY_RATIO : RETRY_RATIO, CREDIT_LIFETIME, loop);
     budget.setMode(hasBudget ? Mode.ENFORCE : Mode.OFF);
     budgets.add(budget);
-    RetryExecutor.Builder builder = RetryExecutor.builder(budget, loop).random(environment.random());
+    RetryExecutor.Builder builder =
+        RetryExecutor.builder(budget, loop).random(environment.random());
     if (calledTier != Tier.CACHE) {
       builder.maxRetries(calls.retries()).backoff(calls.backoff());
     }
@@ -192,7 +201,9 @@ public final class CallStacks {
   private AmplificationFilter<Message, Message> createAmplificationFilter() {
     AmplificationFilter<Message, Message> filter =
         new AmplificationFilter<>(
-            new AmplificationLimiter(AMPLIFICATION_RATIO, AMPLIFICATION_WINDOW, loop), ChainProtocol.INSTANCE, loop);
+            new AmplificationLimiter(AMPLIFICATION_RATIO, AMPLIFICATION_WINDOW, loop),
+            ChainProtocol.INSTANCE,
+            loop);
     metrics.addSource(Metric.RETRIES_DENIED, filter::getDeniedCount);
     return filter;
   }

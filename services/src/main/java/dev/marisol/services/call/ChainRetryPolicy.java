@@ -19,7 +19,8 @@ import dev.marisol.services.tier.DeadlinePolicy;
  * @param hasBudget without one, a node retries sheds too, and however late
  * @param pool bounds attempts, so a retry waits for a slot like a new request
  */
-record ChainRetryPolicy(boolean hasBudget, DeadlinePolicy deadlines, ConcurrencyPool pool, EventLoop loop)
+record ChainRetryPolicy(
+    boolean hasBudget, DeadlinePolicy deadlines, ConcurrencyPool pool, EventLoop loop)
     implements RetryPolicy<Message> {
   /** The bound of the promise {@code shed_latency}. */
   private static final long REFUSAL_BOUND_NANOS = MILLISECONDS.toNanos(50);
@@ -27,7 +28,9 @@ record ChainRetryPolicy(boolean hasBudget, DeadlinePolicy deadlines, Concurrency
   @Override
   public boolean isRetryable(Call<Message> call, Outcome outcome) {
     // A shed that waited through a stall of this node is too late to pass on.
-    return outcome != Outcome.SHED || !hasBudget || (Ab.on("stallShed") && loop.getLagNanos() > 0.4 * REFUSAL_BOUND_NANOS);
+    return outcome != Outcome.SHED
+        || !hasBudget
+        || (Ab.on("stallShed") && loop.getLagNanos() > 0.4 * REFUSAL_BOUND_NANOS);
   }
 
   @Override

@@ -37,7 +37,8 @@ public interface Destination extends Client<Message, Message>, Caller {
 
   /** Calls with at most {@code timeoutNanos} for each attempt. A failure is a {@link Refusal}. */
   @Override
-  default void call(Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
+  default void call(
+      Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     sendCall(
         new Call<>(request, context, timeoutNanos, new Route()),
         new ReplyListener<>() {

@@ -1,14 +1,14 @@
 package dev.marisol.services.call;
 
-import dev.marisol.controls.client.Call;
-import dev.marisol.controls.client.Client;
-import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.cache.RefillLimiter;
 import dev.marisol.controls.cache.ReportedBacklog;
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.Client;
+import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;

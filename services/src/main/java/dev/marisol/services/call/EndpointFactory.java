@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  *     and calls wait out their timeout
  */
 public record EndpointFactory(
-    Environment environment, QueueDelayLimit limit, Metrics metrics, @Nullable FailoverTimes failover) {
+    Environment environment,
+    QueueDelayLimit limit,
+    Metrics metrics,
+    @Nullable FailoverTimes failover) {
   public Endpoint createEndpoint(int nodeIndex, Endpoint.Observer observer) {
     return failover == null
         ? new Endpoint(environment, nodeIndex, limit)

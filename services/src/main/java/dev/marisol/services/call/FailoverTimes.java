@@ -3,15 +3,14 @@ package dev.marisol.services.call;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.services.settings.Tier;
 import java.time.Duration;
 
 /**
- * The times of the {@code failover} control. All follow from the rider's
- * timeout; see journal/failover.md.
+ * The times of the {@code failover} control. All follow from the rider's timeout; see
+ * journal/failover.md.
  */
 public record FailoverTimes(long riderTimeoutNanos) {
 
@@ -37,7 +36,9 @@ public record FailoverTimes(long riderTimeoutNanos) {
         getHoldTime(), Duration.ofNanos(riderTimeoutNanos), scheduler, target);
   }
 
-  /** Returns the difference in expected time to an answer at which all calls leave a booking node. */
+  /**
+   * Returns the difference in expected time to an answer at which all calls leave a booking node.
+   */
   public Duration getBalancingScale() {
     return getLatencyShare(Integer.getInteger("scale", 5) / 100.0);
   }

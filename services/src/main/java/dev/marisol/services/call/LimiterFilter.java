@@ -10,9 +10,11 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.tier.AdmissionPolicy;
 
 /** A peer library's client-side limiter, which learns the outcome of each attempt. */
-record LimiterFilter(AdmissionPolicy policy, EventLoop loop) implements CallFilter<Message, Message> {
+record LimiterFilter(AdmissionPolicy policy, EventLoop loop)
+    implements CallFilter<Message, Message> {
   @Override
-  public void filterCall(Call<Message> call, ReplyListener<Message> listener, Client<Message, Message> next) {
+  public void filterCall(
+      Call<Message> call, ReplyListener<Message> listener, Client<Message, Message> next) {
     AdmissionPolicy.Ticket ticket = policy.tryAdmit(call.request(), call.context());
     if (ticket == null) {
       loop.execute(() -> listener.onReply(Refusal.SHED));
@@ -26,7 +28,8 @@ record LimiterFilter(AdmissionPolicy policy, EventLoop loop) implements CallFilt
               if (!(reply instanceof Refusal)) {
                 ticket.onSuccess();
               } else if (reply == Refusal.SHED
-                  || (reply != Refusal.NOT_FORWARDED && loop.nanoTime() - sentNanos >= call.timeoutNanos())) {
+                  || (reply != Refusal.NOT_FORWARDED
+                      && loop.nanoTime() - sentNanos >= call.timeoutNanos())) {
                 ticket.onDrop();
               } else {
                 ticket.onIgnore();

@@ -1,8 +1,8 @@
 package dev.marisol.services.call;
 
-import dev.marisol.controls.Ab;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Ab;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.Health;
@@ -76,7 +76,11 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
       keepAlive();
       return;
     }
-    super.call(request, Ab.on("reserve") ? detector.reserveRoundTrip(context, transitNanos) : context, allowedNanos, handler);
+    super.call(
+        request,
+        Ab.on("reserve") ? detector.reserveRoundTrip(context, transitNanos) : context,
+        allowedNanos,
+        handler);
     detector.recordCall();
   }
 
@@ -133,7 +137,9 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
 
   @Override
   public void onProbeLost() {
-    if (!Ab.on("probeLost")) { return; }
+    if (!Ab.on("probeLost")) {
+      return;
+    }
     client
         .getPendingCalls()
         .failMatching(

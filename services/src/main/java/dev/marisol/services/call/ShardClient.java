@@ -1,19 +1,18 @@
 package dev.marisol.services.call;
 
-import dev.marisol.controls.client.Call;
-import dev.marisol.controls.client.ReplyListener;
-import dev.marisol.controls.routing.HoldQueue;
-import dev.marisol.controls.Ab;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.Ab;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.Health;
+import dev.marisol.controls.routing.HoldQueue;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
@@ -211,7 +210,8 @@ public final class ShardClient implements Destination {
     }
     long sentNanos = loop.nanoTime();
     replicas[replica].sendCall(
-        call, listener.interceptReply(reply -> listener.onReply(recordReply(replica, sentNanos, reply))));
+        call,
+        listener.interceptReply(reply -> listener.onReply(recordReply(replica, sentNanos, reply))));
   }
 
   /** Returns the reply to pass on. */
@@ -250,7 +250,8 @@ public final class ShardClient implements Destination {
     for (Endpoint replica : replicas) {
       downCount += replica.getHealth() == Health.DOWN ? 1 : 0;
     }
-    return hasFailover && Ab.on("minority")
+    return hasFailover
+        && Ab.on("minority")
         && leaderReplica == StoreMessage.NO_LEADER
         && downCount > replicas.length / 2
         && downCount < replicas.length;

@@ -40,7 +40,8 @@ final class BookingTierClient {
     loop = endpoints.environment().loop();
     hasRetries = controls.calls().hasRetries();
     for (int index = 0; index < topology.bookingNodes(); index++) {
-      nodes.add(new BookingNode(topology.getFirstIndex(Tier.BOOKING) + index, controls.hasSendWindows()));
+      nodes.add(
+          new BookingNode(topology.getFirstIndex(Tier.BOOKING) + index, controls.hasSendWindows()));
     }
     EndpointSelector selector =
         new EndpointSelector(
@@ -50,7 +51,9 @@ final class BookingTierClient {
             loop,
             endpoints.environment().random());
     selector.setCountsFailures(endpoints.failover() != null);
-    balancer = new LoadBalancer<>(nodes, selector, new KeyAffinity(topology), ChainProtocol.INSTANCE, loop);
+    balancer =
+        new LoadBalancer<>(
+            nodes, selector, new KeyAffinity(topology), ChainProtocol.INSTANCE, loop);
   }
 
   void start() {
@@ -81,7 +84,8 @@ final class BookingTierClient {
 
     BookingNode(int nodeIndex, boolean hasWindow) {
       endpoint = endpoints.createEndpoint(nodeIndex, this);
-      window = hasWindow && Ab.on("window") ? new SendWindow(loop, endpoint::getBacklogNanos) : null;
+      window =
+          hasWindow && Ab.on("window") ? new SendWindow(loop, endpoint::getBacklogNanos) : null;
     }
 
     @Override
@@ -102,8 +106,10 @@ final class BookingTierClient {
     @Override
     public boolean hasHeadroom(RequestContext context) {
       long backlogNanos = getBacklogNanos();
-      return (backlogNanos == 0 || !Ab.on("headroom")
-              || backlogNanos <= endpoints.limit().getMaxWaitNanos(context.priority(), context.deadline()))
+      return (backlogNanos == 0
+              || !Ab.on("headroom")
+              || backlogNanos
+                  <= endpoints.limit().getMaxWaitNanos(context.priority(), context.deadline()))
           && (window == null || !window.isFull() || context.priority().isCritical());
     }
 
@@ -142,7 +148,8 @@ final class BookingTierClient {
         loop.schedule(
             delayNanos,
             () -> {
-              if (endpoint.getSilenceNanos() >= delayNanos && balancer.getHealth() == Health.HEALTHY) {
+              if (endpoint.getSilenceNanos() >= delayNanos
+                  && balancer.getHealth() == Health.HEALTHY) {
                 endpoint.abandonPendingCalls();
               }
             });

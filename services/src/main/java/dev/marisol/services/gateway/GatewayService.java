@@ -1,6 +1,5 @@
 package dev.marisol.services.gateway;
 
-import dev.marisol.services.tier.StagedHandler;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.routing.EndpointSelector;
@@ -25,6 +24,7 @@ import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
+import dev.marisol.services.tier.StagedHandler;
 import org.jspecify.annotations.Nullable;
 
 /** The entry tier: gives a request its deadline and priority, and passes it to a booking node. */
@@ -72,8 +72,7 @@ public final class GatewayService implements Service, CacheHolder {
     this.riderHandler =
         controls
             .calls()
-            .wrapHandler(
-                controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
+            .wrapHandler(controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
   }
 
   @Override

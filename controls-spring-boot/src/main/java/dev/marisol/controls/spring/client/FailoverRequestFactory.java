@@ -1,16 +1,14 @@
 package dev.marisol.controls.spring.client;
 
-import java.net.http.HttpTimeoutException;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.retry.RetryBudget;
-import dev.marisol.controls.retry.RetryExecutor;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

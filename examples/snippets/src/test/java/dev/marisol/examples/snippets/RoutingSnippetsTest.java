@@ -1,5 +1,9 @@
 package dev.marisol.examples.snippets;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.Client;
 import dev.marisol.controls.client.ClientStack;
@@ -8,17 +12,11 @@ import dev.marisol.controls.client.LoadBalancer;
 import dev.marisol.controls.client.Outcome;
 import dev.marisol.controls.client.Protocol;
 import dev.marisol.controls.client.RetryFilter;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.marisol.controls.NanoClock;
-import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.retry.RetryExecutor;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.controls.routing.EndpointSelector.Balancing;
 import dev.marisol.controls.routing.Health;
-import dev.marisol.controls.routing.Route;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
