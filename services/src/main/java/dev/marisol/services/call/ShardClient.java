@@ -18,6 +18,7 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage;
+import dev.marisol.services.protocol.StoreMessage.FailedCall;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
@@ -211,11 +212,12 @@ public final class ShardClient implements Destination {
     long sentNanos = loop.nanoTime();
     replicas[replica].sendCall(
         call,
-        listener.interceptReply(reply -> listener.onReply(recordReply(replica, sentNanos, reply))));
+        listener.interceptReply(
+            reply -> listener.onReply(recordReply(replica, call, sentNanos, reply))));
   }
 
   /** Returns the reply to pass on. */
-  private Message recordReply(int replica, long sentNanos, Message reply) {
+  private Message recordReply(int replica, Call<Message> call, long sentNanos, Message reply) {
     if (reply instanceof NotLeader) {
       forgetLeader(replica);
       return Refusal.UNAVAILABLE;
@@ -223,6 +225,10 @@ public final class ShardClient implements Destination {
     if (!(reply instanceof Refusal)) {
       recordConfirmation(loop.nanoTime() - sentNanos);
     } else if (reply != Refusal.SHED) {
+      // A timeout may be the leader's queue, which a successor would have too.
+      if (reply == Refusal.UNAVAILABLE && loop.nanoTime() - sentNanos < call.timeoutNanos()) {
+        reportFailure(replica);
+      }
       searchLeader();
     }
     return reply;
@@ -300,7 +306,9 @@ public final class ShardClient implements Destination {
           && status.leaderReplica() != StoreMessage.NO_LEADER
           && isMuchWorse(status.leaderReplica(), roundTripNanos)) {
         hasComplained = true;
-        replicas[replica].send(new LeaderComplaint(status.term()));
+        replicas[replica].send(
+            new LeaderComplaint(
+                status.term(), getExcessNanos(status.leaderReplica(), roundTripNanos)));
       }
     } else if (status.term() >= leaderTerm) {
       commitNanos = status.commitNanos();
@@ -312,6 +320,18 @@ public final class ShardClient implements Destination {
       }
       setLeader(replica, status.term());
     }
+  }
+
+  private void reportFailure(int replica) {
+    if (hasFailover && replicas[replica].equals(findLeader())) {
+      replicas[replica].send(new FailedCall(leaderTerm));
+    }
+  }
+
+  private long getExcessNanos(int leader, long followerRoundTripNanos) {
+    return replicas[leader].getHealth() == Health.HEALTHY
+        ? getRoundTripNanos(leader) - followerRoundTripNanos
+        : Long.MAX_VALUE;
   }
 
   private boolean isMuchWorse(int replica, long followerRoundTripNanos) {

@@ -23,6 +23,7 @@ import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
+import dev.marisol.services.protocol.StoreMessage.FailedCall;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
@@ -30,6 +31,7 @@ import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.ReadSyncTime;
 import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
@@ -159,8 +161,12 @@ public final class ProtocolCodec implements MessageCodec {
                 input.readByte(), input.readInt(), input.readLong(), input.readLong())),
     new Format<>(
         LeaderComplaint.class,
+        (message, output) -> output.writeInt(message.term()).writeLong(message.excessNanos()),
+        input -> new LeaderComplaint(input.readInt(), input.readLong())),
+    new Format<>(
+        FailedCall.class,
         (message, output) -> output.writeInt(message.term()),
-        input -> new LeaderComplaint(input.readInt())),
+        input -> new FailedCall(input.readInt())),
     new Format<>(
         MeasureReplica.class,
         (message, output) -> output.writeByte(Arrays.binarySearch(MEASUREMENTS, message)),
@@ -175,9 +181,14 @@ public final class ProtocolCodec implements MessageCodec {
         input -> new ConfirmTerm(input.readInt())),
     new Format<>(
         RelayedComplaint.class,
-        (message, output) -> output.writeByte(message.follower()).writeInt(message.term()),
-        input -> new RelayedComplaint(input.readByte(), input.readInt())),
+        (message, output) ->
+            output
+                .writeByte(message.follower())
+                .writeInt(message.term())
+                .writeLong(message.excessNanos()),
+        input -> new RelayedComplaint(input.readByte(), input.readInt(), input.readLong())),
     new Format<>(SoldOutConflict.class, ProtocolCodec::writeConflict, ProtocolCodec::readConflict),
+    new Format<>(ReadSyncTime.class, (message, output) -> {}, input -> new ReadSyncTime()),
     new Format<>(Ping.class, (message, output) -> {}, input -> new Ping()),
     new Format<>(
         Pong.class,

@@ -27,14 +27,19 @@ public sealed interface StoreMessage extends Message {
   /**
    * A caller's report that a follower answers it while the leader of {@code term} is silent or much
    * slower. The follower relays it to the leader. It needs no reply.
+   *
+   * @param excessNanos how much longer the leader takes, or the maximum value if it is silent
    */
-  record LeaderComplaint(int term) implements StoreMessage {}
+  record LeaderComplaint(int term, long excessNanos) implements StoreMessage {}
+
+  /** A caller's report to the leader of {@code term} that it failed a call. It needs no reply. */
+  record FailedCall(int term) implements StoreMessage {}
 
   /** A leader's ReadIndex round. A replica that is in {@code term} echoes it. */
   record ConfirmTerm(int term) implements StoreMessage {}
 
   /** A {@link LeaderComplaint} that {@code follower} has received. It needs no reply. */
-  record RelayedComplaint(int follower, int term) implements StoreMessage {}
+  record RelayedComplaint(int follower, int term, long excessNanos) implements StoreMessage {}
 
   /**
    * The reply to a booking that conflicts on a sold-out train.
@@ -52,11 +57,14 @@ public sealed interface StoreMessage extends Message {
     NO_OPERATION,
     READ_SERVICE_TIME,
     BOOKING_SERVICE_TIME,
-    /** One sync plus one round trip to a majority. */
+    /** What a commit would take if the replica led. */
     REPLICATION_LATENCY
   }
 
-  /** The reply to {@link MeasureReplica}. */
+  /** Answered at once by a replica that runs Raft, with the duration of its syncs. */
+  record ReadSyncTime() implements StoreMessage {}
+
+  /** The reply to {@link MeasureReplica} or {@link ReadSyncTime}. */
   record Measurement(long durationNanos) implements StoreMessage {}
 
   /**

@@ -18,6 +18,7 @@ import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.settings.Operation;
 import dev.marisol.services.store.leadership.LeaderAssessment;
+import dev.marisol.services.store.leadership.LeaderObservations;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.tier.ServiceStage;
@@ -41,6 +42,7 @@ final class LeaderQueries {
   private final EventLoop replicationLoop;
   private final ServiceStage stage;
   private final LongSupplier queueDelayNanos;
+  private final LeaderObservations observations;
   private final LeaderAssessment assessment;
   private final Supplier<StoreControls> controls;
   private final CommitLatencyEstimator commitLatency;
@@ -58,7 +60,7 @@ final class LeaderQueries {
       ServiceStage stage,
       LongSupplier queueDelayNanos,
       LeaderAssessment assessment,
-      Consumer<Runnable> hedgeRoundStarter,
+      ReadBarrier.RoundStarter roundStarter,
       Supplier<StoreControls> controls) {
     this.controls = controls;
     this.commitLatency = new CommitLatencyEstimator(queryLoop, leader::getRemainingSyncNanos);
@@ -68,7 +70,8 @@ final class LeaderQueries {
     this.stage = stage;
     this.queueDelayNanos = queueDelayNanos;
     this.assessment = assessment;
-    this.barrier = new ReadBarrier(queryLoop, this::confirmLeadership, hedgeRoundStarter);
+    this.observations = assessment.getObservations();
+    this.barrier = new ReadBarrier(queryLoop, roundStarter, observations::recordReplicationLatency);
   }
 
   LeaderAssessment getAssessment() {
@@ -90,7 +93,7 @@ final class LeaderQueries {
   }
 
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
-    assessment.recordAcceptedRequest();
+    observations.recordRequest(/* isQuery= */ true);
     Query query = new Query(request, context, responder);
     if (query.wouldBeLate(request instanceof BookSeat ? queueDelayNanos.getAsLong() : 0)) {
       stage.shedWork(context, query);
@@ -101,7 +104,7 @@ final class LeaderQueries {
   }
 
   void pollChanges(PollChanges poll, RequestContext context, Responder responder) {
-    assessment.recordAcceptedRequest();
+    observations.recordRequest(/* isQuery= */ false);
     stage.submitOverhead(Operation.POLL, context, new Query(poll, context, responder));
   }
 
@@ -120,12 +123,6 @@ final class LeaderQueries {
   /** Answers the bookings that Raft has not, since a slow disk may be blocking it. */
   void abandonBookings() {
     List.copyOf(pendingBookings).forEach(query -> query.sendReply(Refusal.OUTCOME_UNKNOWN));
-  }
-
-  private void confirmLeadership(Runnable onConfirmed) {
-    long startNanos = queryLoop.nanoTime();
-    replicationLoop.execute(
-        () -> leader.confirmLeadership(() -> finishReplication(startNanos, onConfirmed)));
   }
 
   private void replicateBooking(BookSeat request, Query query) {
@@ -192,7 +189,7 @@ final class LeaderQueries {
   private void finishReplication(long startNanos, Runnable continuation) {
     queryLoop.execute(
         () -> {
-          assessment.recordReplicationLatency(queryLoop.nanoTime() - startNanos);
+          observations.recordReplicationLatency(queryLoop.nanoTime() - startNanos);
           continuation.run();
         });
   }
@@ -221,7 +218,7 @@ final class LeaderQueries {
     public void onWorkerAcquired() {
       if (request instanceof RiderRequest query) {
         queriesInService.add(this);
-        onServiceFinished = assessment.startService(query);
+        onServiceFinished = observations.startService(query);
       }
     }
 

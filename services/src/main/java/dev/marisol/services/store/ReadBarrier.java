@@ -7,7 +7,7 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.protocol.Refusal;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +34,15 @@ final class ReadBarrier {
     void onRefused(Refusal refusal);
   }
 
+  @FunctionalInterface
+  interface RoundStarter {
+    /** Asks all followers, or only a majority, and runs {@code onConfirmed} on success. */
+    void startRound(boolean asksAllFollowers, Runnable onConfirmed);
+  }
+
   private final EventLoop loop;
-  private final Consumer<Runnable> roundStarter;
-  private final Consumer<Runnable> hedgeStarter;
+  private final RoundStarter roundStarter;
+  private final LongConsumer onRoundMeasured;
   private final Queue<Read> waitingReads = new ArrayDeque<>();
   private @Nullable Timer startTimer;
   private long startedRound;
@@ -45,12 +51,9 @@ final class ReadBarrier {
   private long roundNanos;
   private long waitStartNanos;
 
-  /**
-   * {@code roundStarter} starts a round and runs its argument on {@code loop} on success. {@code
-   * hedgeStarter} does the same by another path, for a round that is slow.
-   */
-  ReadBarrier(EventLoop loop, Consumer<Runnable> roundStarter, Consumer<Runnable> hedgeStarter) {
-    this.hedgeStarter = hedgeStarter;
+  /** {@code onRoundMeasured} receives the nanoseconds of each round. */
+  ReadBarrier(EventLoop loop, RoundStarter roundStarter, LongConsumer onRoundMeasured) {
+    this.onRoundMeasured = onRoundMeasured;
     this.loop = loop;
     this.roundStarter = roundStarter;
     this.lastStartNanos = loop.nanoTime() - MIN_ROUND_INTERVAL_NANOS;
@@ -112,10 +115,8 @@ final class ReadBarrier {
     startTimer = null;
     long startNanos = loop.nanoTime();
     lastStartNanos = startNanos;
-    roundStarter.accept(() -> confirmRound(round, startNanos));
-    if (isPreviousPending) {
-      hedgeRound(round, startNanos);
-    } else {
+    roundStarter.startRound(isPreviousPending, () -> confirmRound(round, startNanos));
+    if (!isPreviousPending) {
       waitStartNanos = startNanos;
       loop.schedule(MAX_ROUND_INTERVAL_NANOS, () -> hedgeRound(round, startNanos));
     }
@@ -123,7 +124,7 @@ final class ReadBarrier {
 
   private void hedgeRound(long round, long startNanos) {
     if (round > confirmedRound) {
-      hedgeStarter.accept(() -> confirmRound(round, startNanos));
+      roundStarter.startRound(/* asksAllFollowers= */ true, () -> confirmRound(round, startNanos));
     }
   }
 
@@ -134,6 +135,7 @@ final class ReadBarrier {
     confirmedRound = round;
     waitStartNanos = loop.nanoTime();
     roundNanos = loop.nanoTime() - startNanos;
+    onRoundMeasured.accept(roundNanos);
     if (startTimer != null) {
       startTimer.cancel();
       startTimer = null;

@@ -14,6 +14,7 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
+import dev.marisol.services.protocol.StoreMessage.FailedCall;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
@@ -21,6 +22,7 @@ import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.ReadSyncTime;
 import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import dev.marisol.services.settings.ChainSettings;
@@ -32,7 +34,8 @@ import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.leadership.LeaderAssessment;
 import dev.marisol.services.store.leadership.ReplicaClients;
-import dev.marisol.services.store.leadership.SuccessorSelector;
+import dev.marisol.services.store.leadership.ReplicationLatency;
+import dev.marisol.services.store.leadership.TransferBackoff;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.store.replication.Replica;
@@ -44,8 +47,8 @@ import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +68,8 @@ public final class StoreService implements Service {
   private final Replica replica;
   private final ReplicaClients otherReplicas;
   private final TermConfirmation termConfirmation;
-  private final SuccessorSelector successors;
+  private final ReplicationLatency replicationLatency;
+  private final TransferBackoff transferBackoff;
   private volatile StoreControls controls;
   private int term;
   private NotLeader redirect = new NotLeader(StoreMessage.NO_LEADER);
@@ -108,7 +112,7 @@ public final class StoreService implements Service {
     this.metrics = metrics;
     this.controls = StoreControls.of(settings);
     this.otherReplicas = new ReplicaClients(topology, nodeIndex, environment);
-    this.successors = new SuccessorSelector(topology.replicas(), queryLoop);
+    this.transferBackoff = new TransferBackoff(topology.replicas(), queryLoop);
     try {
       this.replica =
           new Replica(
@@ -122,6 +126,12 @@ public final class StoreService implements Service {
     } catch (IOException | DataDirectoryException failure) {
       throw DataDirectoryException.refuseStart(topology, nodeIndex, failure);
     }
+    this.replicationLatency =
+        new ReplicationLatency(
+            otherReplicas,
+            identity.getMajority(),
+            queryLoop,
+            () -> replica.findSyncNanos().orElse(Long.MAX_VALUE));
     this.termConfirmation = new TermConfirmation(replica, otherReplicas, identity.getMajority());
     metrics.bind(Metric.STORE_LEADER, () -> leaderQueries == null ? 0 : 1);
     metrics.bind(Metric.STORE_TERM, () -> term);
@@ -158,11 +168,22 @@ public final class StoreService implements Service {
       applyAnnouncement(announcement);
     } else if (request instanceof LeaderComplaint complaint) {
       otherReplicas.send(
-          redirect.leaderReplica(), new RelayedComplaint(identity.replica(), complaint.term()));
+          redirect.leaderReplica(),
+          new RelayedComplaint(identity.replica(), complaint.term(), complaint.excessNanos()));
     } else if (request instanceof RelayedComplaint complaint) {
       if (leaderQueries != null && complaint.term() == term && controls.transfersLeadership()) {
-        leaderQueries.getAssessment().recordComplaint(complaint.follower());
+        leaderQueries
+            .getAssessment()
+            .recordComplaint(complaint.follower(), complaint.excessNanos());
       }
+    } else if (request instanceof FailedCall failure) {
+      if (leaderQueries != null && failure.term() == term) {
+        leaderQueries.getAssessment().getObservations().recordFailure();
+      }
+    } else if (request instanceof ReadSyncTime) {
+      OptionalLong syncNanos = replica.findSyncNanos();
+      responder.reply(
+          syncNanos.isPresent() ? new Measurement(syncNanos.getAsLong()) : Refusal.UNAVAILABLE);
     } else if (request instanceof MeasureReplica measurement) {
       measureReplica(measurement, context, responder);
     } else if (!(request instanceof PollChanges poll)) {
@@ -218,13 +239,9 @@ public final class StoreService implements Service {
           stage.submitOverhead(Operation.READ, context, new ServiceTimeProbe(responder));
       case BOOKING_SERVICE_TIME ->
           stage.submitOverhead(Operation.BOOKING, context, new ServiceTimeProbe(responder));
-      case REPLICATION_LATENCY -> measureLatency(nanos -> responder.reply(new Measurement(nanos)));
+      case REPLICATION_LATENCY ->
+          replicationLatency.measureLatency(nanos -> responder.reply(new Measurement(nanos)));
     }
-  }
-
-  private void measureLatency(LongConsumer onMeasured) {
-    replicationLoop.execute(
-        () -> replica.measureLatency(nanos -> queryLoop.execute(() -> onMeasured.accept(nanos))));
   }
 
   private ReplicaTiming getTiming() {
@@ -272,9 +289,6 @@ public final class StoreService implements Service {
       closedQueries.abandonBookings();
       closedQueries = null;
     }
-    if (status.leaderReplica() != StoreMessage.NO_LEADER) {
-      successors.recordLeader(status.leaderReplica(), term);
-    }
     if (status.leader() != null) {
       beginLeadership(status.leader());
     }
@@ -282,12 +296,7 @@ public final class StoreService implements Service {
 
   private void beginLeadership(Leader leader) {
     LeaderAssessment assessment =
-        new LeaderAssessment(
-            otherReplicas,
-            queryLoop,
-            this::getTickNanos,
-            () -> metrics.getValue(Metric.ERRORS),
-            this::measureLatency);
+        new LeaderAssessment(otherReplicas, transferBackoff, queryLoop, replicationLatency);
     int leaderTerm = term;
     leaderQueries =
         new LeaderQueries(
@@ -297,7 +306,8 @@ public final class StoreService implements Service {
             stage,
             () -> metrics.getValue(Metric.BACKLOG_NANOS),
             assessment,
-            onConfirmed -> termConfirmation.confirmTerm(leaderTerm, onConfirmed),
+            (asksAllFollowers, onConfirmed) ->
+                termConfirmation.confirmTerm(leaderTerm, asksAllFollowers, onConfirmed),
             () -> controls);
     assessLeadership(leaderQueries);
     otherReplicas.broadcast(new LeaderStatus(identity.replica(), term, 0, 0));
@@ -309,9 +319,9 @@ public final class StoreService implements Service {
     }
     queryLoop.schedule(getTickNanos(), () -> assessLeadership(queries));
     if (controls.transfersLeadership()) {
-      queries.getAssessment().onTick();
-      successors
-          .selectSuccessor(queries.getAssessment().listBetterFollowers())
+      queries
+          .getAssessment()
+          .selectSuccessor(getTickNanos(), controls.riderTimeoutNanos())
           .ifPresent(this::transferLeadership);
     }
   }

@@ -5,26 +5,49 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.store.leadership.ReplicaClients;
 import dev.marisol.services.store.replication.Replica;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 
-/** A ReadIndex round between the replicas' query loops, which no sync can delay. */
-record TermConfirmation(Replica replica, ReplicaClients otherReplicas, int majority) {
+/**
+ * ReadIndex rounds. A majority that has not left the leader's term since a round began proves that
+ * no later leader had committed anything by then. They run between the query loops, so no sync
+ * delays them and no replication loop wakes for them.
+ */
+final class TermConfirmation {
+  private final Replica replica;
+  private final ReplicaClients otherReplicas;
+  private final int requiredCount;
+
+  /** The followers that completed the last majority. */
+  private Collection<Integer> fastestFollowers;
+
+  TermConfirmation(Replica replica, ReplicaClients otherReplicas, int majority) {
+    this.replica = replica;
+    this.otherReplicas = otherReplicas;
+    this.requiredCount = majority - 1;
+    this.fastestFollowers = otherReplicas.getReplicas();
+  }
+
   /** Runs {@code onConfirmed} if a majority has not left {@code term}. It is not repeated. */
-  void confirmTerm(int term, Runnable onConfirmed) {
+  void confirmTerm(int term, boolean asksAllFollowers, Runnable onConfirmed) {
     if (!replica.isInTerm(term)) {
       return;
     }
+    if (requiredCount == 0) {
+      onConfirmed.run();
+    }
     ConfirmTerm request = new ConfirmTerm(term);
-    Set<Integer> confirmingReplicas = new HashSet<>();
-    for (int other : otherReplicas.getReplicas()) {
+    List<Integer> confirmingFollowers = new ArrayList<>();
+    for (int follower : asksAllFollowers ? otherReplicas.getReplicas() : fastestFollowers) {
       otherReplicas.call(
-          other,
+          follower,
           request,
           reply -> {
             if (reply.equals(request)) {
-              confirmingReplicas.add(other);
-              if (confirmingReplicas.size() + 1 == majority) {
+              confirmingFollowers.add(follower);
+              if (confirmingFollowers.size() == requiredCount) {
+                fastestFollowers = List.copyOf(confirmingFollowers);
                 onConfirmed.run();
               }
             }

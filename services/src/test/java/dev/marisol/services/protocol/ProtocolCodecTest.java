@@ -25,6 +25,7 @@ import dev.marisol.services.protocol.StatusMessage.ReadLoad;
 import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
+import dev.marisol.services.protocol.StoreMessage.FailedCall;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
@@ -32,6 +33,7 @@ import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.ReadSyncTime;
 import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
@@ -68,11 +70,13 @@ class ProtocolCodecTest {
           new NotLeader(StoreMessage.NO_LEADER),
           new ReadLeader(),
           new LeaderStatus(2, 10, 11, 12),
-          new LeaderComplaint(3),
+          new LeaderComplaint(3, 4),
+          new FailedCall(3),
+          new ReadSyncTime(),
           MeasureReplica.REPLICATION_LATENCY,
           new Measurement(12),
           new ConfirmTerm(4),
-          new RelayedComplaint(2, 5),
+          new RelayedComplaint(2, 5, 7),
           new SoldOutConflict(
               BookingResult.withoutBooking(BookingResult.Status.SOLD_OUT), List.of(-1, 7)),
           new Ping(),

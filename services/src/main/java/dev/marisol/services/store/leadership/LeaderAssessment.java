@@ -1,86 +1,202 @@
 package dev.marisol.services.store.leadership;
 
-import dev.marisol.controls.NanoClock;
-import dev.marisol.services.protocol.RiderRequest;
-import dev.marisol.services.protocol.RiderRequest.BookSeat;
-import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
+import static dev.marisol.services.store.leadership.LeaderObservations.WINDOW_SIZES;
+import static java.util.Objects.requireNonNull;
 
-/** What a leader observes during one term, and the rules that judge it by that. */
+import dev.marisol.runtime.EventLoop;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a follower that would serve the callers better than this leader, by the score of {@link
+ * Performance}. Confined to the query loop, and to one term.
+ *
+ * <p>A leader that sees a change for the worse runs a trial with each follower: it measures itself,
+ * probes the follower, and measures itself again. The follower must win both comparisons, the first
+ * beyond chance. So a fault of all replicas that begins or ends meanwhile proves nothing. A trial
+ * that the follower leads within chance is repeated with four times the probes. See
+ * journal/store-leadership-transfer.md.
+ */
 public final class LeaderAssessment {
-  private static final List<Integer> WINDOW_SIZES = List.of(4, 16, 64, 256);
+  /** A follower wins if the leader's score exceeds this multiple of its own by a tick. */
+  private static final double MIN_RATIO = 1.5;
 
-  private final ReplicaClients replicas;
-  private final ComplaintRule complaints = new ComplaintRule();
-  private final ErrorRule errors;
-  private final ServiceTimeRule readTimes;
-  private final ServiceTimeRule bookingTimes;
-  private final ServiceTimeRule mixedTimes;
-  private final ReplicationLatencyRule replication;
-  private final List<TransferRule> rules;
+  /** How long after the probes the leader's traffic may confirm its first measurement. */
+  private static final int CONFIRMATION_TICKS = 4;
 
-  /**
-   * Begins the assessment of a new leader.
-   *
-   * @param errorCount how many requests this replica has failed since it started
-   * @param latencyMeasurement measures this replica as {@code REPLICATION_LATENCY} does a follower
-   */
+  /** Also the interval of trials without a cause, which find a follower that has recovered. */
+  private static final int TRIAL_TIMEOUT_TICKS = 120;
+
+  private final TransferBackoff backoff;
+  private final ReplicationLatency replication;
+  private final LeaderObservations leader;
+  private final Map<Integer, FollowerObservations> followers = new TreeMap<>();
+  private final Map<Integer, Trial> trials = new TreeMap<>();
+  private long tickNanos;
+  private long timeoutNanos;
+  private long tickCount;
+
   public LeaderAssessment(
       ReplicaClients replicas,
-      NanoClock clock,
-      LongSupplier tickNanos,
-      LongSupplier errorCount,
-      Consumer<LongConsumer> latencyMeasurement) {
-    this.replicas = replicas;
-    errors = new ErrorRule(replicas, errorCount);
-    readTimes =
-        new ServiceTimeRule(
-            List.of(MeasureReplica.READ_SERVICE_TIME), WINDOW_SIZES, replicas, clock);
-    bookingTimes =
-        new ServiceTimeRule(
-            List.of(MeasureReplica.BOOKING_SERVICE_TIME), WINDOW_SIZES, replicas, clock);
-    // A few stuck workers may hold too few of either kind. Only the smallest window is valid for a
-    // mix, as it compares with the longest probe.
-    mixedTimes =
-        new ServiceTimeRule(
-            List.of(MeasureReplica.READ_SERVICE_TIME, MeasureReplica.BOOKING_SERVICE_TIME),
-            WINDOW_SIZES.subList(0, 1),
-            replicas,
-            clock);
-    replication = new ReplicationLatencyRule(replicas, latencyMeasurement, tickNanos);
-    rules = List.of(complaints, errors, readTimes, bookingTimes, mixedTimes, replication);
+      TransferBackoff backoff,
+      EventLoop loop,
+      ReplicationLatency replication) {
+    this.backoff = backoff;
+    this.replication = replication;
+    this.leader = new LeaderObservations(loop);
+    for (int follower : replicas.getReplicas()) {
+      followers.put(follower, new FollowerObservations(replicas, follower));
+    }
   }
 
-  public void recordComplaint(int follower) {
-    complaints.recordComplaint(follower);
+  public LeaderObservations getObservations() {
+    return leader;
   }
 
-  public void recordAcceptedRequest() {
-    errors.recordAcceptedRequest();
+  /** Records that {@code follower} answers some caller {@code excessNanos} before the leader. */
+  public void recordComplaint(int follower, long excessNanos) {
+    getFollower(follower).recordComplaint(excessNanos);
   }
 
-  /** Returns the consumer of the service time of {@code query}, in nanoseconds. */
-  public LongConsumer startService(RiderRequest query) {
-    return (query instanceof BookSeat ? bookingTimes : readTimes)
-        .startService()
-        .andThen(mixedTimes.startService());
+  /** Returns the follower to which leadership must move now, if any. Called once a tick. */
+  public Optional<Integer> selectSuccessor(long newTickNanos, long callerTimeoutNanos) {
+    tickNanos = newTickNanos;
+    timeoutNanos = callerTimeoutNanos;
+    leader.onTick(tickNanos);
+    followers.values().forEach(FollowerObservations::onTick);
+    if (leader.isLagging()) {
+      // Its load delays every measurement of it, and would delay a successor as much.
+      trials.clear();
+      return Optional.empty();
+    }
+    Optional<Integer> successor =
+        trials.values().stream()
+            .filter(trial -> backoff.allowsTransfer(trial.replica) && trial.isWonByFollower())
+            .min(Comparator.comparingDouble(Trial::computeFollowerScore))
+            .map(trial -> trial.replica);
+    if (successor.isPresent()) {
+      backoff.recordTransfer(successor.get());
+      trials.clear();
+    } else {
+      renewTrials();
+    }
+    return successor;
   }
 
-  /** Records the duration of a commit or a ReadIndex round. */
-  public void recordReplicationLatency(long latencyNanos) {
-    replication.recordLatency(latencyNanos);
+  private void renewTrials() {
+    boolean isDue =
+        leader.takeSymptoms(tickNanos, MIN_RATIO) || ++tickCount % TRIAL_TIMEOUT_TICKS == 0;
+    trials.values().forEach(trial -> trial.remainingTicks--);
+    trials.values().removeIf(trial -> trial.remainingTicks <= 0);
+    followers.forEach(
+        (replica, follower) -> {
+          if (!trials.containsKey(replica) && (isDue || follower.getExcessNanos() > 0)) {
+            startTrial(replica, 0);
+          }
+        });
   }
 
-  public void onTick() {
-    rules.forEach(TransferRule::onTick);
+  private void startTrial(int replica, int level) {
+    Trial trial = new Trial(replica, level);
+    trials.put(replica, trial);
+    replication.measureLatency(trial::probeFollower);
   }
 
-  public List<Integer> listBetterFollowers() {
-    return replicas.getReplicas().stream()
-        .filter(follower -> rules.stream().anyMatch(rule -> rule.prefersFollower(follower)))
-        .toList();
+  private FollowerObservations getFollower(int replica) {
+    return requireNonNull(followers.get(replica));
+  }
+
+  private double computeScore(Performance performance) {
+    return performance.computeScoreNanos(
+        leader.getQueriesPerWorkerNano(), leader.getServiceTimes().getMeanRatio(), timeoutNanos);
+  }
+
+  private final class Trial {
+    private final int replica;
+    private final FollowerObservations follower;
+    private final int level;
+    private final int windowSize;
+    private int remainingTicks = TRIAL_TIMEOUT_TICKS;
+    private @Nullable Performance first;
+    private @Nullable Performance followerPerformance;
+    private long startedCountAtProbe;
+    private long failureCountAtReply;
+    private long complaintCountAtReply;
+    private long secondReplicationNanos;
+
+    Trial(int replica, int level) {
+      this.replica = replica;
+      this.follower = getFollower(replica);
+      this.level = level;
+      this.windowSize = WINDOW_SIZES.get(level);
+    }
+
+    double computeFollowerScore() {
+      return computeScore(requireNonNull(followerPerformance));
+    }
+
+    boolean isWonByFollower() {
+      return first != null
+          && followerPerformance != null
+          && isBeatenByFollower(leader.discountChance(first, windowSize))
+          && isBeatenByFollower(measureSecond());
+    }
+
+    void probeFollower(long replicationNanos) {
+      ServiceTimes times = leader.getServiceTimes();
+      Performance own =
+          new Performance(
+              times.computeAverageNanos(windowSize),
+              leader.computeMinFailureShare(follower.getProbeCount()),
+              (double) replicationNanos + getCallerDelayNanos());
+      first = own;
+      startedCountAtProbe = times.getStartedCount();
+      follower.measurePerformance(times.listProbes(windowSize), other -> recordReplies(own, other));
+    }
+
+    private void recordReplies(Performance own, Performance other) {
+      if (!equals(trials.get(replica))) {
+        return;
+      }
+      leader.getServiceTimes().setBaseline(Math.min(own.serviceNanos(), other.serviceNanos()));
+      followerPerformance = other;
+      failureCountAtReply = leader.getFailureCount();
+      complaintCountAtReply = follower.getComplaintCount();
+      remainingTicks = 0;
+      if (isBeatenByFollower(leader.discountChance(own, windowSize))) {
+        remainingTicks = TRIAL_TIMEOUT_TICKS;
+        replication.measureLatency(
+            nanos -> {
+              secondReplicationNanos = nanos;
+              remainingTicks = CONFIRMATION_TICKS;
+            });
+      } else if (isBeatenByFollower(own) && level + 1 < WINDOW_SIZES.size()) {
+        startTrial(replica, level + 1);
+      }
+    }
+
+    /** Uses only what has happened since the follower was probed. */
+    private Performance measureSecond() {
+      ServiceTimes times = leader.getServiceTimes();
+      long laterCount = Math.min(windowSize, times.getStartedCount() - startedCountAtProbe);
+      return new Performance(
+          times.computeAverageNanos((int) Math.max(WINDOW_SIZES.get(0), laterCount)),
+          leader.getFailureCount() > failureCountAtReply
+              ? leader.computeMinFailureShare(follower.getProbeCount())
+              : 0,
+          (double) secondReplicationNanos
+              + (follower.getComplaintCount() > complaintCountAtReply ? getCallerDelayNanos() : 0));
+    }
+
+    private double getCallerDelayNanos() {
+      return (double) Math.min(follower.getExcessNanos(), timeoutNanos);
+    }
+
+    private boolean isBeatenByFollower(Performance own) {
+      return computeScore(own) > MIN_RATIO * computeFollowerScore() + (double) tickNanos;
+    }
   }
 }

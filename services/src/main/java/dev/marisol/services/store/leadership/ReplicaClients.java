@@ -9,11 +9,8 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.protocol.Refusal;
-import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
-import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.settings.Topology;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -52,18 +49,6 @@ public final class ReplicaClients {
 
   public Set<Integer> getReplicas() {
     return clients.keySet();
-  }
-
-  /** Passes {@code onResult} the measured nanoseconds, or nothing if the call fails. */
-  void measureReplica(int replica, MeasureReplica request, Consumer<OptionalLong> onResult) {
-    call(
-        replica,
-        request,
-        reply ->
-            onResult.accept(
-                reply instanceof Measurement measurement
-                    ? OptionalLong.of(measurement.durationNanos())
-                    : OptionalLong.empty()));
   }
 
   /** Passes {@code onReply} the reply, or {@link Refusal#UNAVAILABLE} if the call fails. */

@@ -1,23 +1,28 @@
 package dev.marisol.services.store.leadership;
 
 import dev.marisol.controls.NanoClock;
+import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
-/** The recent service times of one kind of query on a leader, unfinished services included. */
+/**
+ * The recent service times of a leader, unfinished services included. Averages are geometric, so
+ * that a heavy tail does not dominate them.
+ */
 final class ServiceTimes {
   private static final int MAX_SERVICE_COUNT = 512;
-  private static final int BASELINE_BATCH_SIZE = 64;
+  private static final int BASELINE_WINDOW_SIZE = 64;
   private static final int MAX_VARIANCE_WEIGHT = 2048;
-  private static final double MIN_RATIO = 1.5;
-  private static final double STANDARD_ERROR_COUNT = 4;
 
   private final NanoClock clock;
   private final ArrayDeque<Service> newestFirst = new ArrayDeque<>();
-  private final long[] batch = new long[BASELINE_BATCH_SIZE];
+  private long startedCount;
   private long finishedCount;
-  private long baselineNanos;
+  private int runningCount;
+  private int maxRunningCount = 1;
+  private double baselineNanos;
   private double lastLogarithm;
 
   /** Of the logarithm, and from successive differences, so that a slowdown does not raise it. */
@@ -25,14 +30,18 @@ final class ServiceTimes {
 
   /** One query's time on a worker. */
   private final class Service {
-    private static final long UNFINISHED = -1;
-
     private final long startNanos = clock.nanoTime();
-    private long durationNanos = UNFINISHED;
+    private final MeasureReplica probe;
+    private double logarithm = Double.NaN;
+
+    Service(MeasureReplica probe) {
+      this.probe = probe;
+    }
 
     void finish(long serviceNanos) {
-      durationNanos = serviceNanos;
-      recordDuration(serviceNanos);
+      logarithm = StrictMath.log1p((double) serviceNanos);
+      runningCount--;
+      recordLogarithm(logarithm);
     }
   }
 
@@ -40,71 +49,85 @@ final class ServiceTimes {
     this.clock = clock;
   }
 
-  /** Returns the consumer of the finished service's nanoseconds. */
-  LongConsumer startService() {
+  /** Returns the consumer of the finished service's nanoseconds. {@code probe} costs the same. */
+  LongConsumer startService(MeasureReplica probe) {
     if (newestFirst.size() == MAX_SERVICE_COUNT) {
       newestFirst.removeLast();
     }
-    newestFirst.addFirst(new Service());
+    startedCount++;
+    maxRunningCount = Math.max(maxRunningCount, ++runningCount);
+    newestFirst.addFirst(new Service(probe));
     return newestFirst.getFirst()::finish;
   }
 
-  /** Returns the lowest typical service time that any replica has shown, or 0 if none is known. */
-  long getBaselineNanos() {
+  /** Returns {@code count} probes with the costs of the newest services. */
+  List<MeasureReplica> listProbes(int count) {
+    return Stream.concat(
+            newestFirst.stream().map(service -> service.probe),
+            Stream.generate(() -> MeasureReplica.READ_SERVICE_TIME))
+        .limit(count)
+        .toList();
+  }
+
+  long getStartedCount() {
+    return startedCount;
+  }
+
+  /** Returns the most services that have run at once, which is at most the number of workers. */
+  int getMaxConcurrency() {
+    return maxRunningCount;
+  }
+
+  /** Returns the lowest average since the last {@link #setBaseline}, or 0 if none is known. */
+  double getBaselineNanos() {
     return baselineNanos;
   }
 
-  void lowerBaseline(long typicalNanos) {
-    baselineNanos = baselineNanos == 0 ? typicalNanos : Math.min(baselineNanos, typicalNanos);
+  void setBaseline(double averageNanos) {
+    baselineNanos = averageNanos;
   }
 
-  /** Returns the ratio between two windows of {@code windowSize} that chance does not explain. */
-  double getSignificantRatio(int windowSize) {
-    // A small window is far from normally distributed, so it needs a wider margin.
-    double standardErrorCount = STANDARD_ERROR_COUNT * (1 + 2.0 / windowSize);
-    return MIN_RATIO * StrictMath.exp(standardErrorCount * Math.sqrt(2 * variance / windowSize));
+  /** Returns the ratio of the arithmetic to the geometric mean. */
+  double getMeanRatio() {
+    return StrictMath.exp(variance / 2);
   }
 
-  boolean exceedsThreshold(double thresholdNanos, int windowSize) {
-    return exceedsThreshold(thresholdNanos, windowSize, Long.MAX_VALUE);
+  /** Returns the standard error of the logarithm of the ratio of two windows' averages. */
+  double getStandardError(int windowSize) {
+    return Math.sqrt(2 * variance / windowSize);
   }
 
   /**
-   * Returns whether all, or two more than half, of the newest {@code windowSize} services have
-   * taken longer than {@code thresholdNanos}. It skips those that ended over {@code maxAgeNanos}
-   * ago, and those that may yet end within the threshold.
+   * Returns the average of the newest {@code windowSize} services, or 0 if there are fewer. An
+   * unfinished service counts with its time so far, once that is twice the baseline.
    */
-  boolean exceedsThreshold(double thresholdNanos, int windowSize, long maxAgeNanos) {
+  double computeAverageNanos(int windowSize) {
     long nowNanos = clock.nanoTime();
     int serviceCount = 0;
-    int slowCount = 0;
+    double sum = 0;
     for (Service service : newestFirst) {
-      long elapsedNanos = nowNanos - service.startNanos;
-      boolean isFinished = service.durationNanos != Service.UNFINISHED;
-      boolean isSlow = (isFinished ? service.durationNanos : elapsedNanos) > thresholdNanos;
-      if (isFinished ? elapsedNanos - service.durationNanos <= maxAgeNanos : isSlow) {
-        slowCount += isSlow ? 1 : 0;
+      double elapsedNanos = (double) (nowNanos - service.startNanos);
+      boolean isFinished = !Double.isNaN(service.logarithm);
+      if (isFinished || elapsedNanos > 2 * baselineNanos) {
+        sum += isFinished ? service.logarithm : StrictMath.log1p(elapsedNanos);
         if (++serviceCount == windowSize) {
-          return slowCount >= Math.min(windowSize, windowSize / 2 + 2);
+          return StrictMath.exp(sum / windowSize);
         }
       }
     }
-    return false;
+    return 0;
   }
 
-  private void recordDuration(long serviceNanos) {
-    double logarithm = StrictMath.log1p((double) serviceNanos);
-    if (finishedCount > 0) {
+  private void recordLogarithm(double logarithm) {
+    if (finishedCount++ > 0) {
       double difference = logarithm - lastLogarithm;
       variance +=
           (difference * difference / 2 - variance)
-              / (double) Math.min(finishedCount + 1, MAX_VARIANCE_WEIGHT);
+              / (double) Math.min(finishedCount, MAX_VARIANCE_WEIGHT);
     }
     lastLogarithm = logarithm;
-    batch[(int) (finishedCount++ % BASELINE_BATCH_SIZE)] = serviceNanos;
-    if (finishedCount % BASELINE_BATCH_SIZE == 0) {
-      Arrays.sort(batch);
-      lowerBaseline(batch[BASELINE_BATCH_SIZE / 2]);
+    if (finishedCount % BASELINE_WINDOW_SIZE == 0) {
+      baselineNanos = Math.min(baselineNanos, computeAverageNanos(BASELINE_WINDOW_SIZE));
     }
   }
 }

@@ -7,7 +7,6 @@ import dev.marisol.controls.Timer;
 import dev.marisol.services.store.replication.ReplicationMessage.Append;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
-import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotProgress;
 import io.microraft.RaftNodeStatus;
@@ -68,7 +67,6 @@ final class Followers {
   private final ReplicaContext context;
   private final RaftCalls calls;
   private final SnapshotTransfer snapshotTransfer;
-  private final ReadIndexRounds rounds;
   private final Map<Member, Follower> followers = new LinkedHashMap<>();
   private int hedgeTicks = HEDGE_DURATION_TICKS;
   private long tickCount;
@@ -86,7 +84,6 @@ final class Followers {
     this.context = context;
     this.calls = calls;
     this.snapshotTransfer = snapshotTransfer;
-    this.rounds = new ReadIndexRounds(context.identity());
     // Standbys are those that would campaign last, since their logs are the shortest.
     for (Member member : context.members().getOthers()) {
       boolean standby = followers.size() + 1 >= context.identity().getMajority();
@@ -122,7 +119,6 @@ final class Followers {
   void endTerm() {
     ticksWithoutQuorum = 0;
     hasRecentQuorum = true;
-    rounds.cancelRounds();
   }
 
   /**
@@ -196,16 +192,6 @@ final class Followers {
     follower.sentSinceTick = sentSinceTick;
   }
 
-  /** Runs {@code onConfirmed} once a majority has proved that this replica led after this call. */
-  void confirmLeadership(Runnable onConfirmed) {
-    rounds.beginRound(onConfirmed);
-    for (Follower follower : followers.values()) {
-      if (isActive(follower)) {
-        sendRequest(follower, new ReadTerm());
-      }
-    }
-  }
-
   /** Asks again for the acknowledgement of every entry that is not committed. */
   void discardAcknowledgements() {
     if (isLeading()) {
@@ -222,7 +208,6 @@ final class Followers {
       follower.hedgeTimer =
           context.loop().schedule(HEDGE_DELAY_NANOS, () -> activateStandbys(follower));
     }
-    long round = rounds.getLastRound();
     long sentTick = tickCount;
     calls.sendRequest(
         follower.member,
@@ -235,7 +220,6 @@ final class Followers {
           }
           if (isLeading()) {
             cancelHedge(follower);
-            rounds.confirmRound(follower.member.replica(), round);
           }
         });
   }

@@ -10,7 +10,10 @@ public interface Leader {
   /** The most bookings that a caller may have in progress. */
   int MAX_PENDING_BOOKINGS = 4096;
 
-  /** Returns the committed bookings, which any thread may read. */
+  /**
+   * Returns the committed bookings, which any thread may read. It has those of earlier terms, and
+   * each of this term before its result.
+   */
   BookingLedger getLedger();
 
   /**
@@ -18,12 +21,6 @@ public interface Leader {
    * was appended, or {@link Refusal#OUTCOME_UNKNOWN}.
    */
   void bookSeat(BookSeat request, Consumer<Message> onResult);
-
-  /**
-   * Runs {@code onConfirmed} once the ledger holds every booking committed before this call. If the
-   * replica stops leading first, a new {@link ReplicaStatus} is published instead.
-   */
-  void confirmLeadership(Runnable onConfirmed);
 
   /** Commits an empty entry, and runs {@code onFinished} whatever the outcome. */
   void commitProbe(Runnable onFinished);

@@ -7,7 +7,6 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.store.replication.ReplicationMessage.Append;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
-import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
 import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
@@ -76,8 +75,6 @@ final class MessageRouter {
   void receiveRequest(Message request, Responder responder) throws IOException {
     if (request instanceof Append append) {
       handleLeaderRequest(append.request(), append.hasQuorum(), responder);
-    } else if (request instanceof ReadTerm) {
-      calls.sendResponse(responder, Vote.NONE);
     } else if (request instanceof SnapshotOffer offer) {
       handleLeaderRequest(
           snapshotTransfer.acceptOffer(offer, state.commitIndex()), offer.hasQuorum(), responder);

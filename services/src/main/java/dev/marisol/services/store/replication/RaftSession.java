@@ -12,7 +12,6 @@ import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
-import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
 import dev.marisol.services.store.replication.ReplicationMessage.StepDown;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNodeStatus;
@@ -25,10 +24,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.persistence.RestoredRaftState;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** One run of Raft, from the opening of the start-up gate until a write fails. */
 final class RaftSession implements Leader {
@@ -200,26 +196,9 @@ final class RaftSession implements Leader {
         });
   }
 
-  void measureLatency(LongConsumer onMeasured) {
-    long startNanos = context.loop().nanoTime();
-    Set<Member> responders = new HashSet<>();
-    for (Member member : context.members().getOthers()) {
-      calls.sendRequest(
-          member,
-          new ReadTerm(),
-          (result, isCountable) ->
-              context
-                  .loop()
-                  .schedule(
-                      calls.getSyncNanos(member),
-                      () -> {
-                        responders.add(member);
-                        if (responders.size() + 1 == context.identity().getMajority()) {
-                          onMeasured.accept(
-                              context.loop().nanoTime() - startNanos + store.getSyncNanos());
-                        }
-                      }));
-    }
+  /** Thread-safe. */
+  long getSyncNanos() {
+    return store.getSyncNanos();
   }
 
   @Override
@@ -235,14 +214,6 @@ final class RaftSession implements Leader {
   @Override
   public void commitProbe(Runnable onFinished) {
     proposeOperation(LogEntryFormat.Marker.EMPTY, result -> onFinished.run());
-  }
-
-  @Override
-  public void confirmLeadership(Runnable onConfirmed) {
-    // A serving leader has committed an entry of its term, and applies each entry as it commits.
-    if (status.leader() != null) {
-      followers.confirmLeadership(onConfirmed);
-    }
   }
 
   @Override

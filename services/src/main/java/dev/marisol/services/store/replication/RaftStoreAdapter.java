@@ -33,7 +33,7 @@ final class RaftStoreAdapter implements RaftStore {
   private boolean isFlushDeferred;
   private volatile long expectedSyncEndNanos;
   private volatile long lastSyncNanos;
-  private long previousSyncNanos;
+  private volatile long previousSyncNanos;
   private int idleTicks;
 
   RaftStoreAdapter(DataDirectory directory, EventLoop loop) {
@@ -43,7 +43,10 @@ final class RaftStoreAdapter implements RaftStore {
     this.log = directory.getLog();
   }
 
-  /** Returns the shorter of the last two syncs of entries, so that one stall does not count. */
+  /**
+   * Returns the shorter of the last two syncs of entries, so that one stall does not count.
+   * Thread-safe.
+   */
   long getSyncNanos() {
     return Math.min(lastSyncNanos, previousSyncNanos);
   }

@@ -13,8 +13,8 @@ import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -114,14 +114,12 @@ public final class Replica {
     return awaitedReplicas.getMask();
   }
 
-  /**
-   * Passes {@code onMeasured} what a commit would take if this replica led: a round trip to a
-   * majority plus a sync. Called on the replication loop. Without a majority it passes nothing.
-   */
-  public void measureLatency(LongConsumer onMeasured) {
-    if (session != null) {
-      session.measureLatency(onMeasured);
-    }
+  /** Returns how long this replica's syncs take, or nothing unless it runs Raft. Thread-safe. */
+  public OptionalLong findSyncNanos() {
+    RaftSession currentSession = session;
+    return currentSession == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(currentSession.getSyncNanos());
   }
 
   @Nullable RaftSession getSession() {

@@ -11,7 +11,6 @@ import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection
 import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
-import dev.marisol.services.store.replication.ReplicationMessage.ReadTerm;
 import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
 import dev.marisol.services.store.replication.ReplicationMessage.Response;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
@@ -38,13 +37,12 @@ public final class ReplicationCodec implements MessageCodec {
 
   private static final byte APPEND = 0;
   private static final byte RESPONSE = 1;
-  private static final byte READ_TERM = 2;
   private static final byte SNAPSHOT_OFFER = 3;
   private static final byte REQUEST_VOTE = 4;
   private static final byte STEP_DOWN = 5;
   private static final byte TAKE_OVER = 6;
   private static final byte PROBE = 7;
-  private static final byte PROBE_REPLY = 8;
+  private static final byte PROBE_REPLY = 2;
 
   private static final byte VOTE = 0;
   private static final byte APPEND_SUCCESS = 1;
@@ -63,8 +61,6 @@ public final class ReplicationCodec implements MessageCodec {
           .writeInt(response.term())
           .writeLong(response.syncNanos());
       writeResult(response.result(), output);
-    } else if (message instanceof ReadTerm) {
-      output.writeByte(READ_TERM);
     } else if (message instanceof SnapshotOffer offer) {
       writeOffer(offer, output.writeByte(SNAPSHOT_OFFER));
     } else if (message instanceof RequestVote request) {
@@ -95,7 +91,6 @@ public final class ReplicationCodec implements MessageCodec {
           new Append(readMessage(AppendEntriesRequest.class, input), input.readBoolean());
       case RESPONSE ->
           new Response(input.readLong(), input.readInt(), input.readLong(), readResult(input));
-      case READ_TERM -> new ReadTerm();
       case SNAPSHOT_OFFER -> readOffer(input);
       case REQUEST_VOTE ->
           new RequestVote(

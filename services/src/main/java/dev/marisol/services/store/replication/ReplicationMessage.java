@@ -38,9 +38,6 @@ sealed interface ReplicationMessage extends Message {
   record RequestVote(int sender, int term, LogPosition position, boolean isPreVote)
       implements ReplicationMessage {}
 
-  /** A request for an empty response, which needs no sync. */
-  record ReadTerm() implements ReplicationMessage {}
-
   /** The leader of {@code term} has stopped, so its followers need not wait for a timeout. */
   record StepDown(int sender, int term) implements ReplicationMessage {}
 
@@ -79,9 +76,7 @@ sealed interface ReplicationMessage extends Message {
   /** The part of a {@link Response} that depends on the request. */
   sealed interface Result {}
 
-  /**
-   * The result of a {@link RequestVote}, or {@code NONE} for a {@link ReadTerm} or ignored entries.
-   */
+  /** The result of a {@link RequestVote}, or {@code NONE} for ignored entries. */
   enum Vote implements Result {
     GRANTED,
     NONE

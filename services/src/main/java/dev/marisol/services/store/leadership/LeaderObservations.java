@@ -1,0 +1,146 @@
+package dev.marisol.services.store.leadership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** What a leader sees of its own traffic during one term. Confined to the query loop. */
+public final class LeaderObservations {
+  /** The numbers of services that are compared. A large difference shows in the smallest. */
+  static final List<Integer> WINDOW_SIZES = List.of(4, 16, 64, 256);
+
+  private static final int MAX_REQUEST_COUNT = 1024;
+  private static final int RATE_WINDOW_TICKS = 40;
+  private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(10);
+  private static final int LAG_MEMORY_TICKS = 8;
+
+  // By how many standard errors a difference must exceed chance.
+  private static final double SERVICE_ERROR_COUNT = 4;
+  private static final double FAILURE_ERROR_COUNT = 2.5;
+
+  private final EventLoop loop;
+  private final ServiceTimes times;
+
+  /** A ring of the latest requests, with a bit for each that failed. */
+  private final BitSet failures = new BitSet();
+
+  private long requestCount;
+  private long failureCount;
+  private long seenFailureCount;
+  private long maxReplicationNanos;
+  private double weightedQueryCount;
+  private double weightedNanos;
+  private long lastTickNanos;
+  private int remainingLagTicks;
+
+  LeaderObservations(EventLoop loop) {
+    this.loop = loop;
+    this.times = new ServiceTimes(loop);
+    this.lastTickNanos = loop.nanoTime();
+  }
+
+  /** Records a request that reached the leader. Only a query needs a worker. */
+  public void recordRequest(boolean isQuery) {
+    weightedQueryCount += isQuery ? 1 : 0;
+    failures.clear((int) (requestCount++ % MAX_REQUEST_COUNT));
+  }
+
+  /** Records a caller's report of a request that the leader failed. */
+  public void recordFailure() {
+    failureCount++;
+    failures.set((int) (requestCount++ % MAX_REQUEST_COUNT));
+  }
+
+  /** Returns the consumer of the service time of {@code query}, in nanoseconds. */
+  public LongConsumer startService(RiderRequest query) {
+    return times.startService(
+        query instanceof BookSeat
+            ? MeasureReplica.BOOKING_SERVICE_TIME
+            : MeasureReplica.READ_SERVICE_TIME);
+  }
+
+  /** Records the duration of a commit or a ReadIndex round. */
+  public void recordReplicationLatency(long latencyNanos) {
+    maxReplicationNanos = Math.max(maxReplicationNanos, latencyNanos);
+  }
+
+  void onTick(long tickNanos) {
+    long nowNanos = loop.nanoTime();
+    long lagNanos = Math.max(loop.getLagNanos(), nowNanos - lastTickNanos - tickNanos);
+    remainingLagTicks =
+        lagNanos > MAX_LAG_NANOS ? LAG_MEMORY_TICKS : Math.max(0, remainingLagTicks - 1);
+    double decay = 1 - 1.0 / RATE_WINDOW_TICKS;
+    weightedQueryCount *= decay;
+    weightedNanos = (weightedNanos + (double) (nowNanos - lastTickNanos)) * decay;
+    lastTickNanos = nowNanos;
+  }
+
+  /** Returns whether the query loop has lately waited for the CPU. */
+  boolean isLagging() {
+    return remainingLagTicks > 0;
+  }
+
+  ServiceTimes getServiceTimes() {
+    return times;
+  }
+
+  long getFailureCount() {
+    return failureCount;
+  }
+
+  double getQueriesPerWorkerNano() {
+    return weightedQueryCount / Math.max(1, weightedNanos) / times.getMaxConcurrency();
+  }
+
+  /**
+   * Returns whether, since the last call, a request has failed or replication has exceeded {@code
+   * tickNanos}, or whether services take {@code minRatio} times their baseline beyond chance.
+   */
+  boolean takeSymptoms(long tickNanos, double minRatio) {
+    boolean hasSymptoms = failureCount > seenFailureCount || maxReplicationNanos > tickNanos;
+    seenFailureCount = failureCount;
+    maxReplicationNanos = 0;
+    return hasSymptoms
+        || WINDOW_SIZES.stream()
+            .anyMatch(
+                size ->
+                    times.computeAverageNanos(size) / getChanceRatio(size)
+                        > minRatio * times.getBaselineNanos());
+  }
+
+  /** Returns {@code measured}, less the service time that chance explains in its window. */
+  Performance discountChance(Performance measured, int windowSize) {
+    return new Performance(
+        measured.serviceNanos() / getChanceRatio(windowSize),
+        measured.failureShare(),
+        measured.delayNanos());
+  }
+
+  /**
+   * Returns the highest failure share of any window of the latest requests, less what chance
+   * explains in a comparison with {@code probeCount} probes.
+   */
+  double computeMinFailureShare(double probeCount) {
+    double maxRoot = 0;
+    int failedCount = 0;
+    for (int size = 1; size <= Math.min(requestCount, MAX_REQUEST_COUNT); size++) {
+      if (failures.get((int) ((requestCount - size) % MAX_REQUEST_COUNT))) {
+        // The square root of a share of n requests has a variance of at most 1 / (4 n).
+        double standardError = Math.sqrt(0.25 / size + 0.25 / probeCount);
+        double root = Math.sqrt((double) ++failedCount / size);
+        maxRoot = Math.max(maxRoot, root - FAILURE_ERROR_COUNT * standardError);
+      }
+    }
+    return maxRoot * maxRoot;
+  }
+
+  private double getChanceRatio(int windowSize) {
+    return StrictMath.exp(SERVICE_ERROR_COUNT * times.getStandardError(windowSize));
+  }
+}
