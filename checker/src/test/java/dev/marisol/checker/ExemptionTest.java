@@ -287,12 +287,14 @@ class ExemptionTest extends RunTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true, gateway-0, 19000, FAIL",
+    "true, gateway-0, 19000, PASS",
+    "true, gateway-1, 19000, FAIL",
+    "true, gateway-0, 20001, FAIL",
     "false, gateway-0, 19000, PASS",
     "true, gateway-0 gateway-1, 19000, PASS",
     "false, gateway-0, 20001, FAIL"
   })
-  void exemptsStoppedGatewayThroughoutOnlyIfRidersCannotAvoidIt(
+  void exemptsStoppedGatewayWhileItIsStopped(
       boolean cooperative, String targets, long sendMillis, PromiseStatus expected) {
     run.cooperativeRiders = cooperative;
     addFault(FaultType.PAUSE, targets, null, 15_000, 5000, 1, 0);

@@ -22,6 +22,11 @@ public interface EventLoop extends Scheduler {
    */
   long getLagNanos();
 
+  /** Returns whether the latest poll left input in a socket. */
+  default boolean hasUnreadInput() {
+    return false;
+  }
+
   /** Returns the cumulative time that the loop has spent working instead of waiting. */
   long getBusyNanos();
 }

@@ -131,18 +131,10 @@ final class ExemptionRule {
         .anyMatch(effect -> effect.getOverlapNanos(attempt) > 0 && condition.test(effect));
   }
 
-  /** An unresponsive gateway can refuse nothing, so only a rider with a choice can react to it. */
+  /** An unresponsive gateway can refuse nothing, and riders that share no state cannot avoid it. */
   private boolean isUndetectable(FaultEffect effect, Attempt attempt) {
-    if (effect.isInExemptInterval(attempt) && !isMasked(effect.fault, attempt)) {
-      return true;
-    }
-    return makesGatewayUnresponsive(effect, layout.getGateway(attempt), attempt)
-        && (!run.cooperativeRiders()
-            || gateways.stream()
-                .allMatch(
-                    gateway ->
-                        hasEffect(
-                            attempt, other -> makesGatewayUnresponsive(other, gateway, attempt))));
+    return (effect.isInExemptInterval(attempt) && !isMasked(effect.fault, attempt))
+        || makesGatewayUnresponsive(effect, layout.getGateway(attempt), attempt);
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.DeadlinePolicy;
+import dev.marisol.services.tier.DirectStage;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.NodeStage;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,10 @@ sealed interface ControlledStage permits WorkerLimitedStage, CpuLimitedStage {
       ChainSettings settings, Tier tier, Environment environment, Metrics metrics) {
     return settings.getStage(tier).capacity() > 0
         ? new WorkerLimitedStage(settings, tier, environment, metrics)
-        : new CpuLimitedStage(settings, tier, environment.loop(), metrics);
+        : new CpuLimitedStage(
+            new DirectStage(environment.loop(), DeadlinePolicy.PER_ATTEMPT, metrics));
   }
 
-  /** Returns the stage. Only a gateway's is another object after a switch. */
   NodeStage getStage();
 
   /** Returns the backlog that the node reports with each reply. */

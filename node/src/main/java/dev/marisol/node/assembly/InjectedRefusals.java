@@ -27,7 +27,7 @@ final class InjectedRefusals {
   }
 
   /** Returns the reply to {@code request}, or null if the service is to handle it. */
-  @Nullable Refusal drawRefusal(Message request, boolean isRetry, NodeConditions conditions) {
+  @Nullable Refusal drawRefusal(Message request, NodeConditions conditions) {
     if (conditions.admittedShare() < 1
         && request instanceof RiderRequest
         && random.nextDouble() >= conditions.admittedShare()) {
@@ -39,11 +39,6 @@ final class InjectedRefusals {
         && canFail(request)
         && random.nextDouble() < conditions.errorShare()) {
       metrics.increment(Metric.ERRORS);
-      if (tier == Tier.STORE && request instanceof RiderRequest) {
-        // A failed query still counts toward the bound on amplification.
-        metrics.increment(Metric.STORE_ARRIVALS);
-        metrics.add(Metric.STORE_FIRST_ARRIVALS, isRetry ? 0 : 1);
-      }
       return tier == Tier.STORE ? Refusal.UNAVAILABLE : Refusal.NOT_FORWARDED;
     }
     return null;

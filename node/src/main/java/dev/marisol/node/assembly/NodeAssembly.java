@@ -98,6 +98,17 @@ public final class NodeAssembly {
     stage.setControls(controls.has(Control.ADMISSION), peer, deadlines);
   }
 
+  /**
+   * Returns null without {@code admission}. The queue may outlast a service, so it has the node's
+   * loop.
+   */
+  @Nullable LoopAdmission createLoopAdmission(EventLoop nodeLoop, RequestHandler next) {
+    Priority bookingPriority = controls.has(Control.PRIORITY) ? Priority.CRITICAL : Priority.NORMAL;
+    return controls.has(Control.ADMISSION)
+        ? new LoopAdmission(settings, tier, bookingPriority, nodeLoop, metrics, next)
+        : null;
+  }
+
   Service createService(NodeStage stage) {
     return switch (tier) {
       case GATEWAY ->

@@ -9,6 +9,7 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
@@ -16,12 +17,14 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.store.StoreService;
 import dev.marisol.services.tier.LoadMeter;
+import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.StaticPool;
+import org.jspecify.annotations.Nullable;
 
 /** A started node, as its process or the simulation controls it. Confined to its event loop. */
-public final class RunningNode implements RequestHandler {
+public final class RunningNode implements RiderHandler {
   private final int nodeIndex;
   private final Tier tier;
   private final Environment environment;
@@ -33,6 +36,7 @@ public final class RunningNode implements RequestHandler {
   private ChainSettings settings;
   private Service service;
   private RequestHandler handler;
+  private @Nullable LoopAdmission admission;
   private NodeConditions conditions = NodeConditions.HEALTHY;
 
   RunningNode(ChainSettings settings, int nodeIndex, Environment environment) {
@@ -42,6 +46,9 @@ public final class RunningNode implements RequestHandler {
     tier = settings.topology().getTier(nodeIndex);
     staticPool = new StaticPool(settings.getStage(tier), environment.loop(), metrics);
     stage = ControlledStage.create(settings, tier, environment, metrics);
+    if (stage instanceof CpuLimitedStage) {
+      metrics.bind(Metric.BACKLOG_NANOS, this::getLoopBacklogNanos);
+    }
     refusals = new InjectedRefusals(tier, environment.random(), metrics);
     loadMeter = new LoadMeter(environment.loop(), metrics);
     loadMeter.start();
@@ -50,7 +57,26 @@ public final class RunningNode implements RequestHandler {
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
-    Refusal refusal = refusals.drawRefusal(request, context.isRetry(), conditions);
+    if (tier == Tier.STORE && request instanceof RiderRequest) {
+      // Every query counts toward the bound on amplification, whatever becomes of it.
+      metrics.increment(Metric.STORE_ARRIVALS);
+      metrics.add(Metric.STORE_FIRST_ARRIVALS, context.isRetry() ? 0 : 1);
+    }
+    if (admission == null) {
+      handleWithoutQueue(request, context, responder);
+    } else {
+      admission.handle(request, context, responder);
+    }
+  }
+
+  @Override
+  public boolean tryShedRead(boolean isRetry) {
+    return admission != null && admission.tryShedRead(isRetry);
+  }
+
+  @Override
+  public void handleWithoutQueue(Message request, RequestContext context, Responder responder) {
+    Refusal refusal = refusals.drawRefusal(request, conditions);
     if (refusal != null) {
       responder.reply(refusal);
     } else if (request instanceof Ping) {
@@ -76,7 +102,7 @@ public final class RunningNode implements RequestHandler {
       previous.retire();
       startService();
     } else {
-      createAssembly(environment).applyControls(stage);
+      applyControls(createAssembly(environment));
       if (handler instanceof StoreService store) {
         store.setControls(newSettings);
       }
@@ -108,14 +134,23 @@ public final class RunningNode implements RequestHandler {
   }
 
   long getBacklogNanos() {
-    return stage.getBacklogNanos();
+    return stage.getBacklogNanos() + getLoopBacklogNanos();
+  }
+
+  private long getLoopBacklogNanos() {
+    return admission == null ? 0 : admission.getBacklogNanos();
+  }
+
+  private void applyControls(NodeAssembly assembly) {
+    assembly.applyControls(stage);
+    admission = assembly.createLoopAdmission(environment.loop(), this::handleWithoutQueue);
   }
 
   private void startService() {
     ScopedEnvironment scope =
         tier == Tier.GATEWAY || tier == Tier.BOOKING ? new ScopedEnvironment(environment) : null;
     NodeAssembly assembly = createAssembly(scope == null ? environment : scope.getEnvironment());
-    assembly.applyControls(stage);
+    applyControls(assembly);
     service = assembly.createService(stage.getStage());
     handler = scope == null ? service : new ReplaceableService(service, scope);
     service.start();

@@ -152,7 +152,9 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
       head = null;
       addExchange(
           new Exchange(
-              () -> dispatcher.dispatch(request, response -> sendResponse(response, keepAlive)),
+              () ->
+                  dispatcher.dispatch(
+                      request, /* isHttp1= */ true, response -> sendResponse(response, keepAlive)),
               request.estimateHeapBytes()));
     }
   }

@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpScheme;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -68,7 +69,11 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
       String authority,
       Inventory inventory,
       LongPredicate isCallPending) {
-    super(channel, WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES), false);
+    super(
+        channel,
+        WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES),
+        false,
+        new DefaultHttp2HeadersDecoder(true));
     this.loop = loop;
     this.lifecycle = lifecycle;
     this.isCallPending = isCallPending;

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ final class Http2FrameWriter {
   /** Blocks that only refer to table entries, and so stay valid until the table changes. */
   private final List<CachedBlock> cachedBlocks = new ArrayList<>();
 
+  /** The frames of {@link #writeRepeatedResponse}, which are valid for as long as those blocks. */
+  private @Nullable ByteBuffer repeatedFrames;
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record CachedBlock(
       HttpResponseStatus status, Map<AsciiString, CharSequence> headers, byte[] bytes) {}
@@ -49,7 +53,7 @@ final class Http2FrameWriter {
 
   /** Applies the remote end's {@code SETTINGS_HEADER_TABLE_SIZE}, up to the default size. */
   void limitHeaderTable(long maxBytes) throws Http2Exception {
-    cachedBlocks.clear();
+    clearCaches();
     headersEncoder.maxHeaderTableSize(Math.min(maxBytes, Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE));
   }
 
@@ -74,7 +78,7 @@ final class Http2FrameWriter {
       output.writeBytes(cached);
     } else if (encodeHeaders(streamId, createHeaders(response), output)) {
       if (cachedBlocks.size() == MAX_CACHED_BLOCKS) {
-        cachedBlocks.clear();
+        clearCaches();
       }
       byte[] bytes = ByteBufUtil.getBytes(output, start, output.writerIndex() - start);
       cachedBlocks.add(new CachedBlock(response.status(), response.headers(), bytes));
@@ -83,6 +87,27 @@ final class Http2FrameWriter {
     output.writeShort(CONTENT_LENGTH_PREFIX).writeByte(length.length());
     ByteBufUtil.writeAscii(output, length);
     endHeaders(output, start);
+  }
+
+  /** Writes all frames of a short {@code response}, which must be the same in every call. */
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps a whole array.
+  void writeRepeatedResponse(int streamId, Response response) {
+    ByteBuf output = batcher.getBuffer();
+    byte[] body = response.body();
+    if (repeatedFrames != null) {
+      byte[] frames = repeatedFrames.array();
+      repeatedFrames.putInt(FRAME_HEADER_LENGTH - Integer.BYTES, streamId);
+      repeatedFrames.putInt(frames.length - body.length - Integer.BYTES, streamId);
+      output.writeBytes(frames);
+      return;
+    }
+    int start = output.writerIndex();
+    writeResponseHeaders(streamId, response, false);
+    writeData(streamId, body, 0, body.length);
+    if (findCachedBlock(response) != null) {
+      repeatedFrames =
+          ByteBuffer.wrap(ByteBufUtil.getBytes(output, start, output.writerIndex() - start));
+    }
   }
 
   /** Writes {@code length} bytes of {@code body}, and ends the stream with the last of them. */
@@ -119,6 +144,11 @@ final class Http2FrameWriter {
         .writeInt((int) error.code());
   }
 
+  private void clearCaches() {
+    cachedBlocks.clear();
+    repeatedFrames = null;
+  }
+
   private byte @Nullable [] findCachedBlock(Response response) {
     for (CachedBlock block : cachedBlocks) {
       if (block.status().equals(response.status()) && block.headers().equals(response.headers())) {
@@ -139,7 +169,7 @@ final class Http2FrameWriter {
     boolean isIndexed =
         output.forEachByte(start, output.writerIndex() - start, value -> value < 0) < 0;
     if (!isIndexed) {
-      cachedBlocks.clear();
+      clearCaches();
     }
     return isIndexed;
   }

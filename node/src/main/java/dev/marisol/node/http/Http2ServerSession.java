@@ -1,5 +1,6 @@
 package dev.marisol.node.http;
 
+import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
 import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
 import static io.netty.handler.codec.http2.Http2Error.STREAM_CLOSED;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -11,12 +12,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
@@ -45,16 +46,20 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private final ServerConnection connection;
   private final RequestDispatcher dispatcher;
   private final long requestTimeoutNanos;
+  private final HpackDecoder hpack;
+  private final RequestHeaders headers;
   private final ByteBuf unreadPreface = Http2CodecUtil.connectionPrefaceBuf();
   private final Map<Integer, PartialRequest> partialRequests = new LinkedHashMap<>();
 
   /** Streams that this end answered or reset early. Their remaining input is not an error. */
   private final IntLinkedOpenHashSet discardedStreamIds = new IntLinkedOpenHashSet(0);
 
+  private boolean expectsContinuation;
   private long partialRequestBytes;
   private long stalledAtMessageCount = -1;
   private long stalledSinceNanos;
   private int refusedStreamCount;
+  private boolean hasRecentRequest;
   private long lastRequestNanos;
   private @Nullable Timer timer;
 
@@ -87,8 +92,11 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       WriteBatcher batcher,
       ServerConnection connection,
       RequestDispatcher dispatcher,
-      long requestTimeoutNanos) {
-    super(channel, batcher, true);
+      long requestTimeoutNanos,
+      RequestHeadersDecoder decoder) {
+    super(channel, batcher, true, decoder);
+    hpack = decoder.hpack;
+    headers = decoder.headers;
     this.loop = loop;
     this.connection = connection;
     this.dispatcher = dispatcher;
@@ -138,8 +146,46 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     }
   }
 
+  /**
+   * Decodes a HEADERS frame that is a whole request, as every read is, and gives any other frame to
+   * Netty's reader. That only ever gets whole frames, so it holds no state in between.
+   */
   @Override
-  void onHeaders(int streamId, Http2Headers headers, boolean endOfStream) throws Http2Exception {
+  void readFrames(ChannelHandlerContext context, ByteBuf input) throws Http2Exception {
+    while (input.readableBytes() >= FRAME_HEADER_LENGTH && channel.isOpen()) {
+      int start = input.readerIndex();
+      int lengthAndType = input.getInt(start);
+      int length = lengthAndType >>> Byte.SIZE;
+      if (length > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE) {
+        throw Http2Exception.connectionError(
+            Http2Error.FRAME_SIZE_ERROR, "a frame must have at most 16,384 bytes, got %d", length);
+      } else if (input.readableBytes() < FRAME_HEADER_LENGTH + length) {
+        return;
+      }
+      byte type = (byte) lengthAndType;
+      int flags = input.getByte(start + Integer.BYTES);
+      if (type == Http2FrameTypes.HEADERS
+          && flags == (Http2Flags.END_HEADERS | Http2Flags.END_STREAM)
+          && !expectsContinuation
+          && hasRemoteSettings()) {
+        input.skipBytes(FRAME_HEADER_LENGTH + length);
+        hpack.decodeBlock(input, start + FRAME_HEADER_LENGTH, length, headers);
+        readHeaders(input.getInt(start + Integer.BYTES + 1) & Integer.MAX_VALUE, true);
+      } else {
+        expectsContinuation =
+            (type == Http2FrameTypes.HEADERS || type == Http2FrameTypes.CONTINUATION)
+                && (flags & Http2Flags.END_HEADERS) == 0;
+        super.readFrames(context, input.readSlice(FRAME_HEADER_LENGTH + length));
+      }
+    }
+  }
+
+  @Override
+  void onHeaders(int streamId, Http2Headers empty, boolean endOfStream) throws Http2Exception {
+    readHeaders(streamId, endOfStream);
+  }
+
+  private void readHeaders(int streamId, boolean endOfStream) throws Http2Exception {
     if (!channel.isOpen()) {
       return;
     }
@@ -148,7 +194,10 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
           PROTOCOL_ERROR, "a client's stream id must be odd, got %d", streamId);
     }
     if (streamId <= streams.getLastStreamId()) {
-      readTrailers(streamId, headers, endOfStream);
+      readTrailers(streamId, endOfStream);
+      return;
+    }
+    if (endOfStream && tryShedRead(streamId)) {
       return;
     }
     if (partialRequests.size() + streams.countBlocked() >= HttpLimits.MAX_STALLED_STREAMS) {
@@ -168,27 +217,20 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       return;
     }
     refusedStreamCount = 0;
-    CharSequence method = headers.method();
-    CharSequence path = headers.path();
-    if (method == null || path == null || headers.scheme() == null) {
-      throw Http2Exception.streamError(
-          streamId, PROTOCOL_ERROR, ":method, :scheme and :path are required");
+    if (headers.isTooLarge()) {
+      rejectRequest(exchange, HttpLimits.HEADERS_TOO_LARGE);
+      return;
+    } else if (!headers.isValidRequest()) {
+      throw Http2Exception.streamError(streamId, PROTOCOL_ERROR, "the headers are malformed");
     }
-    long declaredLength = parseContentLength(streamId, headers);
-    Request request =
-        new Request(
-            method.toString(),
-            path.toString(),
-            headers.get(RequestCodec.TIMEOUT_HEADER),
-            headers.get(RequestCodec.SENT_HEADER),
-            headers.get(RequestCodec.RETRY_HEADER),
-            Request.NO_BODY);
+    long declaredLength = headers.parseContentLength(streamId, UNDECLARED_LENGTH);
+    Request request = headers.createRequest();
     if (endOfStream) {
       checkContentLength(streamId, declaredLength, 0);
       dispatch(exchange, request);
     } else {
       addPartialRequest(new PartialRequest(exchange, request, declaredLength, loop.nanoTime()));
-      if (headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
+      if (headers.expectsContinue()) {
         writer.writeHeaders(streamId, CONTINUE_HEADERS, false);
       }
     }
@@ -231,11 +273,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   @Override
   void handleStreamError(Http2Exception.StreamException exception) {
     if (exception.streamId() > streams.getLastStreamId()) {
-      Exchange exchange = openExchange(exception.streamId());
-      if (exception instanceof Http2Exception.HeaderListSizeException) {
-        rejectRequest(exchange, HttpLimits.HEADERS_TOO_LARGE);
-        return;
-      }
+      openExchange(exception.streamId());
     }
     discardInput(exception.streamId());
     super.handleStreamError(exception);
@@ -245,6 +283,20 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   void closeConnection(Http2Error error) {
     writer.writeGoAway(streams.getLastStreamId(), error);
     super.closeConnection(error);
+  }
+
+  /** Refuses a read with prebuilt frames and no state for its stream, if the gateway says so. */
+  private boolean tryShedRead(int streamId) {
+    Response refusal = ReplyProblem.SHED_RESPONSE;
+    if (!headers.isValidRequest()
+        || !headers.isAvailabilityRead()
+        || !streams.canSendAtOnce(refusal.body().length)
+        || !dispatcher.tryShedRead(headers.isRetry())) {
+      return false;
+    }
+    streams.recordWholeStream(streamId, refusal.body().length);
+    writer.writeRepeatedResponse(streamId, refusal);
+    return true;
   }
 
   /** Returns whether responses have piled up while flow control has admitted none of them. */
@@ -260,12 +312,9 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   }
 
   /** Trailers only end the body. */
-  private void readTrailers(int streamId, Http2Headers trailers, boolean endOfStream)
-      throws Http2Exception {
+  private void readTrailers(int streamId, boolean endOfStream) throws Http2Exception {
     if (partialRequests.containsKey(streamId)) {
-      if (!endOfStream
-          || trailers.names().stream()
-              .anyMatch(Http2Headers.PseudoHeaderName::hasPseudoHeaderFormat)) {
+      if (!endOfStream || !headers.areValidTrailers()) {
         throw Http2Exception.streamError(
             streamId, PROTOCOL_ERROR, "trailers must end the stream and have no pseudo-header");
       }
@@ -277,15 +326,6 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
           streamId);
     }
     onData(streamId, Unpooled.EMPTY_BUFFER, endOfStream);
-  }
-
-  private static long parseContentLength(int streamId, Http2Headers headers) throws Http2Exception {
-    CharSequence text = headers.get(HttpHeaderNames.CONTENT_LENGTH);
-    try {
-      return text == null ? UNDECLARED_LENGTH : RequestCodec.parseNumber("Content-Length", text);
-    } catch (ProblemException exception) {
-      throw Http2Exception.streamError(streamId, PROTOCOL_ERROR, "%s", exception);
-    }
   }
 
   private static void checkContentLength(int streamId, long declaredLength, int length)
@@ -327,17 +367,17 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   }
 
   private void dispatch(Exchange exchange, Request request) {
-    lastRequestNanos = loop.nanoTime();
+    hasRecentRequest = true;
     exchange.isHead = request.isHead();
     if (loop.getLagNanos() <= ServerConnection.MAX_NORMAL_LAG_NANOS) {
-      dispatcher.dispatch(request, exchange);
+      dispatcher.dispatch(request, /* isHttp1= */ false, exchange);
       return;
     }
     // The rest of the backlog may hold the reset of a client that has timed out.
     loop.execute(
         () -> {
           if (!exchange.isReset) {
-            dispatcher.dispatch(request, exchange);
+            dispatcher.dispatch(request, /* isHttp1= */ false, exchange);
           }
         });
   }
@@ -347,7 +387,10 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       return;
     }
     long nowNanos = loop.nanoTime();
-    if (nowNanos - lastRequestNanos > HttpLimits.HTTP2_IDLE_TIMEOUT_NANOS) {
+    if (hasRecentRequest) {
+      hasRecentRequest = false;
+      lastRequestNanos = nowNanos;
+    } else if (nowNanos - lastRequestNanos > HttpLimits.HTTP2_IDLE_TIMEOUT_NANOS) {
       closeConnection(Http2Error.NO_ERROR);
       return;
     }

@@ -39,13 +39,17 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   final WriteBatcher batcher;
   final Http2FrameWriter writer;
   final Http2Streams<S> streams;
-  private final DefaultHttp2FrameReader reader =
-      new DefaultHttp2FrameReader(createHeadersDecoder());
+  private final DefaultHttp2FrameReader reader;
   private final FrameListener listener = new FrameListener();
   private boolean hasRemoteSettings;
   private int consumedByteCount;
 
-  Http2Session(Channel channel, WriteBatcher batcher, boolean isServer) {
+  Http2Session(
+      Channel channel,
+      WriteBatcher batcher,
+      boolean isServer,
+      DefaultHttp2HeadersDecoder headersDecoder) {
+    reader = new DefaultHttp2FrameReader(limitHeaders(headersDecoder));
     this.channel = channel;
     this.batcher = batcher;
     channel
@@ -95,13 +99,22 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
       return;
     }
     try {
-      reader.readFrame(context, input, listener);
+      readFrames(context, input);
     } catch (Http2Exception.StreamException exception) {
       handleStreamError(exception);
     } catch (Http2Exception exception) {
       closeConnection(exception.error());
     }
     streams.resumeBlockedStreams();
+  }
+
+  /** Consumes as much of {@code input} as it can. */
+  void readFrames(ChannelHandlerContext context, ByteBuf input) throws Http2Exception {
+    reader.readFrame(context, input, listener);
+  }
+
+  final boolean hasRemoteSettings() {
+    return hasRemoteSettings;
   }
 
   /** Does not request more input, as the superclass would, so that turning auto-read off holds. */
@@ -115,8 +128,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
     reader.close();
   }
 
-  private static DefaultHttp2HeadersDecoder createHeadersDecoder() {
-    var decoder = new DefaultHttp2HeadersDecoder(true);
+  private static DefaultHttp2HeadersDecoder limitHeaders(DefaultHttp2HeadersDecoder decoder) {
     try {
       decoder.maxHeaderListSize(HttpLimits.MAX_HEADER_BYTES, HttpLimits.MAX_HEADER_BLOCK_BYTES);
     } catch (Http2Exception exception) {

@@ -86,6 +86,18 @@ final class Http2Streams<S extends Http2Stream> {
     }
   }
 
+  /** Returns whether flow control admits a body of {@code byteCount} on a new stream. */
+  boolean canSendAtOnce(int byteCount) {
+    return byteCount <= Math.min(connectionWindow, initialStreamWindow);
+  }
+
+  /** Accounts for a new stream that the caller answers at once, without opening it. */
+  void recordWholeStream(int streamId, int bodyByteCount) {
+    lastStreamId = streamId;
+    connectionWindow -= bodyByteCount;
+    sentMessageCount++;
+  }
+
   void setInitialWindow(int byteCount) {
     initialStreamWindow = byteCount;
     hasWindowChanged = true;

@@ -11,4 +11,14 @@ public interface HttpHandler {
    * @param startNanos when the request began to wait, which may have been in a socket buffer
    */
   void handle(Request request, long startNanos, Consumer<Response> responder);
+
+  /** Handles an HTTP/1.1 request, whose refusal costs as much as its answer. */
+  default void handleHttp1(Request request, long startNanos, Consumer<Response> responder) {
+    handle(request, startNanos, responder);
+  }
+
+  /** Returns true if the server must refuse the next availability read as shed, undecoded. */
+  default boolean tryShedRead(boolean isRetry) {
+    return false;
+  }
 }

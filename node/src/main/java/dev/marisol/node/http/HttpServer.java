@@ -74,7 +74,14 @@ public final class HttpServer {
     }
     var dispatcher = new RequestDispatcher(loop, faults, handler, connection);
     var http2 =
-        new Http2ServerSession(loop, channel, batcher, connection, dispatcher, requestTimeoutNanos);
+        new Http2ServerSession(
+            loop,
+            channel,
+            batcher,
+            connection,
+            dispatcher,
+            requestTimeoutNanos,
+            new RequestHeadersDecoder());
     var http1 = new Http1ServerSession(loop, channel, dispatcher, requestTimeoutNanos, http2);
     connection.setSession(http1);
     HttpServerCodec codec =

@@ -9,9 +9,11 @@ import java.util.List;
 
 /** A protocol reply that the API sends as a problem, with its prebuilt response. */
 record ReplyProblem(Message reply, Response response) {
+  static final Response SHED_RESPONSE = Problem.SHED.createResponse("overloaded, or too late");
+
   static final List<ReplyProblem> ALL =
       List.of(
-          create(Refusal.SHED, Problem.SHED, "the chain is overloaded or the deadline has passed"),
+          new ReplyProblem(Refusal.SHED, SHED_RESPONSE),
           create(Refusal.STALE, Problem.STALE, "the available data exceeds the staleness bound"),
           create(Refusal.UNAVAILABLE, Problem.UNAVAILABLE, "a required node is unreachable"),
           new ReplyProblem(

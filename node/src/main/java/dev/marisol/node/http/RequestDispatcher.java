@@ -29,12 +29,21 @@ final class RequestDispatcher {
     this.connection = connection;
   }
 
-  void dispatch(Request request, Consumer<Response> responder) {
+  /** An injected delay applies to refusals too, so it rules the short path out. */
+  boolean tryShedRead(boolean isRetry) {
+    return !faults.affects(NetworkFaults.EXTERNAL_CLIENT) && handler.tryShedRead(isRetry);
+  }
+
+  void dispatch(Request request, boolean isHttp1, Consumer<Response> responder) {
     loop.recordInput();
     connection.recordRequest();
     try {
-      handler.handle(
-          request, estimateStartNanos(request), response -> sendResponse(response, responder));
+      Consumer<Response> sender = response -> sendResponse(response, responder);
+      if (isHttp1) {
+        handler.handleHttp1(request, estimateStartNanos(request), sender);
+      } else {
+        handler.handle(request, estimateStartNanos(request), sender);
+      }
     } catch (ProblemException exception) {
       sendResponse(exception.getResponse(), responder);
     } catch (RuntimeException | Error failure) {
@@ -43,20 +52,20 @@ final class RequestDispatcher {
   }
 
   private long estimateStartNanos(Request request) throws ProblemException {
-    long nowNanos = loop.nanoTime();
     if (request.sentMillis() == null) {
-      return nowNanos - connection.getInputAgeNanos();
+      return connection.getArrivalNanos();
     }
     long sentMillis = RequestCodec.parseNumber("Request-Sent-Ms", request.sentMillis());
     if (originMillis == NO_ORIGIN) {
       // The first request has no faster one to be compared with.
       originMillis = sentMillis;
-      long arrivalNanos = nowNanos - connection.getInputAgeNanos();
+      long arrivalNanos = connection.getArrivalNanos();
       return arrivalNanos - transit.estimateDelayNanos(0, arrivalNanos);
     }
     long elapsedMillis =
         Math.max(-MAX_ELAPSED_MILLIS, Math.min(sentMillis - originMillis, MAX_ELAPSED_MILLIS));
-    return nowNanos - transit.estimateDelayNanos(MILLISECONDS.toNanos(elapsedMillis), nowNanos);
+    long readNanos = connection.getReadNanos();
+    return readNanos - transit.estimateDelayNanos(MILLISECONDS.toNanos(elapsedMillis), readNanos);
   }
 
   private void sendResponse(Response response, Consumer<Response> responder) {

@@ -1,6 +1,7 @@
 package dev.marisol.node.http;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.node.assembly.RiderHandler;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.protocol.Refusal;
@@ -19,13 +20,15 @@ public final class RiderApi implements HttpHandler {
           HttpResponseStatus.OK, JsonObject.write(json -> json.writeStringField("status", "ok")));
 
   private final Inventory inventory;
-  private final RequestHandler gateway;
+  private final RiderHandler gateway;
+  private final RequestHandler http1Gateway;
   private final RequestCodec requestCodec;
   private final ResponseCodec responseCodec;
   private boolean isWarmingUp;
   private int unansweredCount;
 
-  public RiderApi(Inventory inventory, RequestHandler gateway) {
+  public RiderApi(Inventory inventory, RiderHandler gateway) {
+    http1Gateway = gateway::handleWithoutQueue;
     this.inventory = inventory;
     this.gateway = gateway;
     requestCodec = new RequestCodec(inventory);
@@ -39,6 +42,21 @@ public final class RiderApi implements HttpHandler {
 
   @Override
   public void handle(Request request, long startNanos, Consumer<Response> responder) {
+    decodeRequest(request, startNanos, gateway, responder);
+  }
+
+  @Override
+  public void handleHttp1(Request request, long startNanos, Consumer<Response> responder) {
+    decodeRequest(request, startNanos, http1Gateway, responder);
+  }
+
+  @Override
+  public boolean tryShedRead(boolean isRetry) {
+    return gateway.tryShedRead(isRetry);
+  }
+
+  private void decodeRequest(
+      Request request, long startNanos, RequestHandler handler, Consumer<Response> responder) {
     try {
       if (request.getPath().equals(RequestCodec.HEALTH_PATH)) {
         RequestCodec.requireRead(request, "GET, HEAD");
@@ -48,6 +66,7 @@ public final class RiderApi implements HttpHandler {
       forwardRequest(
           requestCodec.decode(request, isWarmingUp ? 2 * inventory.trains() : inventory.trains()),
           RequestCodec.decodeContext(request, startNanos),
+          handler,
           responder);
     } catch (ProblemException exception) {
       responder.accept(exception.getResponse());
@@ -55,7 +74,10 @@ public final class RiderApi implements HttpHandler {
   }
 
   private void forwardRequest(
-      Message request, RequestContext context, Consumer<Response> responder) {
+      Message request,
+      RequestContext context,
+      RequestHandler handler,
+      Consumer<Response> responder) {
     if (isWarmingUp
         && request instanceof RiderRequest rider
         && rider.key() < inventory.countKeys()) {
@@ -67,7 +89,7 @@ public final class RiderApi implements HttpHandler {
       return;
     }
     unansweredCount++;
-    gateway.handle(
+    handler.handle(
         request,
         context,
         reply -> {

@@ -28,7 +28,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private final ConnectionTable table;
   private @Nullable Session session;
   private boolean hasInput;
-  private long inputAgeNanos;
+  private long readNanos;
+  private long arrivalNanos;
 
   /** When the connection was accepted, or a read last emptied its socket. */
   private long drainedNanos;
@@ -58,9 +59,14 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     session = newSession;
   }
 
-  /** Returns how long the latest input waited in the accept queue and the socket buffer. */
-  long getInputAgeNanos() {
-    return inputAgeNanos;
+  /** Returns when the latest input reached the accept queue or the socket buffer. */
+  long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  /** Returns when the latest input was read. */
+  long getReadNanos() {
+    return readNanos;
   }
 
   void recordRequest() {
@@ -108,7 +114,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
     // Input that arrived after a pause is read in the same iteration as input from its start.
     long maxAgeNanos = Math.min(MAX_NORMAL_LAG_NANOS, nowNanos - drainedNanos);
-    inputAgeNanos = Math.max(state.ageNanos(), Math.min(lagNanos, maxAgeNanos));
+    readNanos = nowNanos;
+    arrivalNanos = nowNanos - Math.max(state.ageNanos(), Math.min(lagNanos, maxAgeNanos));
     if (input.isWritable()) {
       drainedNanos = nowNanos;
     }

@@ -11,6 +11,10 @@ import static io.netty.handler.codec.http2.Http2FrameTypes.WINDOW_UPDATE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.RequestContext;
+import dev.marisol.node.assembly.RiderHandler;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.DataInputStream;
@@ -199,6 +203,42 @@ class Http2ServerSessionTest {
   }
 
   @Test
+  void shedsOnlyAvailabilityReadsUndecodedAndWithinTheConnectionWindow() throws IOException {
+    RiderHandler saturated =
+        new RiderHandler() {
+          @Override
+          public boolean tryShedRead(boolean isRetry) {
+            return true;
+          }
+
+          @Override
+          public void handle(Message request, RequestContext context, Responder responder) {
+            responder.reply(Refusal.STALE);
+          }
+        };
+    RiderApi api = new RiderApi(TestGateway.INVENTORY, saturated);
+    String shed = HexFormat.of().formatHex(ReplyProblem.SHED_RESPONSE.body());
+    try (Client client = new Client(gateway.listen(api, HttpLimits.REQUEST_TIMEOUT_NANOS), "")) {
+      assertThat(
+              client.exchangeFrames(
+                  Frame.createGet(1, "/healthz"),
+                  Frame.createGet(3, "/v1/trains/1/days/1/bookings/b"),
+                  Frame.createGet(5, READ_PATH + "?a=1")))
+          .filteredOn(frame -> frame.payload().equals(shed))
+          .containsExactly(new Frame(DATA, END_STREAM, 5, shed));
+      Frame[] reads = new Frame[1000];
+      Arrays.setAll(reads, index -> Frame.createGet(7 + 2 * index, READ_PATH));
+      List<Frame> bodies =
+          client.exchangeFrames(reads).stream().filter(frame -> frame.type() == DATA).toList();
+      assertThat(bodies.stream().mapToInt(frame -> frame.payload().length() / 2).sum())
+          .isBetween(65_000, 65_535);
+      for (int index = 0; index < 500; index++) {
+        assertThat(bodies.get(index)).isEqualTo(new Frame(DATA, END_STREAM, 7 + 2 * index, shed));
+      }
+    }
+  }
+
+  @Test
   void sendsContinueBeforeAnExpectedBody() throws IOException {
     String expectHeader = "0f140c" + encodeText("100-continue");
     try (Client client = new Client(gateway.address, "")) {
@@ -216,6 +256,12 @@ class Http2ServerSessionTest {
     "RST_STREAM on an idle stream, 3, 0, 1, 00000008, 1",
     "PUSH_PROMISE, 5, 4, 1, 00000002828684, 1",
     "an overflow of the connection window, 8, 0, 0, 7fffffff, 3",
+    "HEADERS on stream 0, 1, 5, 0, 828684, 1",
+    "a late table size update, 1, 5, 1, 82868420, 9",
+    "a table above its limit, 1, 5, 1, 3fe21f828684, 9",
+    "Huffman padding of zeros, 1, 5, 1, 8286048160, 9",
+    "Huffman padding of a whole byte, 1, 5, 1, 8286048263ff, 9",
+    "a string past its block, 1, 5, 1, 828604052f, 9",
     "an unknown header index, 1, 5, 1, fe, 9"
   })
   void closesTheConnectionOn(
@@ -236,6 +282,12 @@ class Http2ServerSessionTest {
     "no :method, 1 5 8684, 1",
     "no :scheme, 1 5 8284, 1",
     "no :path, 1 5 8286, 1",
+    "an upper-case name, 1 5 8286840001410162, 1",
+    "a pseudo-header after another header, 1 5 8286000161016284, 1",
+    "a repeated :path, 1 5 82868484, 1",
+    ":status, 1 5 82868488, 1",
+    "Transfer-Encoding, 1 5 828684b9, 1",
+    "TE other than trailers, 1 5 828684000274650162, 1",
     "a missing body, 1 5 8386840f0d0132, 1",
     "a Content-Length that is no number, 1 4 8386840f0d0161, 1",
     "a short body, 1 4 8386840f0d0132;0 1 61, 1",

@@ -115,6 +115,10 @@ public final class LoopPacer {
     }
   }
 
+  public boolean hasUnreadInput() {
+    return hasUnreadInput;
+  }
+
   public long getLagNanos() {
     return lagNanos;
   }

@@ -86,6 +86,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public boolean hasUnreadInput() {
+    return pacer.hasUnreadInput();
+  }
+
+  @Override
   public long getBusyNanos() {
     return pacer.getBusyNanos(nanoTime());
   }

@@ -87,6 +87,11 @@ final class PollingLoop extends SimulatedLoop {
   }
 
   @Override
+  public boolean hasUnreadInput() {
+    return pacer.hasUnreadInput();
+  }
+
+  @Override
   public long getBusyNanos() {
     return pacer.getBusyNanos(scheduler.nanoTime());
   }

@@ -207,10 +207,6 @@ public final class StoreService implements Service {
   }
 
   private void handleQuery(RiderRequest query, RequestContext context, Responder responder) {
-    metrics.increment(Metric.STORE_ARRIVALS);
-    if (!context.isRetry()) {
-      metrics.increment(Metric.STORE_FIRST_ARRIVALS);
-    }
     if (!isValid(query)) {
       responder.reply(Refusal.UNAVAILABLE);
     } else if (leaderQueries == null) {

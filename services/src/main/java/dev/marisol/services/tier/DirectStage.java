@@ -1,7 +1,6 @@
 package dev.marisol.services.tier;
 
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.admission.SaturationDetector;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Refusal;
@@ -9,13 +8,11 @@ import dev.marisol.services.protocol.Refusal;
 /** The stage of a tier that only its CPU limits: work is served at once. */
 public final class DirectStage implements NodeStage {
   private final EventLoop loop;
-  private final SaturationDetector detector;
   private DeadlinePolicy deadlines;
   private final Metrics metrics;
 
   public DirectStage(EventLoop loop, DeadlinePolicy deadlines, Metrics metrics) {
     this.loop = loop;
-    this.detector = new SaturationDetector(loop, loop::getBusyNanos);
     this.deadlines = deadlines;
     this.metrics = metrics;
     metrics.bind(Metric.BUSY_NANOS, loop::getBusyNanos);
@@ -38,16 +35,11 @@ public final class DirectStage implements NodeStage {
       work.onRefused(Refusal.SHED);
       return;
     }
-    detector.recordRequest(context.deadline().getStartNanos());
     metrics.increment(Metric.SERVED);
     if (nowNanos > context.deadline().getExpiryNanos()) {
       metrics.increment(Metric.WASTED);
     }
     work.onServed();
-  }
-
-  public long getBacklogNanos() {
-    return detector.getBacklogNanos();
   }
 
   boolean isExpired(RequestContext context) {

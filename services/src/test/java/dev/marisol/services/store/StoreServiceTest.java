@@ -45,17 +45,15 @@ class StoreServiceTest {
     assertThat(shard.call(leader, new PollChanges(0)))
         .isEqualTo(new Changes(0, List.of(new Sale(4, 9))));
     assertThat(shard.call(leader, new ReadLeader())).isEqualTo(new LeaderStatus(leader, 1, 0, 0));
-    assertThat(shard.getMetric(leader, Metric.STORE_ARRIVALS)).isEqualTo(3);
     assertThat(shard.getMetric(leader, Metric.STORE_DISK_BYTES))
         .isEqualTo(shard.getDisk(leader).getUsedBytes());
   }
 
   @Test
-  void followerRedirectsAndCountsQueries() {
+  void followerRedirectsQueries() {
     List<Message> requests =
         List.of(new ReadAvailability(0), SimulatedShard.createRequest(0), new PollChanges(0));
     assertThat(shard.callAll(follower, requests)).containsOnly(new NotLeader(leader));
-    assertThat(shard.getMetric(follower, Metric.STORE_ARRIVALS)).isEqualTo(2);
   }
 
   @Test

@@ -26,11 +26,11 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
    */
   private static final double DENSE_RATE_PER_GENERATOR = 50_000;
 
-  /**
-   * Each HTTP/1.1 attempt has its own system calls, and during a fault its own connection. Four
-   * attempts of 1 s for each request then take 16,000 file descriptors.
-   */
-  private static final double HTTP1_RATE_PER_GENERATOR = 4000;
+  /** During a fault each HTTP/1.1 attempt has its own connection, and so a file descriptor. */
+  private static final double HTTP1_ATTEMPT_RATE_PER_GENERATOR = 16_000;
+
+  /** A connection costs a loop about 90 microseconds. */
+  private static final double HTTP1_ATTEMPT_RATE_PER_LOOP = 8000;
 
   /** After a switch, a second's worth of open attempts is refused, resent and answered at once. */
   private static final double RESCUE_RATE_PER_GENERATOR = RATE_PER_GENERATOR / 2;
@@ -53,7 +53,9 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   public static int countGenerators(Scenario scenario, ControlSet controls) {
     double peakRate = OfferedLoad.fromScenario(scenario).getPeakRate();
     if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
-      return Math.max(1, (int) Math.ceil(peakRate / HTTP1_RATE_PER_GENERATOR));
+      return Math.max(
+          1,
+          (int) Math.ceil(peakRate * countAttempts(scenario) / HTTP1_ATTEMPT_RATE_PER_GENERATOR));
     }
     int count = Math.max(1, (int) Math.ceil(peakRate / RATE_PER_GENERATOR));
     if (scenario.switchesControls(controls)) {
@@ -68,8 +70,8 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   }
 
   /**
-   * Returns how many event loops this generator needs. It is more than one if popular keys give it
-   * far more than an even share of the peak load.
+   * Returns how many event loops this generator needs. It is more than one over HTTP/1.1, or if
+   * popular keys give it far more than an even share of the peak load.
    */
   public int countLoops(Scenario scenario, ControlSet controls) {
     if (scenario.service() != null) {
@@ -87,7 +89,15 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
             .max()
             .orElseThrow();
     double ratePerLoop = load.getPeakRate() / countGenerators(scenario, controls);
+    if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
+      ratePerLoop = Math.min(ratePerLoop, HTTP1_ATTEMPT_RATE_PER_LOOP / countAttempts(scenario));
+    }
     return Math.max(1, (int) Math.ceil(peakRate / ratePerLoop - TOLERATED_EXCESS));
+  }
+
+  /** Returns the attempts of a request to size for. The bounds keep the process count sane. */
+  private static int countAttempts(Scenario scenario) {
+    return 1 + Math.min(Math.max(scenario.rider().calls().retries(), 3), 7);
   }
 
   private double sampleShare(Scenario scenario, OfferedLoad.Mix mix) {

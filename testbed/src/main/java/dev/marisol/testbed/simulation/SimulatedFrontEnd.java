@@ -8,6 +8,7 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest;
 
 /** Stands for a gateway's HTTP server: it takes the same decisions, and pays for the same work. */
 record SimulatedFrontEnd(RunningNode node, CpuMeter meter) implements RequestHandler {
@@ -17,7 +18,12 @@ record SimulatedFrontEnd(RunningNode node, CpuMeter meter) implements RequestHan
   @Override
   public void handle(Message message, RequestContext context, Responder responder) {
     if (!(message instanceof SimulatedHttp1Client.Request request)) {
-      decodeRequest(message, context, responder);
+      if (message instanceof RiderRequest.ReadAvailability && node.tryShedRead(context.isRetry())) {
+        meter.chargeWork(Work.EARLY_REFUSAL);
+        responder.reply(Refusal.SHED);
+      } else {
+        decodeRequest(node, message, context, responder);
+      }
       return;
     }
     if (request.opensConnection()) {
@@ -26,13 +32,14 @@ record SimulatedFrontEnd(RunningNode node, CpuMeter meter) implements RequestHan
     if (context.deadline().getRemainingNanos() > 0
         || context.deadline().getElapsedNanos() <= MIN_ABANDONED_AGE_NANOS) {
       meter.chargeWork(Work.HTTP1_REQUEST);
-      decodeRequest(request.message(), context, responder);
+      decodeRequest(node::handleWithoutQueue, request.message(), context, responder);
     }
   }
 
-  private void decodeRequest(Message request, RequestContext context, Responder responder) {
+  private void decodeRequest(
+      RequestHandler handler, Message request, RequestContext context, Responder responder) {
     meter.chargeWork(Work.RIDER_REQUEST);
-    node.handle(
+    handler.handle(
         request,
         context,
         reply -> {

@@ -12,6 +12,8 @@ public enum Work {
   THROTTLING(false),
   /** One report of the node's metrics, with the JVM's background work since the last. */
   SAMPLE(false),
+  /** Refusing a rider's read over h2c from prebuilt frames. */
+  EARLY_REFUSAL(true),
   /** Decoding a rider's request, and refusing it. */
   RIDER_REQUEST(true),
   /** What an answer to a rider costs more than a refusal. */

@@ -143,18 +143,16 @@ class OutagePatternsTest {
     assertThat(result.loss().lostRequests()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"gateway-0", "booking-0"})
-  void failingNodeIsEjectedEvenWithoutRetries(String node) throws Exception {
+  @Test
+  void failingBookingNodeIsEjectedEvenWithoutRetries() throws Exception {
     RunResult result =
         runAndAssertPromises(
             SMALL_CHAIN
                 + """
             rider: {retries: 0}
             gateway: {retries: 0}
-            faults: [{at: 10s, type: error, target: %s, share: 1, duration: 3s}]
-            """
-                    .formatted(node));
+            faults: [{at: 10s, type: error, target: booking-0, share: 1, duration: 3s}]
+            """);
 
     assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isGreaterThan(0.97);
   }

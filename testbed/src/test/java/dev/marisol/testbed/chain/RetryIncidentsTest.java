@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testbed.simulation.Work;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,17 +76,36 @@ class RetryIncidentsTest {
     assertThat(result.loss().lostRequests()).isZero();
   }
 
+  /** Riders send all their attempts, and the gateways must not multiply them. */
   @Test
-  void outageOfEveryRequestLittleMoreThanDoublesTheAttempts() throws Exception {
+  void gatewaysAddFewAttemptsInAnOutageOfEveryRequest() throws Exception {
+    AtomicLong callCount = new AtomicLong();
+    SimulationHooks countingHooks =
+        new SimulationHooks() {
+          @Override
+          public void onMeasuredPeriodStart(SimulatedWorld world) {
+            callCount.set(0);
+          }
+
+          @Override
+          public void onWork(int node, Work work, int unitCount) {
+            callCount.addAndGet(work == Work.REQUEST && node == 4 ? 1 : 0);
+          }
+        };
     RunResult result =
         runAndAssertPromises(
             """
         scale: 0.02
+        topology: {gateways: 4, booking_nodes: 1}
+        booking: {cpu: 4}
         faults: [{at: 5s, type: error, target: booking, share: 1, duration: 8s}]
-        """);
+        """,
+            countingHooks);
 
-    assertThat((double) (result.loss().attemptCount() - result.loss().requestCount()))
-        .isLessThan(1.6 * (double) result.loss().lostRequests());
+    assertThat(result.loss().lostRequests()).isGreaterThan(5000);
+    assertThat((double) callCount.get())
+        .isBetween(
+            (double) result.loss().requestCount(), 1.1 * (double) result.loss().attemptCount());
   }
 
   /** Riders share no state, so none can know that the gateways have been silent for others. */
@@ -115,12 +137,14 @@ class RetryIncidentsTest {
   }
 
   private RunResult runAndAssertPromises(String scenarioYaml) throws Exception {
+    return runAndAssertPromises(scenarioYaml, SimulationHooks.NONE);
+  }
+
+  private RunResult runAndAssertPromises(String scenarioYaml, SimulationHooks hooks)
+      throws Exception {
     RunResult result =
         CheckedSimulation.runAndCheck(
-            scenarioYaml + "duration: 1s\nrecovery_window: 3s",
-            "on",
-            SimulationHooks.NONE,
-            outputDirectory);
+            scenarioYaml + "duration: 1s\nrecovery_window: 3s", "on", hooks, outputDirectory);
     for (Promise promise : Promise.values()) {
       assertThat(result.getPromise(promise).status())
           .as("%s", result.getPromise(promise))

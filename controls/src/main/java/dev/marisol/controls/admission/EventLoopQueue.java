@@ -1,0 +1,188 @@
+package dev.marisol.controls.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Admission for the CPU of an event loop.
+ *
+ * <p>A loop that serves requests as it reads them leaves its backlog in the sockets, where a
+ * request is late before it can be refused. So once the loop lags, it only queues what it reads,
+ * and serves the queue for one time slice between polls. A request is admitted if its predicted
+ * wait, the queue length over the measured drain rate, is within the {@link QueueDelayLimit}.
+ * Critical requests go first, and wait only for each other. Confined to the loop.
+ */
+public final class EventLoopQueue {
+  /** Longer than an iteration of a loop that keeps up. */
+  private static final long MAX_NORMAL_LAG_NANOS = MILLISECONDS.toNanos(5);
+
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
+  private static final int TASKS_PER_CLOCK_READING = 8;
+
+  /** While input is unread, slices are this far apart, so that reading gets most of the CPU. */
+  private static final long MAX_SLICE_GAP_NANOS = MILLISECONDS.toNanos(10);
+
+  /**
+   * A copying collector pauses for about a microsecond per queued request, which delays refusals.
+   */
+  static final int MAX_LENGTH = 1 << 15;
+
+  /** The time constant of the drain rate, and the most that a pause counts as. */
+  private static final long RATE_WINDOW_NANOS = MILLISECONDS.toNanos(100);
+
+  private final NanoClock clock;
+  private final LongSupplier lagNanos;
+  private final BooleanSupplier hasUnreadInput;
+  private final Executor nextIteration;
+  private final QueueDelayLimit limit;
+  private final Runnable iterationTask = this::endIteration;
+  private final Queue<Runnable> criticalTasks = new ArrayDeque<>();
+  private final Queue<Runnable> otherTasks = new ArrayDeque<>();
+  private boolean isDraining;
+  private boolean isCatchingUp;
+
+  private long lastSliceEndNanos;
+  private double recentNanos;
+  private double recentTaskCount;
+  private double nanosPerTask;
+
+  /** For how long the loop has been reading without reaching the end of its input. */
+  private long unreadNanos;
+
+  private long reservedCount;
+  private long slotCount = Long.MAX_VALUE;
+  private long retrySlotCount = Long.MAX_VALUE;
+
+  /**
+   * Creates an empty queue.
+   *
+   * @param lagNanos how long the input of the current iteration may have waited for the loop
+   * @param hasUnreadInput whether the latest poll left input in a socket
+   * @param nextIteration runs a task after the loop has next read its sockets, without waiting
+   */
+  public EventLoopQueue(
+      NanoClock clock,
+      LongSupplier lagNanos,
+      BooleanSupplier hasUnreadInput,
+      Executor nextIteration,
+      QueueDelayLimit limit) {
+    this.clock = clock;
+    this.lagNanos = lagNanos;
+    this.hasUnreadInput = hasUnreadInput;
+    this.nextIteration = nextIteration;
+    this.limit = limit;
+  }
+
+  /** Returns whether requests must pass through {@link #tryEnqueue} instead of running at once. */
+  public boolean isSaturated() {
+    return isDraining || lagNanos.getAsLong() > MAX_NORMAL_LAG_NANOS;
+  }
+
+  /** Returns the predicted wait of a request that is not critical. */
+  public long getBacklogNanos() {
+    return (long) (nanosPerTask * (criticalTasks.size() + otherTasks.size()));
+  }
+
+  /**
+   * Returns false if a request of normal priority is to be refused without being decoded, since the
+   * room that the last slice left is taken. Otherwise {@link #tryEnqueue} decides.
+   */
+  public boolean tryReserveSlot(boolean isRetry) {
+    if (reservedCount < (isRetry ? retrySlotCount : slotCount)) {
+      reservedCount++;
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns false if the request is to be refused. Otherwise {@code task} will run. */
+  public boolean tryEnqueue(RequestContext context, Runnable task) {
+    boolean isCritical = context.priority().isCritical();
+    long waitNanos = isCritical ? (long) (nanosPerTask * criticalTasks.size()) : getBacklogNanos();
+    Queue<Runnable> tasks = isCritical ? criticalTasks : otherTasks;
+    if (tasks.size() == MAX_LENGTH
+        || waitNanos > getMaxWaitNanos(context.priority(), context.deadline(), context.isRetry())) {
+      return false;
+    }
+    tasks.add(task);
+    if (!isDraining) {
+      isDraining = true;
+      isCatchingUp = true;
+      lastSliceEndNanos = clock.nanoTime();
+      nextIteration.execute(iterationTask);
+    }
+    return true;
+  }
+
+  /** A retry never joins a burst's queue, since it is often the hedge of a request in it. */
+  private long getMaxWaitNanos(Priority priority, Deadline deadline, boolean isRetry) {
+    return isRetry
+        ? (long) limit.getLimitNanos(priority, deadline, 0)
+        : limit.getMaxWaitNanos(priority, deadline);
+  }
+
+  private void endIteration() {
+    boolean isBehind = hasUnreadInput.getAsBoolean();
+    if (!isBehind || clock.nanoTime() - lastSliceEndNanos > MAX_SLICE_GAP_NANOS) {
+      runSlice(isBehind);
+    }
+    isDraining = isBehind || hasTasks();
+    if (isDraining) {
+      nextIteration.execute(iterationTask);
+    } else {
+      recentNanos = 0;
+      recentTaskCount = 0;
+      nanosPerTask = 0;
+      slotCount = Long.MAX_VALUE;
+      retrySlotCount = Long.MAX_VALUE;
+    }
+  }
+
+  private void runSlice(boolean isBehind) {
+    long startNanos = clock.nanoTime();
+    int taskCount = 0;
+    while (hasTasks()) {
+      (criticalTasks.isEmpty() ? otherTasks : criticalTasks).remove().run();
+      if (++taskCount % TASKS_PER_CLOCK_READING == 0
+          && clock.nanoTime() - startNanos > SLICE_NANOS) {
+        break;
+      }
+    }
+    long nowNanos = clock.nanoTime();
+    long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, RATE_WINDOW_NANOS);
+    lastSliceEndNanos = nowNanos;
+    // Replies and refusals slow the queue for as long as it lasts. Reading a burst or a pause's
+    // backlog does not.
+    double sampleNanos =
+        (double) (isCatchingUp ? Math.min(elapsedNanos, nowNanos - startNanos) : elapsedNanos);
+    isCatchingUp &= isBehind;
+    double decay = Math.exp(-sampleNanos / RATE_WINDOW_NANOS);
+    recentNanos = decay * recentNanos + sampleNanos;
+    recentTaskCount = decay * recentTaskCount + taskCount;
+    nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount));
+    unreadNanos = isBehind ? unreadNanos + elapsedNanos : 0;
+    reservedCount = 0;
+    slotCount = countSlots(false);
+    retrySlotCount = countSlots(true);
+  }
+
+  /** Unread input waits too. Counting it keeps expired requests from being decoded for ever. */
+  private long countSlots(boolean isRetry) {
+    long maxWaitNanos = getMaxWaitNanos(Priority.NORMAL, Deadline.NONE, isRetry);
+    double count = (double) (maxWaitNanos - getBacklogNanos() - unreadNanos) / nanosPerTask;
+    return Math.min((long) count, MAX_LENGTH - otherTasks.size());
+  }
+
+  private boolean hasTasks() {
+    return !criticalTasks.isEmpty() || !otherTasks.isEmpty();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.marisol.controls.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the queue on a model of a loop with one socket, which can answer 50,000 requests/s. */
+class EventLoopQueueTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long SECOND = 1000 * MILLISECOND;
+  private static final int CAPACITY = 50_000;
+  private static final long EARLY_REFUSAL_NANOS = 400;
+  private static final long DECODE_NANOS = 8000;
+  private static final long ANSWER_NANOS = 12_000;
+
+  private final Queue<Long> socket = new ArrayDeque<>();
+  private final Queue<Runnable> tasksAfterPoll = new ArrayDeque<>();
+  private long nowNanos;
+  private long lagNanos;
+  private final EventLoopQueue queue =
+      new EventLoopQueue(
+          () -> nowNanos,
+          () -> lagNanos,
+          () -> !socket.isEmpty(),
+          tasksAfterPoll::add,
+          QueueDelayLimit.DEFAULT);
+  private long nextArrivalNanos;
+  private int readCount;
+  private int answerCount;
+  private int refusalCount;
+  private int criticalRefusalCount;
+  private long maxRefusalNanos;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void keepsItsGoodputAndRefusesOnlyReadsInTime(int overloadFactor) {
+    offerLoad(overloadFactor * CAPACITY, 2 * SECOND);
+    answerCount = 0;
+    maxRefusalNanos = 0;
+    offerLoad(overloadFactor * CAPACITY, 2 * SECOND);
+
+    assertThat(answerCount).isGreaterThan((int) (0.85 * 2 * CAPACITY));
+    assertThat(maxRefusalNanos).isBetween(1L, 50 * MILLISECOND);
+    assertThat(criticalRefusalCount).isZero();
+  }
+
+  @Test
+  void servesTheBacklogOfAShortPauseInFull() {
+    offerLoad(CAPACITY / 2, SECOND);
+    nowNanos += 100 * MILLISECOND;
+    lagNanos = 100 * MILLISECOND;
+    offerLoad(CAPACITY / 2, SECOND);
+
+    assertThat(refusalCount).isZero();
+    assertThat(answerCount).isEqualTo(readCount);
+    assertThat(queue.isSaturated()).isFalse();
+  }
+
+  @Test
+  void recoversFromASocketFullOfExpiredRequestsUnderMoreLoadThanItCanDecode() {
+    nowNanos += 2 * SECOND;
+    lagNanos = 2 * SECOND;
+    offerLoad(4 * CAPACITY, 3 * SECOND);
+    answerCount = 0;
+    offerLoad(4 * CAPACITY, SECOND);
+
+    assertThat(answerCount).isGreaterThan((int) (0.85 * CAPACITY));
+  }
+
+  private void offerLoad(int rate, long durationNanos) {
+    for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
+      long startNanos = nowNanos;
+      for (; nextArrivalNanos <= nowNanos; nextArrivalNanos += SECOND / rate) {
+        socket.add(nextArrivalNanos);
+      }
+      int taskCount = tasksAfterPoll.size();
+      for (int index = 0; index < 1024 && !socket.isEmpty(); index++) {
+        readRequest(socket.remove(), ++readCount % 100 == 0);
+      }
+      for (; taskCount > 0; taskCount--) {
+        tasksAfterPoll.remove().run();
+      }
+      nowNanos += 10_000;
+      lagNanos = (socket.isEmpty() ? 0 : lagNanos) + nowNanos - startNanos;
+    }
+  }
+
+  private void readRequest(long arrivalNanos, boolean isCritical) {
+    if (!isCritical && !queue.tryReserveSlot(false)) {
+      nowNanos += EARLY_REFUSAL_NANOS;
+      recordRefusal(arrivalNanos);
+      return;
+    }
+    nowNanos += DECODE_NANOS;
+    Deadline deadline = Deadline.of(() -> nowNanos, arrivalNanos, SECOND);
+    Runnable task =
+        () -> {
+          nowNanos += deadline.isExpired() ? 0 : ANSWER_NANOS;
+          answerCount += deadline.isExpired() ? 0 : 1;
+        };
+    Priority priority = isCritical ? Priority.CRITICAL : Priority.NORMAL;
+    if (!queue.isSaturated()) {
+      task.run();
+    } else if (!queue.tryEnqueue(new RequestContext(deadline, priority, false), task)) {
+      criticalRefusalCount += isCritical ? 1 : 0;
+      recordRefusal(arrivalNanos);
+    }
+  }
+
+  private void recordRefusal(long arrivalNanos) {
+    refusalCount++;
+    maxRefusalNanos = Math.max(maxRefusalNanos, nowNanos - arrivalNanos);
+  }
+}

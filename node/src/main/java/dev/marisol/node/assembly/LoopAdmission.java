@@ -1,0 +1,94 @@
+package dev.marisol.node.assembly;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.EventLoopQueue;
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.RequestHandler;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.CacheMessage;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.tier.Metric;
+import dev.marisol.services.tier.Metrics;
+
+/**
+ * The {@code admission} control for a node's CPU. Reads and bookings pass through its queue while
+ * the loop is saturated. Health checks, fills and the change feed never wait.
+ */
+final class LoopAdmission implements RequestHandler {
+  private final EventLoopQueue queue;
+  private final boolean isGateway;
+  private final long riderTimeoutNanos;
+  private final Priority bookingPriority;
+  private final Metrics metrics;
+  private final RequestHandler next;
+
+  LoopAdmission(
+      ChainSettings settings,
+      Tier tier,
+      Priority bookingPriority,
+      EventLoop loop,
+      Metrics metrics,
+      RequestHandler next) {
+    queue =
+        new EventLoopQueue(
+            loop,
+            loop::getLagNanos,
+            loop::hasUnreadInput,
+            loop::executeAfterPoll,
+            NodeAssembly.createQueueDelayLimit(settings));
+    isGateway = tier == Tier.GATEWAY;
+    riderTimeoutNanos = settings.riderTimeoutNanos();
+    this.bookingPriority = bookingPriority;
+    this.metrics = metrics;
+    this.next = next;
+  }
+
+  @Override
+  public void handle(Message request, RequestContext context, Responder responder) {
+    if (!queue.isSaturated()
+        || !(request instanceof RiderRequest || request instanceof CacheMessage.Get)) {
+      next.handle(request, context, responder);
+      return;
+    }
+    Deadline deadline = context.deadline();
+    long expiryNanos =
+        Math.min(deadline.getExpiryNanos(), deadline.getStartNanos() + riderTimeoutNanos);
+    Priority priority =
+        isGateway && !(request instanceof RiderRequest.ReadAvailability)
+            ? bookingPriority
+            : context.priority();
+    if (!queue.tryEnqueue(
+        new RequestContext(deadline.withExpiry(expiryNanos), priority, context.isRetry()),
+        () -> next.handle(request, context, responder))) {
+      countShed();
+      responder.reply(Refusal.SHED);
+    }
+  }
+
+  /** Returns true, and counts a shed, if the next read is to be refused without being decoded. */
+  boolean tryShedRead(boolean isRetry) {
+    if (queue.tryReserveSlot(isRetry)) {
+      return false;
+    }
+    countShed();
+    return true;
+  }
+
+  long getBacklogNanos() {
+    return queue.getBacklogNanos();
+  }
+
+  private void countShed() {
+    metrics.increment(Metric.REQUESTS);
+    metrics.increment(Metric.SHED);
+    if (isGateway) {
+      metrics.increment(Metric.RIDER_FAILURES);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package dev.marisol.node.assembly;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.RequestHandler;
+import dev.marisol.runtime.rpc.Responder;
+
+/** A gateway as its HTTP server sees it, real or simulated. By default it has no admission. */
+@FunctionalInterface
+public interface RiderHandler extends RequestHandler {
+  /** Returns true if the caller must refuse the next read as shed, instead of decoding it. */
+  default boolean tryShedRead(boolean isRetry) {
+    return false;
+  }
+
+  /**
+   * Handles a request whose refusal would cost as much CPU as its answer, as over HTTP/1.1. Lack of
+   * CPU does not shed it: the excess waits in the sockets.
+   */
+  default void handleWithoutQueue(Message request, RequestContext context, Responder responder) {
+    handle(request, context, responder);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.marisol.node.http;
+
+import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.marisol.node.http.HeaderField.Name;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.util.AsciiString;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The first value of each known header in the latest block of an HTTP/2 connection. */
+@SuppressWarnings("EnumOrdinal") // An EnumMap would be cleared for each request.
+final class RequestHeaders {
+  private static final byte[] GET = "GET".getBytes(ISO_8859_1);
+  private static final int REQUIRED_NAMES =
+      getBit(Name.METHOD) | getBit(Name.SCHEME) | getBit(Name.PATH);
+  private static final int PSEUDO_HEADER_NAMES = REQUIRED_NAMES | getBit(Name.AUTHORITY);
+
+  private final byte[][] values = new byte[Name.values().length][];
+  private int presentNames;
+  private int byteCount;
+  private boolean isMalformed;
+
+  void clear() {
+    presentNames = 0;
+    byteCount = 0;
+    isMalformed = false;
+  }
+
+  void addField(HeaderField field) {
+    Name name = field.name();
+    boolean isRepeated = hasHeader(name);
+    byteCount += field.countBytes();
+    if (name.isPseudoHeader) {
+      isMalformed |=
+          isRepeated || (presentNames & ~PSEUDO_HEADER_NAMES) != 0 || field.value().length == 0;
+    } else if (name == Name.TE) {
+      isMalformed |=
+          !HttpHeaderValues.TRAILERS.contentEqualsIgnoreCase(new AsciiString(field.value(), false));
+    }
+    if (!isRepeated) {
+      presentNames |= getBit(name);
+      values[name.ordinal()] = field.value();
+    }
+  }
+
+  boolean isTooLarge() {
+    return byteCount > HttpLimits.MAX_HEADER_BYTES;
+  }
+
+  /** Returns whether the headers are those of a request (RFC 9113, sections 8.2 and 8.3). */
+  boolean isValidRequest() {
+    return !isMalformed
+        && !hasHeader(Name.INVALID)
+        && (presentNames & REQUIRED_NAMES) == REQUIRED_NAMES;
+  }
+
+  boolean areValidTrailers() {
+    return !isMalformed && !hasHeader(Name.INVALID) && (presentNames & PSEUDO_HEADER_NAMES) == 0;
+  }
+
+  /** Returns whether this valid request is a GET whose path ends as that of an availability. */
+  boolean isAvailabilityRead() {
+    byte[] pathSuffix = RequestCodec.AVAILABILITY_SUFFIX_BYTES;
+    byte[] path = values[Name.PATH.ordinal()];
+    int end = path.length;
+    if (!endsWith(path, end, pathSuffix)) {
+      end = new AsciiString(path, false).indexOf('?', 0);
+    }
+    return Arrays.equals(values[Name.METHOD.ordinal()], GET) && endsWith(path, end, pathSuffix);
+  }
+
+  /** Returns whether {@code Retry-Attempt} is present and does not begin with 0. */
+  boolean isRetry() {
+    byte[] value = values[Name.RETRY.ordinal()];
+    return hasHeader(Name.RETRY) && value.length > 0 && value[0] != '0';
+  }
+
+  boolean expectsContinue() {
+    return HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(findValue(Name.EXPECT));
+  }
+
+  /** Returns the value of {@code Content-Length}, or {@code defaultLength} if there is none. */
+  long parseContentLength(int streamId, long defaultLength) throws Http2Exception {
+    CharSequence text = findValue(Name.CONTENT_LENGTH);
+    try {
+      return text == null ? defaultLength : RequestCodec.parseNumber("Content-Length", text);
+    } catch (ProblemException exception) {
+      throw Http2Exception.streamError(streamId, PROTOCOL_ERROR, "%s", exception);
+    }
+  }
+
+  /** Returns this valid request, without its body. */
+  Request createRequest() {
+    byte[] method = values[Name.METHOD.ordinal()];
+    return new Request(
+        Arrays.equals(method, GET) ? "GET" : new String(method, ISO_8859_1),
+        new String(values[Name.PATH.ordinal()], ISO_8859_1),
+        findValue(Name.TIMEOUT),
+        findValue(Name.SENT),
+        findValue(Name.RETRY),
+        Request.NO_BODY);
+  }
+
+  private @Nullable CharSequence findValue(Name name) {
+    return hasHeader(name) ? new AsciiString(values[name.ordinal()], false) : null;
+  }
+
+  private boolean hasHeader(Name name) {
+    return (presentNames & getBit(name)) != 0;
+  }
+
+  private static boolean endsWith(byte[] text, int end, byte[] suffix) {
+    return end >= suffix.length
+        && Arrays.equals(text, end - suffix.length, end, suffix, 0, suffix.length);
+  }
+
+  private static int getBit(Name name) {
+    return 1 << name.ordinal();
+  }
+}
