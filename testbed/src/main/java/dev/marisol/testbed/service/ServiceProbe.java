@@ -72,7 +72,7 @@ final class ServiceProbe {
         .exceptionallyCompose(
             failure ->
                 loop.nanoTime() - endNanos > 0
-                    ? CompletableFuture.failedFuture(failure)
+                    ? CompletableFuture.failedFuture(createTimeoutFailure(failure))
                     : CompletableFuture.completedFuture(HEALTHY_ROUND_COUNT))
         .thenCompose(
             roundCount ->
@@ -80,6 +80,17 @@ final class ServiceProbe {
                     ? Futures.getCompleted()
                     : Futures.sleep(loop, ROUND_INTERVAL.toNanos())
                         .thenCompose(due -> probeUntil(endNanos, roundCount)));
+  }
+
+  private static Throwable createTimeoutFailure(Throwable lastFailure) {
+    return UnhealthyServiceException.findIn(lastFailure)
+        .<Throwable>map(
+            unhealthy ->
+                new UnhealthyServiceException(
+                    "after %d s, %s If a run collapsed it, service.reset must restart it or wait for its backlog."
+                        .formatted(HEALTH_TIMEOUT.toSeconds(), unhealthy.getMessage()),
+                    false))
+        .orElse(lastFailure);
   }
 
   private CompletableFuture<Void> probeAll(Duration timeout) {
