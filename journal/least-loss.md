@@ -36,7 +36,7 @@ All figures are simulated.
 | check | result |
 |---|---|
 | 1,000 incidents, seeds 1000 to 1499 and 2000 to 2499 of `LeastLossTest`, four control sets | No loss under its bound. Without role targets the four bounds were equal |
-| 900 incidents without `admission` and `priority` | No loss under its bound. 52 had a bound above zero, and in ten it was within 1% of the loss |
+| 900 incidents without `admission` and `priority` | No loss under its bound. 52 had a bound above zero, and in eleven it was within 1% of the loss |
 | 300 incidents, controls on, a tenth of the scale | The bound is 31,815 of 85,922 lost requests |
 
 The first run added one rule. Uncooperative riders use up their retries within a millisecond while every gateway is down,
