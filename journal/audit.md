@@ -334,3 +334,44 @@ planted errors are detected. The store of 0.1.0 opens, and at `6a362ac` its reco
 
 Two checks are looser than at `8c49ff9`. CI only warns if three runs of the seat example in a row are invalid through host
 overload or a late generator. `ConnectionLimitsTest` times out after 60 s instead of 10 s.
+
+## Fifth audit
+
+A model that wrote neither the store's identity nor the change to freshness read both, and derived schedules from them. Its Python client
+and checker use only the command line, HTTP/1.1, `cluster.json` and signals. Everything ran on one busy machine, with `marisol up`.
+
+### Directories
+
+Each case prepares directories with 0.2.0 or this release, replaces some, and starts the chain or restarts those replicas. It reads acknowledged
+bookings, tries to buy their seats again and looks for foreign bookings. If the shard has a running majority, it repeats that after a leader restart.
+
+| replaced | cases | result |
+|---|--:|---|
+| A minority, by another chain or a fork: with and without snapshots, of either format, three or five replicas | 20 | Refused, files unchanged, the shard serves |
+| Only `raft.log` or only `bookings.log`, by another chain's | 6 | The same |
+| One or two by a foreign directory, and one more by an empty, old or other foreign one | 7 | At a start `up` exits 3 and changes no file. Beside a running replica the shard serves |
+| A majority, beside a running leader | 2 | The shard stops serving |
+| One by its own copy in format 1 | 2 | It catches up |
+| None: format 1, with five SIGKILLs 2 to 6 s into the start | 2 | Opens whole. The kills were not timed to hit a write |
+| All, by another chain | 1 | Served, as documented. This shows that the check can fail |
+
+Release 0.2.0 refuses the new files and leaves them unchanged.
+
+### Freshness
+
+Five runs of 60 s: controls on; no change feed; a gateway cache with aligned placement; controls off; `industry` with no feed. Nodes of every tier
+got about 660 SIGSTOPs a run, most of 30 to 150 ms, beside partitions, delays, restarts and CPU limits. Riders retried bookings at either gateway.
+Of 150,470 reads and 23,714 acknowledged bookings, none was staler than its `age_ms`, lost or sold twice. With every age lowered by 50 ms the
+same check finds 2,953 to 10,173 stale reads a run.
+
+### Changed tests
+
+| test | against release 0.2.0 |
+|---|---|
+| `ExemptionTest`, a stopped gateway | Looser, as is `shed_latency`: its attempts are exempt for as long as it is stopped, for cooperative riders too. Riders that share no state cannot learn of it. `slow_lost_requests` still counts them |
+| `ExemptionTest`, a split pause; `VerdictTest`; `ProcessRunnerIT` | Stricter |
+| `RunClassifierTest` | As strict. It now requires that a stable run goes to its end |
+| `LoadGeneratorTest` | No longer requires an ejection, which needed shared state. It still allows no loss |
+| `MeasuredBacklogTest` | Looser: a stall needs one earlier answer or a timeout before it is reported, and the test opens 32 calls, not 10 |
+| `StarterTest` | Its main case sets an initial limit of 20, so it no longer runs on the defaults |
+| `RaftInvariants` | Takes a term's first entry with and without its id as equal. Bookings are compared as before |
