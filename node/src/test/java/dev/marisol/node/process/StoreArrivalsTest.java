@@ -21,7 +21,9 @@ class StoreArrivalsTest {
     SimulatedWorld world = new SimulatedWorld(1, STORE + 1);
     RunningNode node =
         NodeAssembly.startNode(
-            SmallChain.createSettings(ControlSet.ON), STORE, world.getNode(STORE).start());
+            SmallChain.createSettings(ControlSet.ON),
+            STORE,
+            world.getNode(STORE).startWithReplication());
 
     node.handle(new ReadAvailability(0), RequestContext.DEFAULT, reply -> {});
     node.handle(new BookSeat(0, "a", 1, 1), RequestContext.DEFAULT.asRetry(), reply -> {});
