@@ -117,7 +117,7 @@ final class LeaderQueries {
     redirect = newRedirect;
     List.copyOf(queriesInService).forEach(query -> query.sendReply(newRedirect));
     stage.evictQueuedWork();
-    barrier.refuseWaitingReads();
+    barrier.close();
   }
 
   /** Answers the bookings that Raft has not, since a slow disk may be blocking it. */

@@ -45,6 +45,7 @@ final class ReadBarrier {
   private final LongConsumer onRoundMeasured;
   private final Queue<Read> waitingReads = new ArrayDeque<>();
   private @Nullable Timer startTimer;
+  private boolean isClosed;
   private long startedRound;
   private long confirmedRound;
   private long lastStartNanos;
@@ -92,7 +93,9 @@ final class ReadBarrier {
     }
   }
 
-  void refuseWaitingReads() {
+  /** Refuses the waiting reads, and repeats no round from now on. */
+  void close() {
+    isClosed = true;
     for (Read read = waitingReads.poll(); read != null; read = waitingReads.poll()) {
       read.onRefused(Refusal.UNAVAILABLE);
     }
@@ -118,14 +121,21 @@ final class ReadBarrier {
     roundStarter.startRound(isPreviousPending, () -> confirmRound(round, startNanos));
     if (!isPreviousPending) {
       waitStartNanos = startNanos;
-      loop.schedule(MAX_ROUND_INTERVAL_NANOS, () -> hedgeRound(round, startNanos));
     }
+    scheduleRepetition(round, startNanos);
   }
 
-  private void hedgeRound(long round, long startNanos) {
-    if (round > confirmedRound) {
-      roundStarter.startRound(/* asksAllFollowers= */ true, () -> confirmRound(round, startNanos));
-    }
+  /** The newest round is repeated until it is confirmed, since its messages may be lost. */
+  private void scheduleRepetition(long round, long startNanos) {
+    loop.schedule(
+        MAX_ROUND_INTERVAL_NANOS,
+        () -> {
+          if (!isClosed && round == startedRound && hasPendingRound()) {
+            roundStarter.startRound(
+                /* asksAllFollowers= */ true, () -> confirmRound(round, startNanos));
+            scheduleRepetition(round, startNanos);
+          }
+        });
   }
 
   private void confirmRound(long round, long startNanos) {

@@ -164,6 +164,13 @@ class StoreServiceTest {
   }
 
   @Test
+  void repeatsRoundWhoseMessagesWereLost() {
+    shard.isolate(leader);
+    shard.world.getLoop().schedule(MILLISECONDS.toNanos(50), shard::healLinks);
+    assertThat(shard.call(leader, new ReadAvailability(0))).isInstanceOf(SeatSnapshot.class);
+  }
+
+  @Test
   void resentBookingSurvivesLeaderChange() {
     BookSeat request = new BookSeat(0, "a", 42, 9);
     shard.call(leader, request);
