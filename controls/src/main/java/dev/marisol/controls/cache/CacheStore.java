@@ -22,8 +22,7 @@ public interface CacheStore<K, V> {
 
   /**
    * Returns whether the store applies the source's changes to its entries, as from a change feed.
-   * Its entries are then safe to copy into a store that has lost them, and their times are those of
-   * proofs, which do not order the values.
+   * Their times are then those of proofs, which do not order the values.
    */
   default boolean followsChanges() {
     return false;

@@ -42,16 +42,8 @@ record FailoverCacheStore<K, V>(
     if (copy == null) {
       return primaryLookup;
     }
-    if (primaryLookup instanceof CacheLookup.Unavailable) {
-      return fallbackLookup;
-    }
-    if (fallback.followsChanges()) {
-      if (copy.ttlNanos() > 0 && primary.isAvailable(key)) {
-        primary.put(key, copy);
-      }
-      return fallbackLookup;
-    }
-    // The primary may lack the key because it was deleted, so the copy only bridges an overload.
+    if (primaryLookup instanceof CacheLookup.Unavailable || !primary.isAvailable(key)) { return fallbackLookup; }
+ // The primary may lack the key because it was deleted, so the copy only bridges an overload.
     CacheEntry<V> original = bound.findEntry(key, primaryLookup, context);
     return original == null || copy.isFresherThan(original)
         ? CacheLookup.of(copy.asExpired())

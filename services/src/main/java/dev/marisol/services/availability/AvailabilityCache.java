@@ -19,13 +19,15 @@ public final class AvailabilityCache {
   private final NanoClock clock;
   private final Metrics metrics;
   private final long incarnation;
+ private long emptiedAtNanos;
 
   public AvailabilityCache(AvailabilityTable table, Environment environment, Metrics metrics) {
     this.table = table;
     this.clock = environment.loop();
     this.metrics = metrics;
     this.incarnation = environment.random().nextLong() ^ clock.nanoTime();
-    metrics.bind(Metric.CACHE_ENTRIES, table::countRows);
+    this.emptiedAtNanos = clock.nanoTime();
+ metrics.bind(Metric.CACHE_ENTRIES, table::countRows);
   }
 
   /** Returns {@link SeatSnapshot} on a hit, and {@link Miss} otherwise. */
@@ -40,7 +42,15 @@ public final class AvailabilityCache {
         new FillToken(incarnation, clock.nanoTime()),
         value,
         table.isFeedCurrent(key),
-        table.countRows());
+        table.countRows(), emptiedAtNanos);
+  }
+
+  /** Replaces all entries by those of {@code state}. */
+  public void reset(WarmState state) {
+    table.reset(state);
+    if (state.keys().isEmpty()) {
+      emptiedAtNanos = clock.nanoTime();
+    }
   }
 
   /** Stores {@code fill}, unless its token is another process's or a more recent entry exists. */

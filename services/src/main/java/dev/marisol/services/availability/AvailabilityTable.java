@@ -1,5 +1,6 @@
 package dev.marisol.services.availability;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.marisol.controls.NanoClock;
@@ -45,6 +46,11 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
   /** Returns the value of {@code key}, expired or not, if it is fresh enough to be served. */
   public @Nullable SeatSnapshot findValue(int key) {
     eviction.recordRead(key);
+    return peekValue(key);
+  }
+
+  /** As {@link #findValue}, but does not count as a read. */
+  public @Nullable SeatSnapshot peekValue(int key) {
     CacheRow row = rows.get(key);
     if (row == null) {
       return null;
@@ -122,7 +128,9 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
     return rows.size();
   }
 
-  private void addRow(int key, CacheRow row) {
+  public IntStream streamKeys() { return rows.keySet().intStream(); }
+
+ private void addRow(int key, CacheRow row) {
     int evictedKey = eviction.addKey(key);
     if (evictedKey != key) {
       rows.remove(evictedKey);

@@ -1,5 +1,6 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.cache.BacklogSource;
@@ -46,18 +47,11 @@ final class AvailabilityReader implements RequestHandler {
     ControlSet controls = settings.controls();
     Topology topology = settings.topology();
     EventLoop loop = environment.loop();
-    local = new LocalCaches(settings, nodeIndex, loop, feeds, metrics);
+    local = new LocalCaches(settings, nodeIndex, loop, downstream, feeds, metrics);
     List<BacklogSource> backlogs =
         downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
     LookAsideCacheBuilder<Integer, SeatSnapshot> builder =
-        LookAsideCache.builder(
-                new RemoteCacheStore(
-                    topology,
-                    downstream,
-                    local.getQuota(),
-                    createConnectionFilter(settings, nodeIndex, loop),
-                    loop),
-                new ShardLoader(topology, downstream, feeds))
+        local.createBuilder(new ShardLoader(topology, downstream, feeds))
             .scheduler(loop)
             .random(environment.random())
             .listener(event -> countEvent(event, metrics))
@@ -74,31 +68,21 @@ final class AvailabilityReader implements RequestHandler {
     if (!controls.has(Control.REFILL_PACING) && !controls.has(Control.STALE_WHILE_REVALIDATE)) {
       builder.ttlJitter(0);
     }
-    local.addTo(builder);
+    
     handler = new CacheHandler(builder.build(), loop);
   }
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
-    handler.handle(request, context, responder);
+    local.recordRead(((ReadAvailability) request).key());
+ handler.handle(request, context, responder);
   }
 
   LocalCaches getLocalCaches() {
     return local;
   }
 
-  /** Paces the connections to the cache nodes of other booking nodes' keys. */
-  private static IntPredicate createConnectionFilter(
-      ChainSettings settings, int nodeIndex, EventLoop loop) {
-    if (!settings.controls().has(Control.FAILOVER) || !new CacheLayout(settings).hasKeyAffinity()) {
-      return cacheIndex -> true;
-    }
-    int bookingIndex = settings.topology().getTierIndex(nodeIndex);
-    ConnectionPacer pacer = new ConnectionPacer(loop);
-    return cacheIndex ->
-        Placement.getSharedRange(cacheIndex, bookingIndex, settings.topology()) > 0
-            || pacer.tryConnect(cacheIndex);
-  }
+  
 
   private static BacklogSource toBacklogSource(ShardClient shard) {
     return () -> {

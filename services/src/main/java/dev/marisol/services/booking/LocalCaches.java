@@ -1,5 +1,25 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.controls.cache.BacklogSource;
+import dev.marisol.controls.cache.CacheEvent;
+import dev.marisol.controls.cache.LookAsideCache;
+import dev.marisol.controls.routing.ConnectionPacer;
+import dev.marisol.runtime.Environment;
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.rpc.RequestHandler;
+import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.availability.CacheHandler;
+import dev.marisol.services.call.Endpoint;
+import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Topology;
+import java.time.Duration;
+import java.util.function.IntPredicate;
+import dev.marisol.controls.cache.CacheLoader;
+import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.cache.LookAsideCacheBuilder;
 import dev.marisol.controls.cache.NearCacheMode;
@@ -27,34 +47,32 @@ final class LocalCaches implements CacheHolder {
   private final ControlSet controls;
   private final CacheLayout layout;
   private final NearCacheQuota quota;
-  private final PopularityEstimator loadPopularity;
-  private final PopularityEstimator nearPopularity;
+  private final PopularityEstimator popularity;
   private final AvailabilityTable near;
   private final AvailabilityTable fallback;
+  private final RemoteCacheStore cacheTier;
+  private final CacheHandoff handoff;
 
-  LocalCaches(
-      ChainSettings settings, int nodeIndex, NanoClock clock, ChangeFeeds feeds, Metrics metrics) {
+  LocalCaches(ChainSettings settings, int nodeIndex, EventLoop loop, Downstream downstream, ChangeFeeds feeds, Metrics metrics) {
     controls = settings.controls();
     layout = new CacheLayout(settings);
     quota = new NearCacheQuota(settings, nodeIndex);
-    loadPopularity = createEstimator(Control.PRIORITY);
-    nearPopularity = createEstimator(Control.NEAR_CACHE);
-    near =
-        new AvailabilityTable(
-            settings, clock, feeds, new FrequencyEviction(quota::getMaxEntries, nearPopularity));
+    boolean countsReads = controls.has(Control.PRIORITY) || controls.has(Control.NEAR_CACHE);
+    popularity = new PopularityEstimator(countsReads ? layout.countTrackedKeys(Tier.BOOKING) : 1);
+    near = new AvailabilityTable(settings, loop, feeds, new FrequencyEviction(quota::getMaxEntries, popularity));
     // The booking tier as a whole holds no more than the cache tier that it stands in for.
-    fallback =
-        new AvailabilityTable(
-            settings, clock, feeds, new LruEviction(layout.getCapacityPerBookingNode()));
+    fallback = new AvailabilityTable(settings, loop, feeds, new LruEviction(layout.getCapacityPerBookingNode()));
+    cacheTier = new RemoteCacheStore(settings.topology(), downstream, this::recordMiss, createConnectionFilter(settings, nodeIndex, loop), loop);
+    handoff = new CacheHandoff(settings.topology(), loop, cacheTier, near, fallback);
     metrics.bind(Metric.NEAR_CACHE_ENTRIES, near::countRows);
     metrics.bind(Metric.CACHE_ENTRIES, fallback::countRows);
   }
 
-  /** Gives {@code builder} those parts that the control set has. */
-  void addTo(LookAsideCacheBuilder<Integer, SeatSnapshot> builder) {
-    builder.popularity(controls.has(Control.PRIORITY) ? loadPopularity : null);
+  /** Returns a builder on the cache tier, with those local parts that the control set has. */
+  LookAsideCacheBuilder<Integer, SeatSnapshot> createBuilder(CacheLoader<Integer, SeatSnapshot> loader) {
+    LookAsideCacheBuilder<Integer, SeatSnapshot> builder = LookAsideCache.builder(cacheTier, loader).popularity(controls.has(Control.PRIORITY) ? popularity : null);
     if (controls.has(Control.FAILOVER)) {
-      builder.fallback(fallback);
+      builder.fallback(handoff);
     }
     if (controls.has(Control.NEAR_CACHE)) {
       // In front of a tier that evicts, it would change the store's load before any fault.
@@ -62,28 +80,49 @@ final class LocalCaches implements CacheHolder {
           .nearCache(near)
           .nearCacheMode(layout.mayEvict() ? NearCacheMode.BACKUP : NearCacheMode.READ_FIRST);
     }
+    return builder;
   }
 
-  NearCacheQuota getQuota() {
-    return quota;
+  /** Counts a read for the near cache, unless the builder's cache does so to rank its loads. */
+  void recordRead(int key) {
+    if (controls.has(Control.NEAR_CACHE) && !controls.has(Control.PRIORITY)) {
+      popularity.recordRequest(key);
+    }
   }
 
   /** Without key affinity the nodes would count the same keys, so none reports any. */
   PopularityReport reportPopularity() {
-    return new PopularityReport(
-        near.countRows(), layout.hasKeyAffinity() ? loadPopularity.listKeyGroups() : List.of());
+    boolean ranksLoads = layout.hasKeyAffinity() && controls.has(Control.PRIORITY);
+    return new PopularityReport(near.countRows(), ranksLoads ? popularity.listKeyGroups() : List.of());
   }
 
   @Override
   public void resetCaches(WarmState state) {
     quota.reset(state.keys().size());
-    state.restoreCounts(loadPopularity);
-    state.restoreCounts(nearPopularity);
+    state.restoreCounts(popularity);
     near.reset(state);
     fallback.reset(WarmState.EMPTY);
+    handoff.reset();
   }
 
-  private PopularityEstimator createEstimator(Control user) {
-    return new PopularityEstimator(controls.has(user) ? layout.countTrackedKeys(Tier.BOOKING) : 1);
+  private void recordMiss(Miss miss, int cacheIndex) {
+    quota.recordEntryCount(cacheIndex, miss.entryCount());
+    if (controls.has(Control.FAILOVER)) {
+      handoff.recordEmptying(cacheIndex, miss.emptiedAtNanos());
+    }
   }
+
+  /** Paces the connections to the cache nodes of other booking nodes' keys. */
+  private static IntPredicate createConnectionFilter(
+      ChainSettings settings, int nodeIndex, EventLoop loop) {
+    if (!settings.controls().has(Control.FAILOVER) || !new CacheLayout(settings).hasKeyAffinity()) {
+      return cacheIndex -> true;
+    }
+    int bookingIndex = settings.topology().getTierIndex(nodeIndex);
+    ConnectionPacer pacer = new ConnectionPacer(loop);
+    return cacheIndex ->
+        Placement.getSharedRange(cacheIndex, bookingIndex, settings.topology()) > 0
+            || pacer.tryConnect(cacheIndex);
+  }
+
 }

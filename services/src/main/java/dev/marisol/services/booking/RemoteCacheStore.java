@@ -1,5 +1,6 @@
 package dev.marisol.services.booking;
 
+import java.util.function.ObjIntConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -48,7 +49,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
 
   private final Topology topology;
   private final Downstream downstream;
-  private final NearCacheQuota quota;
+  private final ObjIntConsumer<Miss> missListener;
   private final IntPredicate mayConnect;
   private final NanoClock clock;
   private final @Nullable ClockReading[] readings;
@@ -59,12 +60,12 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
   RemoteCacheStore(
       Topology topology,
       Downstream downstream,
-      NearCacheQuota quota,
+      ObjIntConsumer<Miss> missListener,
       IntPredicate mayConnect,
       NanoClock clock) {
     this.topology = topology;
     this.downstream = downstream;
-    this.quota = quota;
+    this.missListener = missListener;
     this.mayConnect = mayConnect;
     this.clock = clock;
     this.readings = new ClockReading[topology.cacheNodes()];
@@ -116,12 +117,17 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
 
   @Override
   public boolean isAvailable(Integer key) {
-    if (readings[Placement.getCacheNode(key, topology)] == null) {
+    int cacheIndex = Placement.getCacheNode(key, topology);
+    if (readings[cacheIndex] == null) {
       return false;
     }
     CacheClient cache = downstream.getCache(key);
-    return cache.getHealth() == Health.HEALTHY
-        && !cache.getEndpoint().hasBacklog()
+    if (cache.getHealth() != Health.HEALTHY) {
+      // It may return as a new process, which would drop a fill with the old one's token.
+      readings[cacheIndex] = null;
+      return false;
+    }
+    return !cache.getEndpoint().hasBacklog()
         && !staleFeeds.get(getFeedIndex(key));
   }
 
@@ -132,7 +138,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
 
   private CacheLookup<SeatSnapshot> recordMiss(int key, Miss miss) {
     int cacheIndex = Placement.getCacheNode(key, topology);
-    quota.recordEntryCount(cacheIndex, miss.entryCount());
+    missListener.accept(miss, cacheIndex);
     readings[cacheIndex] = new ClockReading(miss.token(), clock.nanoTime());
     staleFeeds.set(getFeedIndex(key), !miss.feedCurrent());
     return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry(clock));

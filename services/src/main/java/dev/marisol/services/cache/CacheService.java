@@ -30,7 +30,7 @@ import dev.marisol.services.tier.StagedHandler;
 /** A node of the look-aside availability cache. Lookups pass its stage; fills do not. */
 public final class CacheService implements Service, CacheHolder {
   private final PopularityEstimator popularity;
-  private final AvailabilityTable table;
+  
   private final AvailabilityCache cache;
   private final FeedPoller poller;
   private final RequestHandler lookupHandler;
@@ -51,19 +51,25 @@ public final class CacheService implements Service, CacheHolder {
         countsReads
             ? new FrequencyEviction(() -> maxEntries, popularity)
             : new LruEviction(maxEntries);
-    table = new AvailabilityTable(settings, environment.loop(), poller.getFeeds(), eviction);
+    AvailabilityTable table = new AvailabilityTable(settings, environment.loop(), poller.getFeeds(), eviction);
     cache = new AvailabilityCache(table, environment, metrics);
 
     lookupHandler =
         new StagedHandler(
             stage,
-            (request, context, responder) -> responder.reply(cache.get(((Get) request).key())));
+            (request, context, responder) -> {
+              int key = ((Get) request).key();
+              if (countsReads) {
+                popularity.recordRequest(key);
+              }
+              responder.reply(cache.get(key));
+            });
   }
 
   @Override
   public void resetCaches(WarmState state) {
     state.restoreCounts(popularity);
-    table.reset(state);
+    cache.reset(state);
   }
 
   @Override

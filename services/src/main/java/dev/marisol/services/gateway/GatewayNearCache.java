@@ -88,7 +88,8 @@ final class GatewayNearCache implements RequestHandler, CacheHolder {
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
-    handler.handle(request, context, responder);
+    popularity.recordRequest(((ReadAvailability) request).key());
+ handler.handle(request, context, responder);
   }
 
   @Override

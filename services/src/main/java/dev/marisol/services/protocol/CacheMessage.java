@@ -17,15 +17,14 @@ public sealed interface CacheMessage extends Message {
    * @param expired an entry past its TTL that is still within the staleness bound
    * @param feedCurrent whether the cache can keep a fill of this key fresh
    * @param entryCount the entries that the cache holds, expired ones included
+   * @param emptiedAtNanos when the cache last started or was flushed
    */
-  record Miss(FillToken token, @Nullable SeatSnapshot expired, boolean feedCurrent, int entryCount)
+  record Miss(FillToken token, @Nullable SeatSnapshot expired, boolean feedCurrent, int entryCount, long emptiedAtNanos)
       implements CacheMessage {
     /** The token stays on the cache's clock, to which it returns. */
     @Override
     public Miss shiftTimes(long offsetNanos) {
-      return expired == null
-          ? this
-          : new Miss(token, expired.shiftTimes(offsetNanos), feedCurrent, entryCount);
+      return new Miss(token, expired == null ? null : expired.shiftTimes(offsetNanos), feedCurrent, entryCount, emptiedAtNanos + offsetNanos);
     }
   }
 
