@@ -21,13 +21,12 @@ public sealed interface CacheLookup<V> {
    *
    * @param retry for a store that may only have paused: starts a lookup that waits until the store
    *     answers or is known to be down
-   * @param isBrief whether the silence is so short that {@code retry} will probably succeed
    */
-  record Unavailable<V>(@Nullable Supplier<CompletionStage<CacheLookup<V>>> retry, boolean isBrief)
+  record Unavailable<V>(@Nullable Supplier<CompletionStage<CacheLookup<V>>> retry)
       implements CacheLookup<V> {
     /** Creates the result of a store that is not worth waiting for. */
     public Unavailable() {
-      this(null, false);
+      this(null);
     }
   }
 

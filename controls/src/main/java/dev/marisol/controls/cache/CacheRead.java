@@ -24,7 +24,6 @@ final class CacheRead<K, V> {
       Expiry expiry,
       LoadContexts contexts,
       LoadRanker ranker,
-      @Nullable MissStreaks streaks,
       Scheduler scheduler,
       Consumer<CacheEvent> listener) {}
 
@@ -42,7 +41,7 @@ final class CacheRead<K, V> {
 
   private final boolean isCoalesced;
   private final CompletableFuture<Result<V>> result = new CompletableFuture<>();
-  private int requestCount;
+  private final int requestCount;
   private boolean isStarted;
 
   CacheRead(
@@ -78,11 +77,9 @@ final class CacheRead<K, V> {
     if (entry == null) {
       // A miss counts when it is known, since in a collapse it may never finish.
       shared.listener().accept(CacheEvent.MISS);
-      if (shared.streaks() != null && !context.isRetry()) {
-        requestCount = shared.streaks().recordMiss(key.hashCode(), requestCount);
-      }
+
       if (lookup instanceof CacheLookup.Unavailable<V> silence && silence.retry() != null) {
-        raceStore(silence.retry().get(), silence.isBrief());
+        raceStore(silence.retry().get());
       } else {
         loadValue(rankLoad(), result::completeExceptionally);
       }
@@ -106,10 +103,10 @@ final class CacheRead<K, V> {
   }
 
   /**
-   * Takes the first answer of the loader and a silent store. A key that a briefly silent store
-   * probably holds must not displace true misses, so it uses only the source's idle capacity.
+   * Takes the first answer of the loader and a silent store. A key that a silent store probably
+   * holds must not displace true misses, so it uses only the source's idle capacity.
    */
-  private void raceStore(CompletionStage<CacheLookup<V>> retry, boolean isBrief) {
+  private void raceStore(CompletionStage<CacheLookup<V>> retry) {
     CompletableFuture<Boolean> isAnswered = new CompletableFuture<>();
     Stages.subscribe(
         retry,
@@ -122,7 +119,7 @@ final class CacheRead<K, V> {
         },
         result::completeExceptionally);
     loadValue(
-        isBrief ? Priority.BACKGROUND : rankLoad(),
+        Priority.BACKGROUND,
         failure ->
             Stages.subscribe(
                 isAnswered,
@@ -141,12 +138,7 @@ final class CacheRead<K, V> {
   private void loadValue(Priority priority, Consumer<Throwable> onFailure) {
     Stages.subscribe(
         shared.filler().fill(key, context.withPriority(priority), isCoalesced),
-        entry -> {
-          if (shared.streaks() != null) {
-            shared.streaks().endStreak(key.hashCode());
-          }
-          completeIfFresh(new Result<>(entry, false));
-        },
+        entry -> completeIfFresh(new Result<>(entry, false)),
         onFailure);
   }
 

@@ -42,8 +42,10 @@ record FailoverCacheStore<K, V>(
     if (copy == null) {
       return primaryLookup;
     }
-    if (primaryLookup instanceof CacheLookup.Unavailable || !primary.isAvailable(key)) { return fallbackLookup; }
- // The primary may lack the key because it was deleted, so the copy only bridges an overload.
+    if (primaryLookup instanceof CacheLookup.Unavailable || !primary.isAvailable(key)) {
+      return fallbackLookup;
+    }
+    // The primary may lack the key because it was deleted, so the copy only bridges an overload.
     CacheEntry<V> original = bound.findEntry(key, primaryLookup, context);
     return original == null || copy.isFresherThan(original)
         ? CacheLookup.of(copy.asExpired())

@@ -1,7 +1,6 @@
 package dev.marisol.controls.cache;
 
 import dev.marisol.controls.Priority;
-import java.util.random.RandomGenerator;
 
 /**
  * Gives a load a priority by how its key's popularity compares with that of recent loads. So the
@@ -12,22 +11,14 @@ final class LoadRanker {
   /** The request count of a key whose popularity is not measured. */
   static final int UNCOUNTED = 0;
 
-  /** One load in this many gets the highest rank, so that no key is starved. */
-  private static final int PROMOTION_ODDS = 512;
-
   private static final int SMOOTHING_COUNT = 128;
 
   /** The least difference between two logarithms that is more than noise. */
   private static final double MIN_DEVIATION = 0.2;
 
-  private final RandomGenerator random;
   private int sampleCount;
   private double meanLogCount;
   private double meanDeviation;
-
-  LoadRanker(RandomGenerator random) {
-    this.random = random;
-  }
 
   /** Returns the priority of a load for a read of {@code priority}. */
   Priority rankLoad(Priority priority, int requestCount) {
@@ -42,6 +33,6 @@ final class LoadRanker {
     meanDeviation += (Math.abs(excess) - meanDeviation) / weight;
     double rank = 1 / (1 + StrictMath.exp(-excess / Math.max(MIN_DEVIATION, meanDeviation)));
 
-    return Priority.ofRank(random.nextInt(PROMOTION_ODDS) == 0 ? 1 : rank);
+    return Priority.ofRank(rank);
   }
 }

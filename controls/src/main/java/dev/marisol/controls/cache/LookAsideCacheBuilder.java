@@ -233,7 +233,7 @@ public final class LookAsideCacheBuilder<K, V> {
 
       stores = new NearCacheStore<>(near, stores, nearCacheMode, bound);
     }
-    PopularityEstimator counts = popularity.get();
+
     return new LookAsideCache<>(
         new CacheRead.Shared<>(
             stores,
@@ -244,11 +244,10 @@ public final class LookAsideCacheBuilder<K, V> {
                 loadTimeoutNanos.orElse(SECONDS.toNanos(10)),
                 loadTimeoutNanos.isEmpty(),
                 scheduler),
-            new LoadRanker(random),
-            counts == null ? null : new MissStreaks(counts),
+            new LoadRanker(),
             scheduler,
             listener),
-        counts,
+        popularity.get(),
         isCoalescing);
   }
 

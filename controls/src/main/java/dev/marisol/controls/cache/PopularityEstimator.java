@@ -13,7 +13,7 @@ import java.util.List;
  * reaches the sample size.
  */
 public final class PopularityEstimator {
-  static final int MAX_COUNT = Character.MAX_VALUE;
+  private static final int MAX_COUNT = Character.MAX_VALUE;
   private static final int LINE_MASK = 31;
   private static final int COUNTERS_PER_KEY = 8;
   private static final int MAX_KEY_COUNT = 1 << 19;
@@ -73,11 +73,6 @@ public final class PopularityEstimator {
   public int getCount(int keyHash) {
     long hash = mixBits(keyHash);
     return Math.min(counters[getFirstIndex(hash)], counters[getSecondIndex(hash)]);
-  }
-
-  /** Returns the sum of all counts. */
-  int getTotalCount() {
-    return totalCount;
   }
 
   /** Returns the distribution of recent requests over their keys. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.NanoClock;
 import java.util.BitSet;
+import java.util.function.LongSupplier;
 
 /**
  * Spreads out a client's first connections to the endpoints of a large tier. A client that takes
@@ -13,14 +14,20 @@ import java.util.BitSet;
 public final class ConnectionPacer {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   private static final int BURST_SIZE = 16;
+  private static final long MIN_LAG_NANOS = MILLISECONDS.toNanos(5);
 
   private final NanoClock clock;
+  private final LongSupplier lagNanos;
   private final BitSet connected = new BitSet();
   private long nextDueNanos;
 
-  /** Creates a pacer that allows 16 new connections at once, and 40 a second after that. */
-  public ConnectionPacer(NanoClock clock) {
+  /**
+   * Creates a pacer that allows 16 new connections at once, and 40 a second after that. It allows
+   * any number while {@code lagNanos}, the lag of the client's event loop, is under 5 ms.
+   */
+  public ConnectionPacer(NanoClock clock, LongSupplier lagNanos) {
     this.clock = clock;
+    this.lagNanos = lagNanos;
     this.nextDueNanos = clock.nanoTime();
   }
 
@@ -31,10 +38,11 @@ public final class ConnectionPacer {
     }
     long nowNanos = clock.nanoTime();
     long debtNanos = Math.max(0, nextDueNanos - nowNanos) + INTERVAL_NANOS;
-    if (debtNanos > BURST_SIZE * INTERVAL_NANOS) {
+    if (debtNanos <= BURST_SIZE * INTERVAL_NANOS) {
+      nextDueNanos = nowNanos + debtNanos;
+    } else if (lagNanos.getAsLong() >= MIN_LAG_NANOS) {
       return false;
     }
-    nextDueNanos = nowNanos + debtNanos;
     connected.set(index);
     return true;
   }

@@ -14,7 +14,6 @@ final class FakeCacheStore implements CacheStore<String, String> {
   private final Map<String, CacheEntry<String>> entries = new HashMap<>();
   Supplier<CompletionStage<CacheLookup<String>>> override;
   int getCount;
-  boolean followsChanges;
 
   @Override
   public CompletionStage<CacheLookup<String>> get(String key, RequestContext context) {
@@ -34,11 +33,6 @@ final class FakeCacheStore implements CacheStore<String, String> {
     if (override == null) {
       entries.remove(key);
     }
-  }
-
-  @Override
-  public boolean followsChanges() {
-    return followsChanges;
   }
 
   CacheEntry<String> findEntry(String key) {

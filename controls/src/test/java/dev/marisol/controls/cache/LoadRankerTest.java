@@ -3,14 +3,12 @@ package dev.marisol.controls.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.Priority;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadRankerTest {
-  private final LoadRanker ranker = new LoadRanker(new SplittableRandom(1));
+  private final LoadRanker ranker = new LoadRanker();
 
   @Test
   void keepsPriorityOfCriticalAndUncountedReads() {
@@ -30,15 +28,5 @@ class LoadRankerTest {
     }
     assertThat(rareLevelSum / 1000).isLessThan(Priority.ofRank(0.3).level());
     assertThat(popularLevelSum / 1000).isGreaterThan(Priority.ofRank(0.7).level());
-  }
-
-  @Test
-  void givesAboutOneLoadIn512TheHighestRank() {
-    long promotedCount =
-        IntStream.range(0, 51_200)
-            .mapToObj(loadIndex -> ranker.rankLoad(Priority.NORMAL, 1))
-            .filter(Priority.ofRank(1)::equals)
-            .count();
-    assertThat(promotedCount).isBetween(60L, 140L);
   }
 }

@@ -202,8 +202,7 @@ class LookAsideCacheTest {
   }
 
   @Test
-  void bypassesASilentStoreAndRefillsItFromAFallbackThatFollowsChanges() {
-    local.followsChanges = true;
+  void bypassesASilentStoreUntilItAnswers() {
     builder.fallback(local);
     store.override = CompletableFuture::new;
     List<CompletableFuture<String>> reads = List.of(readKey("a"), readKey("b"), readKey("c"));
@@ -216,15 +215,16 @@ class LookAsideCacheTest {
 
     store.override = null;
     clock.advance(Duration.ofMillis(100));
+    backlog.recordBacklog(SECONDS.toNanos(1));
     assertThat(readKey("a")).isCompletedWithValue("1");
-    assertThat(store.findEntry("a")).isEqualTo(local.findEntry("a"));
+    assertThat(store.getCount).isEqualTo(4);
     assertThat(loads).hasSize(3);
   }
 
   @Test
   void readThatTheSourceRefusesWaitsForAPausedStore() {
     CompletableFuture<CacheLookup<String>> retry = new CompletableFuture<>();
-    store.override = () -> completedFuture(new CacheLookup.Unavailable<>(() -> retry, true));
+    store.override = () -> completedFuture(new CacheLookup.Unavailable<>(() -> retry));
     CompletableFuture<String> read = readKey("a");
     loads.get(0).value().completeExceptionally(new IOException());
 

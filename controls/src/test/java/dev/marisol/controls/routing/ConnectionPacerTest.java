@@ -9,7 +9,15 @@ import org.junit.jupiter.api.Test;
 
 class ConnectionPacerTest {
   private final ManualClock clock = new ManualClock();
-  private final ConnectionPacer pacer = new ConnectionPacer(clock);
+  private long lagNanos = 5_000_000;
+  private final ConnectionPacer pacer = new ConnectionPacer(clock, () -> lagNanos);
+
+  @Test
+  void allowsEveryConnectionWhileTheLoopKeepsUp() {
+    lagNanos = 0;
+
+    assertThat(IntStream.range(0, 1000)).allMatch(pacer::tryConnect);
+  }
 
   @Test
   void allowsABurstThenASteadyRateAndKeepsWhatItAllowed() {

@@ -61,7 +61,13 @@ final class SyntheticRemote implements RequestHandler {
   public void handle(Message request, RequestContext context, Responder responder) {
     boolean isRareCase = ++receivedCount % RARE_CASE_PERIOD == 0;
     if (request instanceof Get && isRareCase) {
-      responder.reply(new Miss(new FillToken(0, loop.nanoTime()), null, true, keyCount, loop.nanoTime() - TIMEOUT_NANOS));
+      responder.reply(
+          new Miss(
+              new FillToken(0, loop.nanoTime()),
+              null,
+              true,
+              keyCount,
+              loop.nanoTime() - TIMEOUT_NANOS));
     } else if (request instanceof Get || request instanceof ReadAvailability) {
       long nowNanos = loop.nanoTime();
       responder.reply(

@@ -19,7 +19,7 @@ public final class AvailabilityCache {
   private final NanoClock clock;
   private final Metrics metrics;
   private final long incarnation;
- private long emptiedAtNanos;
+  private long emptiedAtNanos;
 
   public AvailabilityCache(AvailabilityTable table, Environment environment, Metrics metrics) {
     this.table = table;
@@ -27,7 +27,7 @@ public final class AvailabilityCache {
     this.metrics = metrics;
     this.incarnation = environment.random().nextLong() ^ clock.nanoTime();
     this.emptiedAtNanos = clock.nanoTime();
- metrics.bind(Metric.CACHE_ENTRIES, table::countRows);
+    metrics.bind(Metric.CACHE_ENTRIES, table::countRows);
   }
 
   /** Returns {@link SeatSnapshot} on a hit, and {@link Miss} otherwise. */
@@ -42,7 +42,8 @@ public final class AvailabilityCache {
         new FillToken(incarnation, clock.nanoTime()),
         value,
         table.isFeedCurrent(key),
-        table.countRows(), emptiedAtNanos);
+        table.countRows(),
+        emptiedAtNanos);
   }
 
   /** Replaces all entries by those of {@code state}. */

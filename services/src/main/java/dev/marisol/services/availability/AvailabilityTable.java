@@ -1,6 +1,5 @@
 package dev.marisol.services.availability;
 
-import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.marisol.controls.NanoClock;
@@ -15,6 +14,7 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,9 +128,11 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
     return rows.size();
   }
 
-  public IntStream streamKeys() { return rows.keySet().intStream(); }
+  public IntStream streamKeys() {
+    return rows.keySet().intStream();
+  }
 
- private void addRow(int key, CacheRow row) {
+  private void addRow(int key, CacheRow row) {
     int evictedKey = eviction.addKey(key);
     if (evictedKey != key) {
       rows.remove(evictedKey);

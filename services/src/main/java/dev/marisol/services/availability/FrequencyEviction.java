@@ -23,7 +23,10 @@ public final class FrequencyEviction implements EvictionPolicy {
   private int sampleIndex;
   private int victimIndex;
 
-  /** The caller counts reads in {@code popularity}. {@code maxKeyCount} may grow, but must not shrink except at a {@link #clear}. */
+  /**
+   * The caller counts reads in {@code popularity}. {@code maxKeyCount} may grow, but must not
+   * shrink except at a {@link #clear}.
+   */
   public FrequencyEviction(IntSupplier maxKeyCount, PopularityEstimator popularity) {
     this.maxKeyCount = maxKeyCount;
     this.popularity = popularity;
@@ -31,7 +34,7 @@ public final class FrequencyEviction implements EvictionPolicy {
 
   @Override
   public void recordRead(int key) {
-    
+
     if (window.contains(key)) {
       window.addAndMoveToLast(key);
     }

@@ -1,13 +1,11 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.cache.BacklogSource;
 import dev.marisol.controls.cache.CacheEvent;
 import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.cache.LookAsideCacheBuilder;
-import dev.marisol.controls.routing.ConnectionPacer;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -18,6 +16,7 @@ import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.ChangeFeeds;
 import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
@@ -28,7 +27,6 @@ import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /** A booking node's {@link LookAsideCache}, configured by the control set. */
 final class AvailabilityReader implements RequestHandler {
@@ -51,7 +49,8 @@ final class AvailabilityReader implements RequestHandler {
     List<BacklogSource> backlogs =
         downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
     LookAsideCacheBuilder<Integer, SeatSnapshot> builder =
-        local.createBuilder(new ShardLoader(topology, downstream, feeds))
+        local
+            .createBuilder(new ShardLoader(topology, downstream, feeds))
             .scheduler(loop)
             .random(environment.random())
             .listener(event -> countEvent(event, metrics))
@@ -68,21 +67,19 @@ final class AvailabilityReader implements RequestHandler {
     if (!controls.has(Control.REFILL_PACING) && !controls.has(Control.STALE_WHILE_REVALIDATE)) {
       builder.ttlJitter(0);
     }
-    
+
     handler = new CacheHandler(builder.build(), loop);
   }
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     local.recordRead(((ReadAvailability) request).key());
- handler.handle(request, context, responder);
+    handler.handle(request, context, responder);
   }
 
   LocalCaches getLocalCaches() {
     return local;
   }
-
-  
 
   private static BacklogSource toBacklogSource(ShardClient shard) {
     return () -> {

@@ -1,13 +1,14 @@
 package dev.marisol.services.booking;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import dev.marisol.services.protocol.SeatSnapshot;
-import dev.marisol.services.availability.AvailabilityTable;
+
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.CacheLookup;
 import dev.marisol.controls.cache.CacheStore;
-import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.availability.AvailabilityTable;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -38,7 +39,12 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
   /** By cache node, when all its keys were last added. */
   private final long[] restoredAtNanos;
 
-  CacheHandoff(Topology topology, EventLoop loop, CacheStore<Integer, SeatSnapshot> cacheTier, AvailabilityTable near, AvailabilityTable fallback) {
+  CacheHandoff(
+      Topology topology,
+      EventLoop loop,
+      CacheStore<Integer, SeatSnapshot> cacheTier,
+      AvailabilityTable near,
+      AvailabilityTable fallback) {
     this.topology = topology;
     this.loop = loop;
     this.cacheTier = cacheTier;
@@ -114,13 +120,15 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
       if (!cacheTier.isAvailable(key)) {
         // Only a miss shows that the node takes fills, and this node may have no reads for it.
         keys.addAndMoveToLast(key);
-        cacheTier.get(key, RequestContext.DEFAULT).thenAccept(
-            lookup -> {
-              CacheEntry<SeatSnapshot> entry = lookup.entry();
-              if (entry != null && entry.ttlNanos() > 0) {
-                keys.remove(key);
-              }
-            });
+        cacheTier
+            .get(key, RequestContext.DEFAULT)
+            .thenAccept(
+                lookup -> {
+                  CacheEntry<SeatSnapshot> entry = lookup.entry();
+                  if (entry != null && entry.ttlNanos() > 0) {
+                    keys.remove(key);
+                  }
+                });
         return;
       }
       keys.removeFirstInt();

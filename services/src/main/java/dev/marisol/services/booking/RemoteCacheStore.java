@@ -1,8 +1,6 @@
 package dev.marisol.services.booking;
 
-import java.util.function.ObjIntConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
@@ -14,7 +12,6 @@ import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
-import dev.marisol.services.availability.NearCacheQuota;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Get;
@@ -26,12 +23,11 @@ import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cache tier, as a booking node's {@link CacheStore}. */
 final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
-  /** See journal/failover.md. */
-  private static final long BRIEF_SILENCE_NANOS = MILLISECONDS.toNanos(150);
 
   /** NTP slews a clock by at most 500 parts per million, so two differ by at most a thousandth. */
   private static final long CLOCK_DRIFT_DIVISOR = 1000;
@@ -127,8 +123,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
       readings[cacheIndex] = null;
       return false;
     }
-    return !cache.getEndpoint().hasBacklog()
-        && !staleFeeds.get(getFeedIndex(key));
+    return !cache.getEndpoint().hasBacklog() && !staleFeeds.get(getFeedIndex(key));
   }
 
   private int getFeedIndex(int key) {
@@ -166,8 +161,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     }
 
     CacheLookup<SeatSnapshot> describeSilence() {
-      long silenceNanos = downstream.getCache(key).getEndpoint().getSilenceNanos();
-      return new CacheLookup.Unavailable<>(this::retry, silenceNanos < BRIEF_SILENCE_NANOS);
+      return new CacheLookup.Unavailable<>(this::retry);
     }
 
     @Override

@@ -30,7 +30,7 @@ import dev.marisol.services.tier.StagedHandler;
 /** A node of the look-aside availability cache. Lookups pass its stage; fills do not. */
 public final class CacheService implements Service, CacheHolder {
   private final PopularityEstimator popularity;
-  
+
   private final AvailabilityCache cache;
   private final FeedPoller poller;
   private final RequestHandler lookupHandler;
@@ -51,7 +51,8 @@ public final class CacheService implements Service, CacheHolder {
         countsReads
             ? new FrequencyEviction(() -> maxEntries, popularity)
             : new LruEviction(maxEntries);
-    AvailabilityTable table = new AvailabilityTable(settings, environment.loop(), poller.getFeeds(), eviction);
+    AvailabilityTable table =
+        new AvailabilityTable(settings, environment.loop(), poller.getFeeds(), eviction);
     cache = new AvailabilityCache(table, environment, metrics);
 
     lookupHandler =

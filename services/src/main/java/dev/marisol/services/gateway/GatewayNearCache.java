@@ -89,7 +89,7 @@ final class GatewayNearCache implements RequestHandler, CacheHolder {
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     popularity.recordRequest(((ReadAvailability) request).key());
- handler.handle(request, context, responder);
+    handler.handle(request, context, responder);
   }
 
   @Override

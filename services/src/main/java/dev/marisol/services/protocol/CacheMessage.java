@@ -19,12 +19,22 @@ public sealed interface CacheMessage extends Message {
    * @param entryCount the entries that the cache holds, expired ones included
    * @param emptiedAtNanos when the cache last started or was flushed
    */
-  record Miss(FillToken token, @Nullable SeatSnapshot expired, boolean feedCurrent, int entryCount, long emptiedAtNanos)
+  record Miss(
+      FillToken token,
+      @Nullable SeatSnapshot expired,
+      boolean feedCurrent,
+      int entryCount,
+      long emptiedAtNanos)
       implements CacheMessage {
     /** The token stays on the cache's clock, to which it returns. */
     @Override
     public Miss shiftTimes(long offsetNanos) {
-      return new Miss(token, expired == null ? null : expired.shiftTimes(offsetNanos), feedCurrent, entryCount, emptiedAtNanos + offsetNanos);
+      return new Miss(
+          token,
+          expired == null ? null : expired.shiftTimes(offsetNanos),
+          feedCurrent,
+          entryCount,
+          emptiedAtNanos + offsetNanos);
     }
   }
 

@@ -76,7 +76,9 @@ public final class ProtocolCodec implements MessageCodec {
             new Miss(
                 readToken(input),
                 input.readBoolean() ? readSnapshot(input) : null,
-                input.readBoolean(), input.readInt(), input.readLong())),
+                input.readBoolean(),
+                input.readInt(),
+                input.readLong())),
     new Format<>(
         Fill.class,
         (message, output) ->
@@ -270,7 +272,10 @@ public final class ProtocolCodec implements MessageCodec {
     if (expired != null) {
       writeSnapshot(expired, output);
     }
-    output.writeBoolean(miss.feedCurrent()).writeInt(miss.entryCount()).writeLong(miss.emptiedAtNanos());
+    output
+        .writeBoolean(miss.feedCurrent())
+        .writeInt(miss.entryCount())
+        .writeLong(miss.emptiedAtNanos());
   }
 
   private static void writeChanges(Changes changes, ByteBuf output) {

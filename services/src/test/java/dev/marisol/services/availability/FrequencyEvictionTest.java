@@ -14,8 +14,8 @@ class FrequencyEvictionTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Set<Integer> cachedKeys = new HashSet<>();
-  private final EvictionPolicy frequency =
-      new FrequencyEviction(() -> CAPACITY, new PopularityEstimator(4 * CAPACITY));
+  private final PopularityEstimator popularity = new PopularityEstimator(4 * CAPACITY);
+  private final EvictionPolicy frequency = new FrequencyEviction(() -> CAPACITY, popularity);
 
   @Test
   void missesLittleMoreThanTheBestChoiceOfKeysAndLessThanLru() {
@@ -41,6 +41,7 @@ class FrequencyEvictionTest {
     int hitCount = 0;
     for (int read = 0; read < readCount; read++) {
       int key = firstKey + (int) Math.pow(KEY_COUNT, random.nextDouble());
+      popularity.recordRequest(key);
       policy.recordRead(key);
       if (cachedKeys.add(key)) {
         cachedKeys.remove(policy.addKey(key));

@@ -22,6 +22,7 @@ class FeedRelayTest {
       textBlock =
           """
           4 | on                    | type: partition, target: cache, from: store
+          4 | on                    | type: pause, target: [booking-0, booking-1, cache-199]
           4 | on                    | type: restart, target: [booking-0, cache-198, cache-199]
           8 | on-without-near-cache | type: partition, target: cache, from: store
           8 | on-without-near-cache | type: pause, target: [booking-0, booking-1, cache-199]
