@@ -22,10 +22,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Computes the verdict, promises and figures of one run from its recorded files alone. */
 public final class RunChecker {
@@ -158,13 +156,14 @@ public final class RunChecker {
     if (logs.isEmpty()) {
       throw new HistoryFormatException("no event log in " + runDirectories);
     }
-    Set<Integer> hostIndexes = new HashSet<>();
-    for (EventLog log : logs) {
+    logs.sort(EventLog.ORDER);
+    for (int index = 1; index < logs.size(); index++) {
+      EventLog log = logs.get(index);
       if (!log.run().equals(logs.get(0).run())) {
         throw new HistoryFormatException(
             log.file() + " and " + logs.get(0).file() + " describe different runs");
       }
-      if (!hostIndexes.add(log.hostIndex())) {
+      if (log.hasSameRunner(logs.get(index - 1))) {
         throw new HistoryFormatException(
             log.file() + " is a second log of host " + log.hostIndex());
       }

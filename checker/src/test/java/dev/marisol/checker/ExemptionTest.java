@@ -421,7 +421,9 @@ class ExemptionTest extends RunTest {
     List<String> offPath = List.of("gateway-1", "cache-1", "store-1-0", "store-0-2");
     List<FaultType> transientTypes =
         List.copyOf(
-            EnumSet.complementOf(EnumSet.of(FaultType.KILL, FaultType.RESTART, FaultType.COMMAND)));
+            EnumSet.complementOf(
+                EnumSet.of(
+                    FaultType.KILL, FaultType.RESTART, FaultType.COMMAND, FaultType.EXTERNAL)));
     for (int index = 0; index < 4; index++) {
       FaultType type = transientTypes.get(random.nextInt(transientTypes.size()));
       String anyNode = RunBuilder.NODES.get(random.nextInt(RunBuilder.NODES.size())).name();

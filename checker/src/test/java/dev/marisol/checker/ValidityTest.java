@@ -73,6 +73,67 @@ class ValidityTest extends RunTest {
     assertThat(run.checkRun().verdict()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"host-0, RECOVERED", "host-1, INVALID", "host-10, INVALID"})
+  void liftsCpuRuleOnlyOnTheHostOfAnExternalFault(String target, Verdict expected) {
+    run.addFault(
+        new Event.FaultStarted(
+            12 * SECOND, 0, FaultType.EXTERNAL, target, List.of(3), List.of(), 1, 0, false),
+        22_000);
+    for (int second = 0; second < 40; second++) {
+      run.addEvent(
+          new Event.HostSample(second * SECOND, second > 12 && second <= 23 ? 1 : 0.5, 1L << 30));
+    }
+
+    assertThat(run.checkRun().verdict()).isEqualTo(expected);
+  }
+
+  @Test
+  void judgesLostHostWithoutLogAsKill() {
+    run.hostCount = 2;
+    run.addEvent(new Event.HostLost(15 * SECOND, 1, List.of(3, 5)));
+
+    RunResult result = run.checkRun();
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(result.faults()).extracting(Fault::getLabel).containsExactly("kill host-1");
+    assertThat(result.trigger().startNanos()).isEqualTo(15 * SECOND);
+  }
+
+  @Test
+  void rejectsLostHostThatRanGenerator() {
+    run.hostCount = 2;
+    run.generatorCount = 2;
+    run.addEvent(new Event.HostLost(15 * SECOND, 1, List.of(3, 5)));
+
+    assertInvalid(run.checkRun(), "the history of generator 1 is missing");
+  }
+
+  @Test
+  void judgesRejoinedHostAsRestartAndNeedsItsLastLog() throws IOException {
+    run.hostCount = 2;
+    run.addFault(createPause(0), 18_000);
+    run.addEvent(new Event.HostLost(16 * SECOND, 1, List.of(3, 5)));
+    run.addEvent(new Event.HostReturned(22 * SECOND, 1, true, false));
+    try (EventLogWriter log = new EventLogWriter(directory, 1, run.createDescription())) {
+      log.writeEvent(createPause(0));
+      log.writeEvent(new Event.ProcessDied(16 * SECOND, "cache-0", "exit status 137"));
+    }
+    assertInvalid(run.checkRun(), "events-1.jsonl is truncated");
+    try (EventLogWriter log =
+        new EventLogWriter(directory, 1, 20 * SECOND, run.createDescription())) {
+      log.writeEvent(new Event.RunEnded(40 * SECOND));
+    }
+
+    RunResult result = RunChecker.checkRun(List.of(directory));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(result.faults())
+        .extracting(Fault::getLabel)
+        .containsExactly("pause x", "restart host-1");
+    assertThat(result.trigger().endNanos()).isEqualTo(22 * SECOND);
+  }
+
   @Test
   void rejectsMemoryExhaustion() {
     run.addEvent(new Event.HostSample(20 * SECOND, 0.5, 1 << 20));

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.ProcessSample.class, name = "process_sample"),
   @JsonSubTypes.Type(value = Event.HostSample.class, name = "host_sample"),
   @JsonSubTypes.Type(value = Event.HostStall.class, name = "host_stall"),
+  @JsonSubTypes.Type(value = Event.HostLost.class, name = "host_lost"),
+  @JsonSubTypes.Type(value = Event.HostReturned.class, name = "host_returned"),
   @JsonSubTypes.Type(value = Event.ProcessDied.class, name = "process_died"),
   @JsonSubTypes.Type(value = Event.ChainDescribed.class, name = "chain_described"),
   @JsonSubTypes.Type(value = Event.Verified.class, name = "verified"),
@@ -122,6 +124,27 @@ public sealed interface Event {
 
   /** The idle process of this host should have woken at {@code timeNanos}, and woke later. */
   record HostStall(long timeNanos, long durationNanos) implements Event {}
+
+  /**
+   * Another host's runner has stopped replying, or was replaced by a new one.
+   *
+   * @param timeNanos when its last message arrived
+   * @param nodes the nodes of that host
+   */
+  record HostLost(long timeNanos, int host, List<Integer> nodes) implements Event {
+    public HostLost {
+      nodes = List.copyOf(nodes);
+    }
+  }
+
+  /**
+   * A lost host replies again, and its nodes run.
+   *
+   * @param restarted whether its runner and nodes are new processes
+   * @param emptyDisks whether its replicas started without their data
+   */
+  record HostReturned(long timeNanos, int host, boolean restarted, boolean emptyDisks)
+      implements Event {}
 
   /** Recorded once by each host of a chain. Absent before version 3 of the format. */
   record ChainDescribed(long timeNanos, ChainModel model) implements Event {

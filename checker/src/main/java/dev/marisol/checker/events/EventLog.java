@@ -16,8 +16,16 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One host's event log, of which the header has been read. */
-public record EventLog(Path file, int formatVersion, int hostIndex, RunDescription run) {
+/**
+ * The event log of one runner, of which the header has been read.
+ *
+ * @param startNanos when the runner rejoined the run, or 0 for the host's first runner
+ */
+public record EventLog(
+    Path file, int formatVersion, int hostIndex, long startNanos, RunDescription run) {
+  public static final Comparator<EventLog> ORDER =
+      Comparator.comparingInt(EventLog::hostIndex).thenComparingLong(EventLog::startNanos);
+
   private static final ObjectReader EVENT_READER = EventLogFormat.MAPPER.readerFor(Event.class);
 
   /** Returns the event logs directly in {@code directory}, ordered by host. */
@@ -32,7 +40,7 @@ public record EventLog(Path file, int formatVersion, int hostIndex, RunDescripti
         logs.add(readHeader(file));
       }
     }
-    logs.sort(Comparator.comparingInt(EventLog::hostIndex));
+    logs.sort(ORDER);
     return logs;
   }
 
@@ -47,7 +55,7 @@ public record EventLog(Path file, int formatVersion, int hostIndex, RunDescripti
       }
       EventLogFormat.upgradeHeader(tree, version);
       var header = EventLogFormat.MAPPER.treeToValue(tree, EventLogFormat.Header.class);
-      return new EventLog(file, version, header.hostIndex(), header.run());
+      return new EventLog(file, version, header.hostIndex(), header.startNanos(), header.run());
     } catch (JacksonException e) {
       throw new HistoryFormatException(file + ": bad header: " + e.getOriginalMessage(), e);
     }
@@ -77,6 +85,10 @@ public record EventLog(Path file, int formatVersion, int hostIndex, RunDescripti
     }
   }
 
+  public boolean hasSameRunner(EventLog other) {
+    return ORDER.compare(this, other) == 0;
+  }
+
   /** Returns whether the log's format has a {@link Event.HistoryClosed} for each history. */
   public boolean identifiesHistories() {
     return formatVersion > 1;
@@ -99,6 +111,9 @@ public record EventLog(Path file, int formatVersion, int hostIndex, RunDescripti
       RunDescription.checkRange("latency_nanos", fault.latencyNanos(), 0, maxNanos);
       fault.nodes().forEach(this::checkNode);
       fault.fromNodes().forEach(this::checkNode);
+    } else if (event instanceof Event.HostLost lost) {
+      RunDescription.checkRange("host", lost.host(), 0, run.hostCount() - 1);
+      lost.nodes().forEach(this::checkNode);
     } else if (event instanceof Event.ChainDescribed chain) {
       RunDescription.checkRange(
           "faults length", chain.model().faults().size(), run.faultCount(), run.faultCount());

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.marisol.checker.history.Nanos;
+import dev.marisol.checker.history.RiderHistoryFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -23,8 +25,9 @@ final class EventLogFormat {
           .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .build();
 
-  record Header(int formatVersion, int hostIndex, RunDescription run) {
+  record Header(int formatVersion, int hostIndex, long startNanos, RunDescription run) {
     Header {
+      RunDescription.checkRange("startNanos", startNanos, 0, RiderHistoryFormat.MAX_TIME_NANOS);
       RunDescription.checkRange("hostIndex", hostIndex, 0, run.hostCount() - 1);
     }
   }
@@ -43,6 +46,7 @@ final class EventLogFormat {
       run.put("final_query_ratio", 1);
     }
     if (version < 3) {
+      ((ObjectNode) header).put("start_nanos", 0);
       run.putArray("request_kinds");
       run.putArray("final_controls");
     }
@@ -64,7 +68,8 @@ final class EventLogFormat {
     return MAPPER.createParser(file.toFile());
   }
 
-  static Path resolveFile(Path runDirectory, int hostIndex) {
-    return runDirectory.resolve(FILE_GLOB.replace("*", Integer.toString(hostIndex)));
+  static Path resolveFile(Path runDirectory, int hostIndex, long startNanos) {
+    String suffix = startNanos == 0 ? "" : "-" + startNanos / Nanos.MILLISECOND + "ms";
+    return runDirectory.resolve(FILE_GLOB.replace("*", hostIndex + suffix));
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.marisol.checker.history.RiderHistoryFormat;
 import java.io.Closeable;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,22 +15,34 @@ import java.nio.file.Path;
  * and {@link Event.RunEnded} must be written for the run to be valid.
  */
 public final class EventLogWriter implements Closeable {
+  private final FileOutputStream file;
   private final SequenceWriter lines;
   private final Path runDirectory;
   private final int generatorCount;
+  private final boolean hasSeveralHosts;
   private long latestNanos;
 
   /** Creates the event log of host {@code hostIndex} in {@code runDirectory}. */
   public EventLogWriter(Path runDirectory, int hostIndex, RunDescription run) throws IOException {
+    this(runDirectory, hostIndex, 0, run);
+  }
+
+  /** Creates the event log of a runner that rejoins the run at {@code startNanos}. */
+  public EventLogWriter(Path runDirectory, int hostIndex, long startNanos, RunDescription run)
+      throws IOException {
+    file =
+        new FileOutputStream(
+            EventLogFormat.resolveFile(runDirectory, hostIndex, startNanos).toFile());
     this.runDirectory = runDirectory;
     generatorCount = run.generatorCount();
+    hasSeveralHosts = run.hostCount() > 1;
     lines =
         EventLogFormat.MAPPER
             .writer()
             .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
             .withRootValueSeparator("\n")
-            .writeValues(EventLogFormat.resolveFile(runDirectory, hostIndex).toFile());
-    lines.write(new EventLogFormat.Header(EventLogFormat.VERSION, hostIndex, run));
+            .writeValues(file);
+    lines.write(new EventLogFormat.Header(EventLogFormat.VERSION, hostIndex, startNanos, run));
     lines.flush();
   }
 
@@ -43,10 +56,19 @@ public final class EventLogWriter implements Closeable {
     }
   }
 
+  /** Makes the events so far survive a power loss. Writers do not wait for the disk meanwhile. */
+  public void syncEvents() throws IOException {
+    synchronized (this) {
+      lines.flush();
+    }
+    file.getFD().sync();
+  }
+
   /** Records the checksums of this host's rider histories, which must be closed, and closes. */
   @Override
   public synchronized void close() throws IOException {
-    try (lines) {
+    try (file;
+        lines) {
       for (int generator = 0; generator < generatorCount; generator++) {
         Path history = RiderHistoryFormat.resolveFile(runDirectory, generator);
         if (Files.exists(history)) {
@@ -54,6 +76,9 @@ public final class EventLogWriter implements Closeable {
               new Event.HistoryClosed(
                   latestNanos, generator, RiderHistoryFormat.computeChecksum(history)));
         }
+      }
+      if (hasSeveralHosts) {
+        syncEvents();
       }
     }
   }

@@ -29,6 +29,15 @@ public record Fault(
     return (type.name().toLowerCase(Locale.ROOT) + " " + target).strip();
   }
 
+  /** Returns the name of a host in a {@code target}. */
+  public static String formatHost(int hostIndex) {
+    return "host-" + hostIndex;
+  }
+
+  public boolean targetsHost(int hostIndex) {
+    return List.of(target.split(",", -1)).contains(formatHost(hostIndex));
+  }
+
   /** Returns whether the fault was in effect at some time in [fromNanos, toNanos]. */
   public boolean overlaps(long fromNanos, long toNanos) {
     return startNanos <= toNanos && (type == FaultType.KILL || fromNanos <= endNanos);

@@ -14,10 +14,12 @@ public enum FaultType {
   SLOW_DISK,
   CPU_LIMIT,
   RELEASE,
-  COMMAND;
+  COMMAND,
+  /** Applied to hosts by something other than the testbed, with an unknown effect. */
+  EXTERNAL;
 
-  /** Returns whether the target's process does not run while the fault is in effect. */
+  /** Returns whether the target's process may not run while the fault is in effect. */
   public boolean stopsProcess() {
-    return this == RESTART || this == KILL || this == PAUSE;
+    return this == RESTART || this == KILL || this == PAUSE || this == EXTERNAL;
   }
 }

@@ -160,7 +160,9 @@ final class ExemptionRule {
         ? fault.nodes().equals(List.of(node))
             && fault.fromNodes().isEmpty()
             && !gateways.contains(node)
-        : fault.type().stopsProcess() && fault.nodes().contains(node);
+        : fault.type().stopsProcess()
+            && fault.type() != FaultType.EXTERNAL
+            && fault.nodes().contains(node);
   }
 
   /**

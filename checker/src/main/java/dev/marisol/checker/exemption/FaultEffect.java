@@ -87,7 +87,7 @@ final class FaultEffect {
   /** Returns whether a fault of {@code type} delays attempts other than by adding load. */
   static boolean addsLatency(FaultType type) {
     return switch (type) {
-      case KILL, RESTART, PAUSE, PARTITION, DELAY, SLOWDOWN, SLOW_DISK, COMMAND -> true;
+      case KILL, RESTART, PAUSE, PARTITION, DELAY, SLOWDOWN, SLOW_DISK, COMMAND, EXTERNAL -> true;
       case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT -> false;
     };
   }
@@ -120,7 +120,7 @@ final class FaultEffect {
       case KILL -> Fault.NOT_REMOVED;
       case RESTART -> fault.endNanos() + DETECTION_NANOS;
       case DELAY -> fault.endNanos() + Math.min(fault.latencyNanos(), repairNanos);
-      case PAUSE, PARTITION, COMMAND -> fault.endNanos() + repairNanos;
+      case PAUSE, PARTITION, COMMAND, EXTERNAL -> fault.endNanos() + repairNanos;
       // A sync or a query that began during the fault is slow to its end.
       case SLOW_DISK -> fault.endNanos() + fault.latencyNanos();
       case SLOWDOWN ->
@@ -169,7 +169,7 @@ final class FaultEffect {
   long getAddedNanos(Attempt attempt, int messageCount) {
     long exposedNanos = messageCount == 0 ? 0 : Math.max(0, getOverlapNanos(attempt));
     return switch (fault.type()) {
-      case KILL, RESTART, PAUSE, PARTITION, COMMAND -> exposedNanos;
+      case KILL, RESTART, PAUSE, PARTITION, COMMAND, EXTERNAL -> exposedNanos;
       case DELAY -> Math.min(exposedNanos, messageCount * fault.latencyNanos());
       case SLOW_DISK -> Math.min(exposedNanos, SYNCS_PER_BOOKING * fault.latencyNanos());
       case SLOWDOWN ->
@@ -231,7 +231,8 @@ final class FaultEffect {
   boolean destroysWork(long minOutageNanos) {
     return switch (fault.type()) {
       case KILL, RESTART -> true;
-      case PAUSE, PARTITION, COMMAND -> fault.endNanos() - fault.startNanos() > minOutageNanos;
+      case PAUSE, PARTITION, COMMAND, EXTERNAL ->
+          fault.endNanos() - fault.startNanos() > minOutageNanos;
       case DELAY, SLOWDOWN, SLOW_DISK, FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT -> false;
     };
   }

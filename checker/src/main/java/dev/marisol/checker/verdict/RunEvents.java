@@ -14,13 +14,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The event logs of all hosts of one run, merged.
  *
  * @param endNanos the end of the measured period; in a truncated log, the time of its last event
- * @param hosts for each host, its events other than node and process samples
+ * @param faults those of the schedule, and the outages of lost hosts
+ * @param hosts for each runner, its events other than node and process samples
  * @param logProblems which logs are missing or damaged
  */
 public record RunEvents(
@@ -35,45 +38,35 @@ public record RunEvents(
   /** The length of the pre-trigger period and of the final period. */
   public static final long PERIOD_NANOS = 10 * Nanos.SECOND;
 
-  /** The events of one host. */
-  public record Host(int index, List<Event> events) {
+  /**
+   * The events of one runner.
+   *
+   * @param startNanos when it rejoined the run, or 0
+   * @param logProblem why its log is incomplete, if it is
+   */
+  public record Host(int index, long startNanos, List<Event> events, @Nullable String logProblem) {
     public <T extends Event> List<T> findEvents(Class<T> type) {
       return events.stream().filter(type::isInstance).map(type::cast).toList();
     }
   }
 
-  /** Reads {@code logs}, which are from distinct hosts of one run. */
+  /** Reads {@code logs}, which are from distinct runners of one run, in {@link EventLog#ORDER}. */
   public static RunEvents readLogs(List<EventLog> logs) throws IOException {
     RunDescription run = logs.get(0).run();
     ClusterSamples samples = new ClusterSamples(run);
-    FaultLog faultLog = new FaultLog();
-    List<Host> hosts = new ArrayList<>();
-    List<String> problems = new ArrayList<>();
+    List<Host> recordedHosts = new ArrayList<>();
     long[] lastEventNanos = {0};
     for (EventLog log : logs) {
-      Host host = new Host(log.hostIndex(), new ArrayList<>());
-      hosts.add(host);
-      try {
-        log.readEvents(
-            event -> {
-              lastEventNanos[0] = Math.max(lastEventNanos[0], event.timeNanos());
-              samples.addEvent(event);
-              faultLog.addEvent(event);
-              if (!(event instanceof Event.NodeSample || event instanceof Event.ProcessSample)) {
-                host.events().add(event);
-              }
-            });
-        if (host.findEvents(Event.RunEnded.class).isEmpty()) {
-          problems.add(log.file() + " is truncated: it has no run_ended event");
-        }
-      } catch (HistoryFormatException e) {
-        problems.add(String.valueOf(e.getMessage()));
-      }
+      recordedHosts.add(
+          readHost(
+              log,
+              event -> {
+                lastEventNanos[0] = Math.max(lastEventNanos[0], event.timeNanos());
+                samples.addEvent(event);
+              }));
     }
-    if (logs.size() < run.hostCount()) {
-      problems.add(
-          "only %d of %d hosts' directories were given".formatted(logs.size(), run.hostCount()));
-    }
+    HostOutages outages = new HostOutages(recordedHosts);
+    List<Host> hosts = recordedHosts.stream().map(outages::filterEvents).toList();
     long endNanos =
         findEvents(hosts, Event.RunEnded.class).stream()
             .mapToLong(Event::timeNanos)
@@ -83,8 +76,40 @@ public record RunEvents(
         Action.mergeEvents(
             findEvents(hosts, Event.ActionStarted.class),
             findEvents(hosts, Event.ActionEnded.class));
+    FaultLog faultLog = new FaultLog();
+    hosts.forEach(host -> host.events().forEach(faultLog::addEvent));
+    List<Fault> faults =
+        Stream.concat(faultLog.getFaults().stream(), outages.listFaults(endNanos).stream())
+            .sorted(Comparator.comparingLong(Fault::startNanos))
+            .toList();
     return new RunEvents(
-        run, Math.max(0, endNanos), faultLog.getFaults(), actions, samples, hosts, problems);
+        run,
+        Math.max(0, endNanos),
+        faults,
+        actions,
+        samples,
+        hosts,
+        outages.findLogProblems(run.hostCount()));
+  }
+
+  private static Host readHost(EventLog log, Consumer<Event> listener) throws IOException {
+    List<Event> events = new ArrayList<>();
+    String problem = null;
+    try {
+      log.readEvents(
+          listener.andThen(
+              event -> {
+                if (!(event instanceof Event.NodeSample || event instanceof Event.ProcessSample)) {
+                  events.add(event);
+                }
+              }));
+      if (events.stream().noneMatch(Event.RunEnded.class::isInstance)) {
+        problem = log.file() + " is truncated: it has no run_ended event";
+      }
+    } catch (HistoryFormatException e) {
+      problem = String.valueOf(e.getMessage());
+    }
+    return new Host(log.hostIndex(), log.startNanos(), events, problem);
   }
 
   /** Returns the events of one type from all hosts. */

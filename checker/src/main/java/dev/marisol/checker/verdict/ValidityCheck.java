@@ -54,10 +54,14 @@ public final class ValidityCheck {
   /** Returns whether every fault and action started and ended. */
   private boolean checkSchedule() {
     int problemCount = problems.size();
-    if (events.faults().size() < events.run().faultCount()) {
+    long startedCount =
+        events.findEvents(Event.FaultStarted.class).stream()
+            .map(Event.FaultStarted::faultIndex)
+            .distinct()
+            .count();
+    if (startedCount < events.run().faultCount()) {
       problems.add(
-          "only %d of %d faults started"
-              .formatted(events.faults().size(), events.run().faultCount()));
+          "only %d of %d faults started".formatted(startedCount, events.run().faultCount()));
     }
     for (Fault fault : events.faults()) {
       if (fault.endNanos() == Fault.NOT_REMOVED) {
@@ -85,13 +89,13 @@ public final class ValidityCheck {
   }
 
   private void checkHost(RunEvents.Host host) {
-    long lastSpareCpuNanos = 0;
+    long lastSpareCpuNanos = host.startNanos();
     for (Event.HostSample sample : host.findEvents(Event.HostSample.class)) {
       long timeNanos = sample.timeNanos();
       if (timeNanos < 0 || timeNanos > events.endNanos()) {
         continue;
       }
-      if (sample.cpuUtilization() < EXHAUSTED_CPU_UTILIZATION) {
+      if (sample.cpuUtilization() < EXHAUSTED_CPU_UTILIZATION || hasOutage(host, timeNanos)) {
         lastSpareCpuNanos = timeNanos;
       } else if (timeNanos - lastSpareCpuNanos >= EXHAUSTED_CPU_NANOS) {
         addExhaustion(host, "CPU", lastSpareCpuNanos);
@@ -102,6 +106,15 @@ public final class ValidityCheck {
         return;
       }
     }
+  }
+
+  /** A sample covers the second before {@code timeNanos}. */
+  private boolean hasOutage(RunEvents.Host host, long timeNanos) {
+    return events.faults().stream()
+        .anyMatch(
+            fault ->
+                fault.overlaps(timeNanos - Nanos.SECOND, timeNanos)
+                    && fault.targetsHost(host.index()));
   }
 
   private void addExhaustion(RunEvents.Host host, String resource, long timeNanos) {

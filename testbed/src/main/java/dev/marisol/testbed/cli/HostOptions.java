@@ -18,8 +18,8 @@ final class HostOptions {
       split = ",",
       hideParamSyntax = true,
       description =
-          "Comma-separated names or addresses, in the same order on every host. Each needs the"
-              + " same secret in MARISOL_TOKEN.")
+          "Comma-separated names or addresses, optionally as NAME@ZONE, in the same order on every"
+              + " host. Each needs the same secret in MARISOL_TOKEN.")
   private List<String> names = List.of();
 
   @Option(
@@ -51,7 +51,7 @@ final class HostOptions {
   HostList createHostList(CommandLine command, Topology topology) {
     try {
       HostList hosts =
-          new HostList(
+          HostList.parseEntries(
               names,
               localIndex,
               Objects.requireNonNullElse(generatorHostCount, names.size()),

@@ -2,6 +2,7 @@ package dev.marisol.testbed.cli;
 
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
+import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.report.ResultCommands;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ExitStatus;
@@ -11,6 +12,7 @@ import dev.marisol.testbed.run.OutputDirectory;
 import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Expectation;
+import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
@@ -84,6 +86,13 @@ final class RunCommand implements Callable<Integer> {
     try (LockedDirectory directory =
         LockedDirectory.acquire(output.createDirectory(scenario.name()))) {
       Path path = directory.getPath();
+      if (hostOptions != null) {
+        printSetup(scenario, path, out);
+        new SharedRuns(
+                hostOptions.createHostList(spec.commandLine(), scenario.topology()), runs, out)
+            .executeRuns(directory, scenario, scenarioOptions.listInputFiles());
+        return ExitStatus.EXPECTED;
+      }
       directory.archiveRuns(
           runs.stream().map(PlannedRun::directoryName).toList(), scenarioOptions.listInputFiles());
       OutputDirectory.writeScenario(path, scenario);
@@ -93,11 +102,7 @@ final class RunCommand implements Callable<Integer> {
               ? executeInParallel(runs, path, out)
               : executeInSequence(runs, path, out);
       out.println();
-      if (hostOptions != null) {
-        out.printf("Recorded this host's share in %s.%n", path);
-        out.println("For the verdict, give every host's directory to marisol check.");
-        return ExitStatus.EXPECTED;
-      }
+
       int status = ResultCommands.publishRuns(runDirectories, path, out);
       printUnusedExpectations(runs, out);
       return status;
@@ -135,7 +140,7 @@ final class RunCommand implements Callable<Integer> {
       serviceOptions.checkScenario(run.scenario());
       ControlLists.validateSets(
           spec.commandLine(), List.of(run.controls()), run.scenario(), simulated);
-      var unused = createRunner(run.scenario());
+      checkHosts(run.scenario());
     }
     return runs;
   }
@@ -167,8 +172,7 @@ final class RunCommand implements Callable<Integer> {
     List<Path> runDirectories = new ArrayList<>();
     for (PlannedRun run : runs) {
       out.printf("%n%s%n", run.getTitle());
-      runDirectories.add(
-          run.execute(createRunner(run.scenario()), directory, new ProgressPrinter(out)));
+      runDirectories.add(run.execute(createRunner(), directory, new ProgressPrinter(out)));
     }
     return runDirectories;
   }
@@ -181,10 +185,7 @@ final class RunCommand implements Callable<Integer> {
       List<CompletableFuture<Path>> runDirectories = new ArrayList<>();
       for (PlannedRun run : runs) {
         runDirectories.add(
-            jobs.submitJob(
-                    () ->
-                        run.execute(
-                            createRunner(run.scenario()), directory, ProgressListener.SILENT))
+            jobs.submitJob(() -> run.execute(createRunner(), directory, ProgressListener.SILENT))
                 .whenComplete(
                     (path, failure) -> out.println("  " + run.getTitle() + ": finished")));
       }
@@ -192,13 +193,20 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  private ChainRunner createRunner(Scenario scenario) {
+  private ChainRunner createRunner() {
+    return simulated ? new SimulatedRunner() : new ProcessRunner();
+  }
+
+  private void checkHosts(Scenario scenario) {
     if (hostOptions == null) {
-      return simulated ? new SimulatedRunner() : new ProcessRunner();
+      Fault.External.checkHosts(scenario.faults(), simulated ? 0 : 1);
+      return;
     }
     if (simulated) {
       throw new ParameterException(spec.commandLine(), "--hosts cannot be used with --simulate");
     }
-    return new ProcessRunner(hostOptions.createHostList(spec.commandLine(), scenario.topology()));
+
+    HostList hosts = hostOptions.createHostList(spec.commandLine(), scenario.topology());
+    Fault.External.checkHosts(scenario.faults(), hosts.names().size());
   }
 }

@@ -132,7 +132,7 @@ final class SearchCommand implements Callable<Integer> {
             parseNames(
                 "--faults",
                 faultTypeNames,
-                EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)),
+                EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL)),
                 Fault::formatType),
             parseNames(
                 "--patterns",

@@ -7,19 +7,22 @@ import dev.marisol.testbed.hosts.HostList;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
- * Where each node listens, and which processes this host runs. Nodes and generators go to the hosts
- * in turn, so the replicas of a shard, which have consecutive indexes, are on different hosts.
+ * Where each node listens, and which processes this host runs. Generators go to their hosts in
+ * turn.
  *
  * @param addresses by node index
+ * @param hostsByNode the index of each node's host
  * @param token the secret of the inner ports
  */
 public record ClusterLayout(
     List<NodeAddress> addresses,
+    List<Integer> hostsByNode,
     String bindHost,
     String token,
     int hostIndex,
@@ -33,23 +36,32 @@ public record ClusterLayout(
     while (addresses.size() < topology.countNodes()) {
       addresses.add(NodeAddress.acquireOnLoopback(ports));
     }
-    return new ClusterLayout(addresses, host, UUID.randomUUID().toString(), 0, 1, 1);
+    return new ClusterLayout(
+        addresses,
+        Collections.nCopies(addresses.size(), 0),
+        host,
+        UUID.randomUUID().toString(),
+        0,
+        1,
+        1);
   }
 
   /** Spreads the nodes over {@code hosts}, with ports that every host computes alike. */
   public static ClusterLayout createDistributed(Topology topology, HostList hosts, String token) {
-    int hostCount = hosts.names().size();
+    List<Integer> hostsByNode = hosts.assignNodes(topology);
     List<NodeAddress> addresses = new ArrayList<>();
     for (int node = 0; node < topology.countNodes(); node++) {
       int port = hosts.getFirstNodePort(node);
-      addresses.add(new NodeAddress(hosts.names().get(node % hostCount), port, port + 1, port + 2));
+      addresses.add(
+          new NodeAddress(hosts.names().get(hostsByNode.get(node)), port, port + 1, port + 2));
     }
     return new ClusterLayout(
         addresses,
+        hostsByNode,
         hosts.bindHost(),
         token,
         hosts.localIndex(),
-        hostCount,
+        hosts.names().size(),
         hosts.generatorHostCount());
   }
 
@@ -61,17 +73,20 @@ public record ClusterLayout(
         .toList();
   }
 
-  List<Integer> listLocalNodes() {
-    return listShare(addresses.size(), hostCount);
+  public List<Integer> listLocalNodes() {
+    return listNodes(hostIndex);
+  }
+
+  public List<Integer> listNodes(int host) {
+    return IntStream.range(0, addresses.size())
+        .filter(node -> hostsByNode.get(node) == host)
+        .boxed()
+        .toList();
   }
 
   List<Integer> listLocalGenerators(int generatorCount) {
-    return listShare(generatorCount, generatorHostCount);
-  }
-
-  private List<Integer> listShare(int count, int shareCount) {
-    return IntStream.range(0, count)
-        .filter(index -> index % shareCount == hostIndex)
+    return IntStream.range(0, generatorCount)
+        .filter(index -> index % generatorHostCount == hostIndex)
         .boxed()
         .toList();
   }

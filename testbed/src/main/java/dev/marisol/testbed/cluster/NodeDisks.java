@@ -16,6 +16,10 @@ final class NodeDisks {
     rootDirectory = clusterDirectory.toAbsolutePath().resolve("data");
   }
 
+  boolean isEmpty() throws IOException {
+    return !Files.exists(rootDirectory) || listFiles(rootDirectory).isEmpty();
+  }
+
   Path getDataDirectory(String nodeName) {
     return rootDirectory.resolve(nodeName);
   }

@@ -8,7 +8,7 @@ import dev.marisol.node.process.PortLease;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
-import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.hosts.HostSession;
 import dev.marisol.testbed.hosts.NetworkHostGroup;
 import dev.marisol.testbed.phase.ChainModels;
 import dev.marisol.testbed.phase.ChainUnderTest;
@@ -20,11 +20,13 @@ import dev.marisol.testbed.phase.WarmUpStep;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.ProgressListener;
+import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.service.ServiceUnderTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,17 +37,22 @@ import org.jspecify.annotations.Nullable;
 public final class ProcessRunner implements ChainRunner {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
 
-  private final @Nullable HostList hostList;
+  /** A host that is silent for this long, beyond the longest declared fault, is lost. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration LOG_SYNC_INTERVAL = Duration.ofSeconds(1);
+
+  private final @Nullable HostSession session;
   private boolean hasRunService;
 
   /** Creates a runner that puts every process on this host, on loopback. */
   public ProcessRunner() {
-    hostList = null;
+    session = null;
   }
 
-  /** Creates the runner of one of {@code hostList}. */
-  public ProcessRunner(HostList hostList) {
-    this.hostList = hostList;
+  /** Creates the runner of the run that {@code session} has joined. */
+  public ProcessRunner(HostSession session) {
+    this.session = session;
   }
 
   @Override
@@ -54,12 +61,12 @@ public final class ProcessRunner implements ChainRunner {
       throws IOException, InterruptedException {
     try (PortLease ports = new PortLease()) {
       ClusterLayout layout =
-          hostList == null
+          session == null
               ? ClusterLayout.createLocal(scenario.topology(), ports)
               : ClusterLayout.createDistributed(
                   scenario.topology(),
-                  hostList,
-                  hostList.deriveRunToken(controls, scenario.yaml()));
+                  session.getHosts(),
+                  session.getHosts().deriveRunToken(controls, scenario.yaml()));
       RunDescription description =
           RunDescriptions.describeRun(
               scenario,
@@ -67,15 +74,22 @@ public final class ProcessRunner implements ChainRunner {
               false,
               layout.hostCount(),
               ProcessLoad.countGenerators(scenario, controls, layout));
-      try (EventLogWriter log = new EventLogWriter(runDirectory, layout.hostIndex(), description);
+      long startNanos =
+          session == null
+              ? 0
+              : session.findOriginNanos().stream()
+                  .map(origin -> Math.max(1, System.nanoTime() - origin))
+                  .sum();
+      try (EventLogWriter log =
+              new EventLogWriter(runDirectory, layout.hostIndex(), startNanos, description);
           ProcessGroup group = new ProcessGroup(runDirectory, log::writeEvent)) {
         Run run = new Run(scenario, controls, runDirectory, listener, layout, group);
         if (scenario.service() != null) {
           runService(run, log);
-        } else if (hostList == null) {
+        } else if (session == null) {
           run.runChain(HostGroup.SINGLE_HOST);
         } else {
-          run.runWithHosts(hostList);
+          run.runWithHosts(session, log);
         }
       }
     }
@@ -100,19 +114,40 @@ public final class ProcessRunner implements ChainRunner {
       ClusterLayout layout,
       ProcessGroup group) {
 
-    void runWithHosts(HostList hostList) throws IOException, InterruptedException {
-      listener.onPhase("waiting for the other hosts");
-      NetworkHostGroup hosts =
-          new NetworkHostGroup(group.getLoop(), hostList, layout.token(), group::reportDeath);
-      group.runOnLoop(hosts::joinHosts);
-      runChain(hosts);
-      group.runOnLoop(hosts::leaveHosts);
+    void runWithHosts(HostSession session, EventLogWriter log)
+        throws IOException, InterruptedException {
+      Duration longestDeclaredFault =
+          scenario.faults().stream()
+              .filter(Fault.External.class::isInstance)
+              .map(Fault::duration)
+              .max(Comparator.naturalOrder())
+              .orElse(Duration.ZERO);
+      boolean emptyDisks = new NodeDisks(directory).isEmpty();
+      group.runBlocking(() -> syncLog(log), () -> {});
+      try (NetworkHostGroup hosts =
+          new NetworkHostGroup(
+              session, group.getLoop(), group.getRecorder(), layout.hostsByNode())) {
+        var unused =
+            hosts
+                .monitorHosts(SILENCE_TIMEOUT.plus(longestDeclaredFault), emptyDisks)
+                .whenComplete((never, loss) -> group.fail(loss));
+        runChain(hosts);
+      }
+      session.finishRun();
+    }
+
+    /** Runs until it is interrupted. The checker needs the samples up to a power loss. */
+    private static void syncLog(EventLogWriter log) throws IOException, InterruptedException {
+      while (true) {
+        log.syncEvents();
+        Thread.sleep(LOG_SYNC_INTERVAL.toMillis());
+      }
     }
 
     void runChain(HostGroup hosts) throws IOException, InterruptedException {
       ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, directory);
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
-      Duration startupTime = startProcesses(cluster, load);
+      Duration startupTime = startProcesses(cluster, load, hosts.findOriginNanos().isPresent());
       RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());
       ChainModel model = ChainModels.describeProcesses(scenario);
       context
@@ -158,7 +193,8 @@ public final class ProcessRunner implements ChainRunner {
               context.hosts().waitForHosts("started").thenCompose(started -> sequence.run(system)));
     }
 
-    private Duration startProcesses(ProcessCluster cluster, ProcessLoad load)
+    /** A runner that rejoins starts no generator, since its history could not be completed. */
+    private Duration startProcesses(ProcessCluster cluster, ProcessLoad load, boolean isRejoining)
         throws IOException, InterruptedException {
       String description = "starting " + cluster.listLocalNodes().size() + " nodes";
       listener.onPhase(description);
@@ -169,8 +205,10 @@ public final class ProcessRunner implements ChainRunner {
                   group.getLoop(),
                   STARTUP_TIMEOUT,
                   description,
-                  CompletableFuture.allOf(
-                      load.startGenerators(controls, directory), cluster.startNodes(false))));
+                  isRejoining
+                      ? cluster.startNodes(true)
+                      : CompletableFuture.allOf(
+                          load.startGenerators(controls, directory), cluster.startNodes(false))));
       Duration startupTime = Duration.ofNanos(System.nanoTime() - startNanos);
       cluster.writeClusterFile();
       return startupTime;

@@ -7,6 +7,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.Target;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,6 +45,11 @@ public final class ActionExecutor {
    * @param actionIndex unique among the actions of this executor, and the same on every host
    */
   public CompletableFuture<Void> executeAction(int actionIndex, Action action) {
+    return executeAction(actionIndex, action, action.duration());
+  }
+
+  /** Executes {@code action} for {@code duration} in place of its own. */
+  public CompletableFuture<Void> executeAction(int actionIndex, Action action, Duration duration) {
     List<Target> targets = action instanceof Action.Restart restart ? restart.targets() : List.of();
     String newControls =
         action instanceof Action.SetControls change ? change.controls().name() : null;
@@ -59,13 +65,14 @@ public final class ActionExecutor {
                           action.getLabel(),
                           newControls,
                           List.copyOf(nodes)));
-              return applyAction(action, nodes);
+              return applyAction(action, duration, nodes);
             })
         .thenRun(
             () -> eventSink.accept(timeNanos -> new Event.ActionEnded(timeNanos, actionIndex)));
   }
 
-  private CompletableFuture<Void> applyAction(Action action, Set<Integer> nodes) {
+  private CompletableFuture<Void> applyAction(
+      Action action, Duration duration, Set<Integer> nodes) {
     return switch (action.type()) {
       case SET_CONTROLS -> {
         controls = ((Action.SetControls) action).controls();
@@ -79,8 +86,8 @@ public final class ActionExecutor {
           injector.imposeConditions(
               new TreeSet<>(Target.parse(Tier.GATEWAY.getName(), chain.topology()).nodeIndexes()),
               NodeConditions.ofThrottle(((Action.Throttle) action).admittedShare()),
-              action.duration());
-      case RESTART -> injector.restartNodes(nodes, action.duration());
+              duration);
+      case RESTART -> injector.restartNodes(nodes, duration);
     };
   }
 }

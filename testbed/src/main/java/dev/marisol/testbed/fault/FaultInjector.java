@@ -85,12 +85,24 @@ public final class FaultInjector {
    * @param faultIndex unique among the faults of this injector, and the same on every host
    */
   public CompletableFuture<ActiveFault> injectFault(int faultIndex, Fault fault) {
+    return injectFault(faultIndex, fault, fault.duration());
+  }
+
+  /** Injects {@code fault} for {@code duration} in place of its own. */
+  public CompletableFuture<ActiveFault> injectFault(
+      int faultIndex, Fault fault, Duration duration) {
 
     return resolver
         .resolveTargets("fault/" + faultIndex + "/target", fault.targets())
         .thenCombine(
             resolver.resolveTargets("fault/" + faultIndex + "/from", fault.from()),
-            (targetNodes, fromNodes) -> startFault(faultIndex, fault, targetNodes, fromNodes));
+            (targetNodes, fromNodes) ->
+                startFault(faultIndex, fault, duration, targetNodes, fromNodes));
+  }
+
+  /** Records {@code fault} on {@code hostNodes}, the nodes of its hosts, and applies nothing. */
+  public ActiveFault declareFault(int faultIndex, Fault.External fault, Set<Integer> hostNodes) {
+    return startFault(faultIndex, fault, fault.duration(), hostNodes, Set.of());
   }
 
   /** Holds each process to the cores of its tier from now on, across faults and restarts. */
@@ -116,7 +128,9 @@ public final class FaultInjector {
             .toList());
   }
 
-  CompletableFuture<? extends Set<Integer>> resolveTargets(String key, List<Target> targets) {
+  /** Completes with the nodes of {@code targets}, once each role has a holder. */
+  public CompletableFuture<? extends Set<Integer>> resolveTargets(
+      String key, List<Target> targets) {
     return resolver.resolveTargets(key, targets);
   }
 
@@ -164,11 +178,14 @@ public final class FaultInjector {
   }
 
   private ActiveFault startFault(
-      int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
+      int faultIndex,
+      Fault fault,
+      Duration duration,
+      Set<Integer> targets,
+      Set<Integer> fromNodes) {
     activeLabelsByIndex.put(faultIndex, fault.getLabel());
     eventSink.accept(timeNanos -> describeStart(timeNanos, faultIndex, fault, targets, fromNodes));
-    ActiveFault active =
-        startEffect(targets, createEffect(fault, targets, fromNodes), fault.duration());
+    ActiveFault active = startEffect(targets, createEffect(fault, targets, fromNodes), duration);
     CompletableFuture<Void> recorded =
         active
             .removed()
@@ -248,7 +265,7 @@ public final class FaultInjector {
               fault.duration(),
               node -> NodeConditions.ofCpuLimit(((Fault.CpuLimit) fault).cores()));
       // These act on no node.
-      case SURGE, RELEASE, COMMAND ->
+      case SURGE, RELEASE, COMMAND, EXTERNAL ->
           impairNodes(Set.of(), fault.duration(), node -> NodeConditions.HEALTHY);
     };
   }
@@ -295,7 +312,7 @@ public final class FaultInjector {
         timeNanos,
         faultIndex,
         fault.type(),
-        Target.joinNames(fault.targets()),
+        fault.describeTarget(),
         List.copyOf(targets),
         List.copyOf(fromNodes),
         getMagnitude(fault),

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.fault;
 
+import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,5 +22,22 @@ public interface HostGroup {
   /** Completes once every host that is not lost has reached {@code key}. */
   default CompletableFuture<Void> waitForHosts(String key) {
     return agreeOnMaximum(key, 0).thenRun(() -> {});
+  }
+
+  default boolean isOnHost(int node, int hostIndex) {
+    return hostIndex == 0;
+  }
+
+  /**
+   * Completes with the time, from time zero, at which a host was last lost or returned, or with 0.
+   * Every host gets the same time.
+   */
+  default CompletableFuture<Duration> agreeOnLastOutage(String key) {
+    return CompletableFuture.completedFuture(Duration.ZERO);
+  }
+
+  /** Returns time zero on the loop's clock if this runner rejoins a run that has begun. */
+  default OptionalLong findOriginNanos() {
+    return OptionalLong.empty();
   }
 }

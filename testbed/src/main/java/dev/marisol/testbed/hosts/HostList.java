@@ -8,12 +8,15 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * The machines of a run. Ports count up from {@code basePort}: one for each host's runner, then
  * three for each node.
  *
  * @param names the name or address by which the others reach each host, in the same order on all
+ * @param zones the zone of each host, or empty without zones
  * @param localIndex the index of this host in {@code names}
  * @param generatorHostCount how many hosts, from the first, run load generators
  * @param bindHost the local address on which this host's processes listen
@@ -21,6 +24,7 @@ import java.util.List;
  */
 public record HostList(
     List<String> names,
+    List<String> zones,
     int localIndex,
     int generatorHostCount,
     int basePort,
@@ -34,6 +38,7 @@ public record HostList(
 
   public HostList {
     names = List.copyOf(names);
+    zones = List.copyOf(zones);
     if (names.size() > MAX_HOST_COUNT || names.stream().anyMatch(String::isBlank)) {
       throw new IllegalArgumentException(
           "--hosts must have at most " + MAX_HOST_COUNT + " names, none blank, got " + names);
@@ -51,6 +56,43 @@ public record HostList(
           "MARISOL_TOKEN must be a secret of at least %d characters, the same on every host, got %d"
               .formatted(MIN_TOKEN_LENGTH, token.length()));
     }
+  }
+
+  /** Creates a list from {@code entries} of the form {@code NAME} or {@code NAME@ZONE}. */
+  public static HostList parseEntries(
+      List<String> entries,
+      int localIndex,
+      int generatorHostCount,
+      int basePort,
+      String bindHost,
+      String token) {
+    boolean hasZones = entries.stream().anyMatch(entry -> entry.contains("@"));
+    if (hasZones && !entries.stream().allMatch(entry -> entry.matches("[^@]+@[^@\\s]+"))) {
+      throw new IllegalArgumentException(
+          "--hosts must have NAME@ZONE for every host or for none, got " + entries);
+    }
+    return new HostList(
+        entries.stream().map(entry -> StringUtils.substringBefore(entry, '@')).toList(),
+        hasZones
+            ? entries.stream().map(entry -> StringUtils.substringAfter(entry, '@')).toList()
+            : List.of(),
+        localIndex,
+        generatorHostCount,
+        basePort,
+        bindHost,
+        token);
+  }
+
+  /** Returns the host of each node, by node index. */
+  public List<Integer> assignNodes(Topology topology) {
+    return zones.isEmpty()
+        ? IntStream.range(0, topology.countNodes()).mapToObj(node -> node % names.size()).toList()
+        : new ZonePlacement(topology, zones).assignNodes();
+  }
+
+  /** Returns a description such as {@code host 2 (c)}. */
+  public String describeHost(int hostIndex) {
+    return "host " + hostIndex + " (" + names.get(hostIndex) + ")";
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code topology} fits these hosts and ports. */
@@ -77,8 +119,12 @@ public record HostList(
    * scenario get different tokens, and so never connect to each other.
    */
   public String deriveRunToken(ControlSet controls, String scenarioYaml) {
+    return deriveToken(controls.name() + "\0" + scenarioYaml);
+  }
+
+  String deriveToken(String purpose) {
     String input =
-        String.join("\0", token, names + "/" + generatorHostCount, controls.name(), scenarioYaml);
+        String.join("\0", token, names + "/" + zones + "/" + generatorHostCount, purpose);
     try {
       return HexFormat.of()
           .formatHex(MessageDigest.getInstance("SHA-256").digest(input.getBytes(UTF_8)));

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.phase;
 
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.ActionExecutor;
@@ -11,7 +12,11 @@ import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The chain, on real processes or simulated, once its nodes and generators are ready. */
@@ -28,6 +33,9 @@ public final class ChainUnderTest implements SystemUnderTest {
   private final FaultInjector injector;
   private final QueueDrain drain;
   private final NodeBroadcast nodes;
+
+  /** The part of the measured period that passed before this runner rejoined. */
+  private Duration missedPeriod = Duration.ZERO;
 
   public ChainUnderTest(
       Scenario scenario,
@@ -55,6 +63,11 @@ public final class ChainUnderTest implements SystemUnderTest {
   @Override
   public List<Step> listPreparationSteps() {
     Duration timeout = RunSequence.getStepTimeout(scenario);
+    OptionalLong originNanos = context.hosts().findOriginNanos();
+    if (originNanos.isPresent()) {
+      return List.of(
+          new Step("rejoining the run", timeout, () -> prepareRejoin(originNanos.getAsLong())));
+    }
     return List.of(
         new Step("electing leaders", timeout, () -> injector.waitForLeaders("election")),
         new Step(
@@ -66,12 +79,24 @@ public final class ChainUnderTest implements SystemUnderTest {
 
   @Override
   public CompletableFuture<Void> runFault(int faultIndex, Fault fault) {
-    return injector.injectFault(faultIndex, fault).thenCompose(FaultInjector.ActiveFault::removed);
+    if (fault.type() != FaultType.KILL && fault.getEnd().compareTo(missedPeriod) < 0) {
+      return Futures.getCompleted();
+    }
+    if (fault instanceof Fault.External external) {
+      return injector.declareFault(faultIndex, external, findHostNodes(external.hosts())).removed();
+    }
+    return injector
+        .injectFault(faultIndex, fault, getRemainingDuration(fault.at(), fault.duration()))
+        .thenCompose(FaultInjector.ActiveFault::removed);
   }
 
   @Override
   public CompletableFuture<Void> runAction(int actionIndex, Action action) {
-    return actions.executeAction(actionIndex, action);
+    // An action without a duration changes a setting for good.
+    return !action.duration().isZero() && action.getEnd().compareTo(missedPeriod) < 0
+        ? Futures.getCompleted()
+        : actions.executeAction(
+            actionIndex, action, getRemainingDuration(action.at(), action.duration()));
   }
 
   @Override
@@ -87,6 +112,25 @@ public final class ChainUnderTest implements SystemUnderTest {
             "reading bookings back",
             getReadBackTimeout(),
             () -> Futures.call(context.load()::readBack)));
+  }
+
+  private Duration getRemainingDuration(Duration at, Duration duration) {
+    return at.compareTo(missedPeriod) < 0 ? duration.minus(missedPeriod.minus(at)) : duration;
+  }
+
+  private Set<Integer> findHostNodes(List<Integer> hostIndexes) {
+    return IntStream.range(0, scenario.topology().countNodes())
+        .filter(node -> hostIndexes.stream().anyMatch(host -> context.hosts().isOnHost(node, host)))
+        .boxed()
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private CompletableFuture<?> prepareRejoin(long originNanos) {
+    return nodes
+        .commandTier(Tier.GATEWAY, (node, onDone) -> cluster.setWarmUp(node, false, onDone))
+        .thenCompose(done -> nodes.commandNodes(listNodesWithOldDisk(), cluster::saveDisk))
+        .thenCompose(done -> injector.limitTiers(scenario::getCpuLimit))
+        .thenRun(() -> missedPeriod = Duration.ofNanos(context.loop().nanoTime() - originNanos));
   }
 
   private Duration getReadBackTimeout() {

@@ -2,6 +2,7 @@ package dev.marisol.testbed.phase;
 
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Fault;
@@ -23,6 +24,9 @@ final class MeasuredPeriod {
   /** From the trigger's end to the switch of {@link ControlSet#RESCUE}. */
   private static final Duration RESCUE_DELAY = Duration.ofSeconds(20);
 
+  /** Lets every generator learn the end of the period before it comes. */
+  private static final Duration STOP_NOTICE = Duration.ofSeconds(2);
+
   private final Scenario scenario;
   private final ControlSet controls;
 
@@ -43,7 +47,8 @@ final class MeasuredPeriod {
     this.system = system;
     this.controls = controls;
 
-    originNanos = context.loop().nanoTime() + START_DELAY_NANOS;
+    originNanos =
+        context.hosts().findOriginNanos().orElse(context.loop().nanoTime() + START_DELAY_NANOS);
     progress = new ProgressReporter(scenario, context, system, listener);
   }
 
@@ -58,6 +63,7 @@ final class MeasuredPeriod {
     CompletableFuture<Void> actionsEnded = runAll(scenario.actions(), this::runAction);
     return triggerEnd
         .thenCompose(time -> finishActions(actionsEnded, time))
+        .thenCompose(time -> waitForOutages(time, 0))
         .thenCompose(
             windowStart -> {
               Duration duration = scenario.getMeasuredDuration(windowStart);
@@ -75,6 +81,20 @@ final class MeasuredPeriod {
                           Futures.sleep(context.loop(), endNanos - context.loop().nanoTime()))
                   .thenApply(ended -> endNanos);
             });
+  }
+
+  /** Completes with the start of the recovery window, which a lost or returning host postpones. */
+  private CompletableFuture<Duration> waitForOutages(Duration windowStart, int attempt) {
+    if (context.hosts().equals(HostGroup.SINGLE_HOST)) {
+      return CompletableFuture.completedFuture(windowStart);
+    }
+    return sleepUntil(scenario.getMeasuredDuration(windowStart).minus(STOP_NOTICE))
+        .thenCompose(due -> context.hosts().agreeOnLastOutage("outage/" + attempt))
+        .thenCompose(
+            time ->
+                time.compareTo(windowStart) > 0
+                    ? waitForOutages(time, attempt + 1)
+                    : CompletableFuture.completedFuture(windowStart));
   }
 
   /** Completes with the end of the trigger or of the last action, whichever is later. */

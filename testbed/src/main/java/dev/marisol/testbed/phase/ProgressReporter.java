@@ -41,7 +41,11 @@ final class ProgressReporter {
   }
 
   private void scheduleReport() {
-    reportNanos += INTERVAL_NANOS;
+    // A runner that rejoins skips the seconds that it missed.
+    reportNanos =
+        Math.max(
+                reportNanos, context.recorder().getElapsedNanos() / INTERVAL_NANOS * INTERVAL_NANOS)
+            + INTERVAL_NANOS;
     long delayNanos = reportNanos - context.recorder().getElapsedNanos();
     context.loop().schedule(Math.max(0, delayNanos), this::reportProgress);
   }

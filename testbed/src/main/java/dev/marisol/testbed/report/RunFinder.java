@@ -31,8 +31,7 @@ final class RunFinder {
     }
 
     boolean isMissingHostOf(EventLog log) {
-      return getRun().equals(log.run())
-          && logs.stream().noneMatch(member -> member.hostIndex() == log.hostIndex());
+      return getRun().equals(log.run()) && logs.stream().noneMatch(log::hasSameRunner);
     }
   }
 

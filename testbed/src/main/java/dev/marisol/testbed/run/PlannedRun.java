@@ -59,10 +59,10 @@ public record PlannedRun(
     return scenario.service() == null ? "Controls " + controls.name() : "Service";
   }
 
-  /** Runs into a new subdirectory of {@code outputDirectory}, and returns it. */
+  /** Runs into its subdirectory of {@code outputDirectory}, and returns it. */
   public Path execute(ChainRunner runner, Path outputDirectory, ProgressListener listener)
       throws IOException, InterruptedException {
-    Path runDirectory = Files.createDirectory(outputDirectory.resolve(directoryName));
+    Path runDirectory = Files.createDirectories(outputDirectory.resolve(directoryName));
     notes.writeTo(runDirectory);
     if (notes.variant() != null) {
       OutputDirectory.writeScenario(runDirectory, scenario);

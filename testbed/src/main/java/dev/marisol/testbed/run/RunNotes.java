@@ -41,6 +41,6 @@ public record RunNotes(@Nullable String variant, String description, List<String
   }
 
   public void writeTo(Path runDirectory) throws IOException {
-    MAPPER.writeValue(runDirectory.resolve(FILE_NAME).toFile(), this);
+    JsonFiles.replaceFile(runDirectory.resolve(FILE_NAME), this);
   }
 }

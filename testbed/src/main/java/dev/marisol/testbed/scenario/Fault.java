@@ -2,6 +2,7 @@ package dev.marisol.testbed.scenario;
 
 import dev.marisol.checker.events.FaultType;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -224,6 +225,34 @@ public sealed interface Fault {
     public String describeTarget() {
       String line = String.join(" ", start).substring(start.get(0).lastIndexOf('/') + 1);
       return StringUtils.abbreviate(line.replaceAll("\\p{Cc}", " "), MAX_LABEL_LENGTH);
+    }
+  }
+
+  /** Declares a fault that something else applies to {@code hosts}, by index in {@code --hosts}. */
+  record External(Duration at, Duration duration, List<Integer> hosts) implements Fault {
+    @Override
+    public FaultType type() {
+      return FaultType.EXTERNAL;
+    }
+
+    @Override
+    public String describeTarget() {
+      return hosts.stream()
+          .map(dev.marisol.checker.events.Fault::formatHost)
+          .collect(Collectors.joining(","));
+    }
+
+    /** Throws {@link ScenarioException} if one of {@code faults} names a host that a run lacks. */
+    public static void checkHosts(List<Fault> faults, int hostCount) {
+      for (Fault fault : faults) {
+        if (fault instanceof External external && Collections.max(external.hosts()) >= hostCount) {
+          throw new ScenarioException(
+              hostCount == 0
+                  ? "the fault '%s' cannot be simulated".formatted(fault.getLabel())
+                  : "the fault '%s' must name hosts of --hosts, from host-0 to host-%d"
+                      .formatted(fault.getLabel(), hostCount - 1));
+        }
+      }
     }
   }
 

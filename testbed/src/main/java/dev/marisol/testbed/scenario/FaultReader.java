@@ -28,7 +28,7 @@ final class FaultReader {
         switch (type) {
           case KILL, FLUSH -> List.of("target");
           case RESTART -> List.of("duration", "target", "disk");
-          case PAUSE -> List.of("duration", "target");
+          case PAUSE, EXTERNAL -> List.of("duration", "target");
           case PARTITION -> List.of("duration", "target", "from", "direction");
           case DELAY -> List.of("duration", "target", "from", "latency");
           case SLOWDOWN -> List.of("duration", "target", "factor");
@@ -92,7 +92,19 @@ final class FaultReader {
       case SURGE -> readSurge(entry, at);
       case RELEASE -> readRelease(entry, at);
       case COMMAND -> readCommand(entry, at);
+      case EXTERNAL ->
+          new Fault.External(
+              at,
+              readDuration(entry),
+              target.readOneOrMore().stream().map(FaultReader::readHost).distinct().toList());
     };
+  }
+
+  private static int readHost(Field name) {
+    if (name.isAbsent() || !name.readText().matches("host-(0|[1-9][0-9]{0,2})")) {
+      throw name.createError("must be a host by its index in --hosts, such as host-2");
+    }
+    return Integer.parseInt(name.readText().substring("host-".length()));
   }
 
   private Fault readCommand(Field entry, Duration at) {

@@ -30,7 +30,11 @@ final class RandomFaults {
           .filter(
               type ->
                   !EnumSet.of(
-                          FaultType.KILL, FaultType.RELEASE, FaultType.COMMAND, FaultType.CPU_LIMIT)
+                          FaultType.KILL,
+                          FaultType.RELEASE,
+                          FaultType.COMMAND,
+                          FaultType.EXTERNAL,
+                          FaultType.CPU_LIMIT)
                       .contains(type))
           .map(Fault::formatType)
           .toList();
@@ -99,7 +103,7 @@ final class RandomFaults {
         .filter(
             group ->
                 switch (type) {
-                  case SURGE, RELEASE, COMMAND -> true;
+                  case SURGE, RELEASE, COMMAND, EXTERNAL -> true;
                   case FLUSH -> group.tier() == Tier.CACHE;
                   case SLOWDOWN -> scenario.getCapacity(group.tier()) > 0;
                   case SLOW_DISK -> group.tier() == Tier.STORE && hasSpareNode(group, start, end);

@@ -2,6 +2,7 @@ package dev.marisol.testbed.search;
 
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,7 +101,9 @@ final class FaultGenerator {
             .withValue("target", targets.drawNodeOrGroup(tier, 0.5))
             .withValue("cpu", drawCores(tier, MIN_CPU_SHARE));
       }
-      case COMMAND -> throw new IllegalArgumentException("a command cannot be simulated");
+      case COMMAND, EXTERNAL ->
+          throw new IllegalArgumentException(
+              "a fault of type " + Fault.formatType(type) + " cannot be simulated");
       case SURGE -> drawSurge(fault);
       case RELEASE ->
           fault

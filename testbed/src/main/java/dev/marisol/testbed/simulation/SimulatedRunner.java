@@ -18,6 +18,7 @@ import dev.marisol.testbed.phase.RunSequence;
 import dev.marisol.testbed.phase.WarmUpStep;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
+import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,6 +54,7 @@ public final class SimulatedRunner implements ChainRunner {
   public void run(
       Scenario scenario, ControlSet controls, Path runDirectory, ProgressListener listener)
       throws IOException, InterruptedException {
+    Fault.External.checkHosts(scenario.faults(), 0);
     PeerPresets.validateSimulation(controls, scenario.controlParameters());
     RunDescription description = RunDescriptions.describeRun(scenario, controls, true, 1, 1);
     try (EventLogWriter events = new EventLogWriter(runDirectory, 0, description);

@@ -12,6 +12,7 @@ import dev.marisol.node.process.PortLease;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.HostNoise;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.hosts.HostSession;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -81,11 +82,17 @@ class ProcessRunnerIT {
       int basePort = ports.acquirePorts(names.size() + 3 * scenario.topology().countNodes());
       List<Callable<Path>> hosts = new ArrayList<>();
       for (int index = 0; index < names.size(); index++) {
-        HostList list = new HostList(names, index, 2, basePort, LOOPBACK, "0123456789abcdef");
+        HostList list =
+            HostList.parseEntries(names, index, 2, basePort, LOOPBACK, "0123456789abcdef");
         Path share = Files.createTempDirectory(directory, "host");
         hosts.add(
             () -> {
-              new ProcessRunner(list).run(scenario, ControlSet.ON, share, ProgressListener.SILENT);
+              try (HostSession session = new HostSession(list, List.of("on"))) {
+                assertThat(session.findFirstRun()).isZero();
+                session.joinRun();
+                new ProcessRunner(session)
+                    .run(scenario, ControlSet.ON, share, ProgressListener.SILENT);
+              }
               return share;
             });
       }

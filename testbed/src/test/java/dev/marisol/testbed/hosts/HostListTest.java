@@ -4,10 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterLayout;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 
 class HostListTest {
@@ -43,7 +51,7 @@ class HostListTest {
 
   @Test
   void rejectsShortTokenWithoutPrintingIt() {
-    assertThatThrownBy(() -> new HostList(NAMES, 0, 1, 10000, "0.0.0.0", "hunter2"))
+    assertThatThrownBy(() -> HostList.parseEntries(NAMES, 0, 1, 10000, "0.0.0.0", "hunter2"))
         .hasMessageContaining("MARISOL_TOKEN")
         .hasMessageNotContaining("hunter2");
   }
@@ -60,7 +68,62 @@ class HostListTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void rejectsZonesOnOnlySomeHosts() {
+    assertThatThrownBy(() -> createList(List.of("a@east", "b", "c@west"), 10000))
+        .hasMessageContaining("NAME@ZONE");
+  }
+
+  @Property(seed = "1", tries = 200)
+  void separatesTheCopiesOfEveryKeyByZone(
+      @ForAll @Size(min = 3, max = 5) List<@IntRange(min = 1, max = 6) Integer> zoneSizes,
+      @ForAll @IntRange(min = 1, max = 20) int bookingCount,
+      @ForAll @IntRange(min = 1, max = 20) int cacheCount,
+      @ForAll @IntRange(min = 1, max = 8) int shardCount,
+      @ForAll boolean hasFiveReplicas) {
+    List<String> entries = new ArrayList<>();
+    for (int zone = 0; zone < zoneSizes.size(); zone++) {
+      entries.addAll(Collections.nCopies(2 * zoneSizes.get(zone), "host@" + zone));
+    }
+    HostList list = createList(entries, 10000);
+    Topology topology =
+        new Topology(3, bookingCount, cacheCount, shardCount, hasFiveReplicas ? 5 : 3);
+
+    List<Integer> hosts = list.assignNodes(topology);
+
+    List<String> zones = hosts.stream().map(list.zones()::get).toList();
+    for (int shard = 0; shard < shardCount; shard++) {
+      int firstNode = topology.getStoreIndex(shard, 0);
+      List<String> replicaZones = zones.subList(firstNode, firstNode + topology.replicas());
+      assertThat(hosts.subList(firstNode, firstNode + topology.replicas())).doesNotHaveDuplicates();
+      assertThat(replicaZones)
+          .allMatch(zone -> Collections.frequency(replicaZones, zone) <= topology.replicas() / 2);
+    }
+    for (int key = 0; key < 500; key++) {
+      assertThat(
+              zones.get(
+                  topology.getFirstIndex(Tier.BOOKING) + Placement.getBookingNode(key, topology)))
+          .isNotEqualTo(
+              zones.get(
+                  topology.getFirstIndex(Tier.CACHE) + Placement.getCacheNode(key, topology)));
+    }
+  }
+
+  @Test
+  void spreadsEachTierEvenlyOverEqualZones() {
+    List<Integer> hosts =
+        createList(List.of("a@east", "b@west", "c@north"), 10000).assignNodes(TOPOLOGY);
+
+    for (Tier tier : Tier.values()) {
+      int firstNode = TOPOLOGY.getFirstIndex(tier);
+      List<Integer> tierHosts = hosts.subList(firstNode, firstNode + TOPOLOGY.countNodes(tier));
+      assertThat(List.of(0, 1, 2))
+          .allMatch(
+              host -> Math.abs(3 * Collections.frequency(tierHosts, host) - tierHosts.size()) <= 3);
+    }
+  }
+
   private static HostList createList(List<String> names, int basePort) {
-    return new HostList(names, 0, 1, basePort, "0.0.0.0", TOKEN);
+    return HostList.parseEntries(names, 0, 1, basePort, "0.0.0.0", TOKEN);
   }
 }

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class IncidentGeneratorTest {
-  private static final Set<FaultType> TYPES = EnumSet.complementOf(EnumSet.of(FaultType.COMMAND));
+  private static final Set<FaultType> TYPES =
+      EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL));
 
   @Property(seed = "1", tries = 60)
   void drawsAValidHealthyChainThatItsFileReproduces(@ForAll long seed) {
@@ -60,7 +61,7 @@ class IncidentGeneratorTest {
             .collect(Collectors.toSet());
 
     assertThat(EnumSet.complementOf(EnumSet.copyOf(drawnTypes)))
-        .containsOnly(FaultType.KILL, FaultType.RELEASE, FaultType.COMMAND);
+        .containsOnly(FaultType.KILL, FaultType.RELEASE, FaultType.COMMAND, FaultType.EXTERNAL);
   }
 
   @ParameterizedTest

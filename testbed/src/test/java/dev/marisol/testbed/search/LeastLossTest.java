@@ -59,7 +59,7 @@ class LeastLossTest {
         new IncidentGenerator(
             ScenarioDocument.parse("{scale: 0.03, recovery_window: 1s}", "chain").resolve(),
             EnumSet.allOf(Variation.class),
-            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND)),
+            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL)),
             EnumSet.allOf(FaultPattern.class));
     Incident incident = generator.drawIncident(seed);
     List<RunResult.MinLoss> bounds = new ArrayList<>();

@@ -25,7 +25,8 @@ class RandomIncidentsTest {
         new IncidentGenerator(
             ScenarioDocument.parse("scale: 0.02", "slice").resolve(),
             EnumSet.range(Variation.RATE, Variation.CAPACITIES),
-            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.CPU_LIMIT)),
+            EnumSet.complementOf(
+                EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL, FaultType.CPU_LIMIT)),
             EnumSet.of(FaultPattern.INDEPENDENT));
     IncidentRunner runner =
         new IncidentRunner(

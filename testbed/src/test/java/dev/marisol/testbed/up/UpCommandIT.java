@@ -1,8 +1,9 @@
 package dev.marisol.testbed.up;
 
-import static dev.marisol.testbed.up.MarisolProcess.waitUntil;
+import static dev.marisol.testbed.MarisolProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.testbed.MarisolProcess;
 import dev.marisol.testbed.cli.MarisolCommand;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.run.JsonFiles;

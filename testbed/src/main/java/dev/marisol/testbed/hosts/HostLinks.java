@@ -1,0 +1,119 @@
+package dev.marisol.testbed.hosts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.node.process.JsonLineCodec;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.MessageCodec;
+import dev.marisol.runtime.fault.NetworkFaults;
+import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.netty.NettyTransport;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.runtime.rpc.RpcClient;
+import dev.marisol.runtime.rpc.RpcServer;
+import io.netty.buffer.ByteBuf;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Calls between the runners of several hosts. Requests and replies are records of one type, as
+ * JSON. Confined to its event loop.
+ */
+public final class HostLinks<T> {
+  private final NettyEventLoop loop;
+  private final Class<T> type;
+  private final NettyTransport transport;
+  private final Map<Integer, RpcClient> clientsByHost = new TreeMap<>();
+
+  private record Envelope(Object body) implements Message {}
+
+  /** Only runners with the same {@code purpose}, host list and secret connect to each other. */
+  public HostLinks(NettyEventLoop loop, HostList hosts, String purpose, Class<T> type) {
+    this.loop = loop;
+    this.type = type;
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (String name : hosts.names()) {
+      addresses.add(new InetSocketAddress(name, hosts.getRunnerPort(addresses.size())));
+    }
+    var bindAddress =
+        new InetSocketAddress(hosts.bindHost(), hosts.getRunnerPort(hosts.localIndex()));
+    var settings =
+        new NettyTransport.Settings(
+            hosts.localIndex(),
+            addresses.size(),
+            bindAddress,
+            addresses::get,
+            hosts.deriveToken(purpose));
+    transport = new NettyTransport(loop, createCodec(type), new NetworkFaults(loop), settings);
+    for (int host = 0; host < addresses.size(); host++) {
+      if (host != hosts.localIndex()) {
+        clientsByHost.put(
+            host,
+            new RpcClient(
+                loop, transport, new SplittableRandom(host), host, new RpcClient.Listener() {}));
+      }
+    }
+  }
+
+  public List<Integer> listOtherHosts() {
+    return List.copyOf(clientsByHost.keySet());
+  }
+
+  /** Replies to each request with the result of {@code handler}, which must not fail. */
+  public void serveRequests(Function<T, CompletableFuture<? extends T>> handler) {
+    new RpcServer(
+            loop,
+            (request, context, responder) -> {
+              var unused =
+                  handler
+                      .apply(unwrapBody(request))
+                      .thenAccept(reply -> responder.reply(new Envelope(reply)));
+            },
+            () -> 0)
+        .listen(transport);
+  }
+
+  /** Completes with the reply of {@code host}, or with none if the call fails or times out. */
+  public CompletableFuture<Optional<T>> callHost(int host, T request, Duration timeout) {
+    CompletableFuture<Optional<T>> result = new CompletableFuture<>();
+    requireNonNull(clientsByHost.get(host))
+        .call(
+            new Envelope(request),
+            RequestContext.DEFAULT,
+            timeout.toNanos(),
+            ReplyHandler.of(
+                reply -> result.complete(Optional.of(unwrapBody(reply))),
+                failure -> result.complete(Optional.empty())));
+    return result;
+  }
+
+  private T unwrapBody(Message message) {
+    return type.cast(((Envelope) message).body());
+  }
+
+  private static <T> MessageCodec createCodec(Class<T> type) {
+    JsonLineCodec<T> json = new JsonLineCodec<>(type);
+    return new MessageCodec() {
+      @Override
+      public void encode(Message message, ByteBuf output) {
+        output.writeCharSequence(json.encode(type.cast(((Envelope) message).body())), UTF_8);
+      }
+
+      @Override
+      public Message decode(ByteBuf input) {
+        return new Envelope(
+            json.decode(input.readCharSequence(input.readableBytes(), UTF_8).toString()));
+      }
+    };
+  }
+}

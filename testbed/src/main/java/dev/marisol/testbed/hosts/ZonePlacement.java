@@ -1,0 +1,96 @@
+package dev.marisol.testbed.hosts;
+
+import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Assigns nodes to hosts one at a time. Each goes to the zone that holds the least of its data, and
+ * there to the host with the fewest nodes of its tier. Deterministic; for one use.
+ */
+final class ZonePlacement {
+  private final Topology topology;
+  private final List<String> zones;
+  private final Map<Integer, Integer> hostsByNode = new TreeMap<>();
+  private final int[] nodeCounts;
+
+  /** {@code zones} has the zone of each host. */
+  ZonePlacement(Topology topology, List<String> zones) {
+    this.topology = topology;
+    this.zones = zones;
+    nodeCounts = new int[zones.size()];
+  }
+
+  /** Returns the host of each node, by node index. */
+  List<Integer> assignNodes() {
+    // A node of the larger of these tiers shares keys with at most two of the smaller one's.
+    List<Tier> cachingTiers =
+        Stream.of(Tier.BOOKING, Tier.CACHE)
+            .sorted(Comparator.comparing(topology::countNodes))
+            .toList();
+    Stream.concat(Stream.of(Tier.STORE, Tier.GATEWAY), cachingTiers.stream())
+        .forEach(this::assignTier);
+    return List.copyOf(hostsByNode.values());
+  }
+
+  private void assignTier(Tier tier) {
+    int[] tierCounts = new int[zones.size()];
+    Map<String, Integer> tierCountsByZone = new HashMap<>();
+    for (int index = 0; index < topology.countNodes(tier); index++) {
+      int node = topology.getFirstIndex(tier) + index;
+      double[] overlaps = new double[zones.size()];
+      Map<String, Double> overlapsByZone = new HashMap<>();
+      hostsByNode.forEach(
+          (other, host) -> {
+            double overlap = getOverlap(node, other);
+            overlaps[host] += overlap;
+            overlapsByZone.merge(zones.get(host), overlap, Double::sum);
+          });
+      int rotation = tier == Tier.STORE ? topology.getShard(node) : 0;
+      int host =
+          findBestHost(
+              List.of(
+                  candidate -> tier == Tier.STORE ? overlaps[candidate] : 0,
+                  candidate -> overlapsByZone.getOrDefault(zones.get(candidate), 0.0),
+                  candidate -> tierCounts[candidate],
+                  candidate -> tierCountsByZone.getOrDefault(zones.get(candidate), 0),
+                  candidate -> nodeCounts[candidate],
+                  candidate -> Math.floorMod(candidate - rotation, zones.size())));
+      hostsByNode.put(node, host);
+      nodeCounts[host]++;
+      tierCounts[host]++;
+      tierCountsByZone.merge(zones.get(host), 1, Integer::sum);
+    }
+  }
+
+  /** Returns the host with the lowest {@code costs}, of which each breaks the ties of the last. */
+  private int findBestHost(List<IntToDoubleFunction> costs) {
+    Comparator<Integer> order =
+        costs.stream()
+            .map(cost -> Comparator.<Integer>comparingDouble(cost::applyAsDouble))
+            .reduce(Comparator::thenComparing)
+            .orElseThrow();
+    return IntStream.range(0, zones.size()).boxed().min(order).orElseThrow();
+  }
+
+  /** Returns the share of keys of which both nodes hold a copy. */
+  private double getOverlap(int node, int other) {
+    int first = Math.min(node, other);
+    int second = Math.max(node, other);
+    if (topology.getTier(first) == Tier.STORE) {
+      return topology.getShard(first) == topology.getShard(second) ? 1 : 0;
+    }
+    return topology.getTier(first) == Tier.BOOKING && topology.getTier(second) == Tier.CACHE
+        ? Placement.getSharedRange(
+            topology.getTierIndex(second), topology.getTierIndex(first), topology)
+        : 0;
+  }
+}
