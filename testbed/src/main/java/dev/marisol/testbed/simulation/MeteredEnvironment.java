@@ -71,7 +71,7 @@ final class MeteredEnvironment {
   }
 
   private void chargePing(Message message) {
-    meter.chargeWork(Work.PING);
+    meter.chargeWork(isReplicaMessage(message) ? Work.REPLICATION_MESSAGE : Work.PING);
     if (message instanceof StoreMessage.Changes changes) {
       meter.chargeWork(Work.FEED_SALE, changes.sales().size());
     } else if (message instanceof RelayMessage.RelayedChanges relayed) {
@@ -87,6 +87,13 @@ final class MeteredEnvironment {
         || !(message instanceof StatusMessage
             || message instanceof RelayMessage
             || message instanceof StoreMessage);
+  }
+
+  private static boolean isReplicaMessage(Message message) {
+    return message instanceof StoreMessage.ConfirmTerm
+        || message instanceof StoreMessage.MeasureReplica
+        || message instanceof StoreMessage.ReadSyncTime
+        || message instanceof StoreMessage.Measurement;
   }
 
   private static boolean isBookingResult(Message message) {

@@ -36,7 +36,7 @@ public enum Work {
   PING(false),
   /** Sending or receiving one sale of the change feed. */
   FEED_SALE(true),
-  /** Sending or receiving a Raft message. */
+  /** Sending or receiving a Raft message, a ReadIndex round or a probe between replicas. */
   REPLICATION_MESSAGE(true),
   /** Encoding, storing and applying one byte of a replica's log. */
   LOG_BYTE(true),
