@@ -1,8 +1,10 @@
 package dev.marisol.controls;
 
+import dev.marisol.controls.admission.CurrentPermit;
 import dev.marisol.controls.retry.RetryBudget;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * What travels with a request across threads and hops. Immutable. {@link ContextHeaders} carries it
@@ -38,11 +40,36 @@ public record RequestContext(Deadline deadline, Priority priority, boolean isRet
     return CURRENT.get();
   }
 
-  /** Returns an executor that runs each task in the context of the thread that submitted it. */
+  /**
+   * Returns an executor that runs each task with the context and permits of the thread that
+   * submitted it.
+   */
   public static Executor wrapExecutor(Executor executor) {
     return task -> {
-      RequestContext context = getCurrent();
-      executor.execute(() -> context.runTask(task));
+      Supplier<Scope> request = captureRequest();
+      executor.execute(
+          () -> {
+            try (Scope unused = request.get()) {
+              task.run();
+            }
+          });
+    };
+  }
+
+  /**
+   * Returns a function that gives another thread the context and the permits of this one, until its
+   * scope is closed.
+   */
+  public static Supplier<Scope> captureRequest() {
+    RequestContext context = getCurrent();
+    Supplier<Scope> permits = CurrentPermit.capturePermits();
+    return () -> {
+      Scope contextScope = context.attach();
+      Scope permitScope = permits.get();
+      return () -> {
+        permitScope.close();
+        contextScope.close();
+      };
     };
   }
 

@@ -2,6 +2,7 @@ package dev.marisol.controls.spring;
 
 import dev.marisol.controls.RequestContext;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.web.context.request.NativeWebRequest;
 import org.springframework.web.context.request.RequestAttributes;
@@ -13,6 +14,8 @@ import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
  * Runs a {@link Callable} that a controller returns in the {@link RequestContext} of its request.
  */
 final class CallableContextInterceptor implements CallableProcessingInterceptor, WebMvcConfigurer {
+  private record CapturedRequest(Supplier<RequestContext.Scope> attacher) {}
+
   private static final String CONTEXT_ATTRIBUTE = CallableContextInterceptor.class.getName();
 
   /** Not an attribute, since the request may be recycled before the task ends. */
@@ -26,14 +29,16 @@ final class CallableContextInterceptor implements CallableProcessingInterceptor,
   @Override
   public <T> void beforeConcurrentHandling(NativeWebRequest request, Callable<T> task) {
     request.setAttribute(
-        CONTEXT_ATTRIBUTE, RequestContext.getCurrent(), RequestAttributes.SCOPE_REQUEST);
+        CONTEXT_ATTRIBUTE,
+        new CapturedRequest(RequestContext.captureRequest()),
+        RequestAttributes.SCOPE_REQUEST);
   }
 
   @Override
   public <T> void preProcess(NativeWebRequest request, Callable<T> task) {
     if (request.getAttribute(CONTEXT_ATTRIBUTE, RequestAttributes.SCOPE_REQUEST)
-        instanceof RequestContext context) {
-      SCOPE.set(context.attach());
+        instanceof CapturedRequest captured) {
+      SCOPE.set(captured.attacher().get());
     }
   }
 

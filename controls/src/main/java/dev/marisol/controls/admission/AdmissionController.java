@@ -4,32 +4,40 @@ import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
-import dev.marisol.controls.admission.QueueTracker.Snapshot;
-import dev.marisol.controls.cache.RefillLimiter;
+import dev.marisol.controls.RequestContext;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Admits a request on arrival if its predicted queue delay is within the limit for its priority and
- * it can still meet its deadline. Use one controller for each FIFO resource. Thread-safe.
+ * Admits a request on arrival if its predicted wait fits its priority's share of its remaining
+ * time; see {@link QueueDelayLimit}. Use one controller for each FIFO resource. Thread-safe.
  *
  * <p>The prediction is {@code waiting * serviceTime / running}. All three are measured from the
  * permits, so the controller is told neither the capacity nor the number of workers. Latency
- * without a queue is never taken for overload, and there is no latency baseline that could drift.
- *
- * <p>A burst may queue for as long as deadlines allow. Once it has filled that queue it is an
- * overload, and the limit falls to that of the {@link QueueDelayLimit}.
+ * without a queue is never taken for overload.
  */
 public final class AdmissionController implements AdmissionStatistics {
   /** How often a service that is too slow for every deadline is measured again. */
   private static final long PROBE_INTERVAL_NANOS = 50_000_000;
 
+  /** The mean service times that a request's deadline must leave for its own service. */
+  private static final double SERVICE_MARGIN = 1.5;
+
+  /** The same if it must wait first, when the prediction of a short queue adds its error. */
+  private static final double QUEUED_SERVICE_MARGIN = 2.2;
+
+  private static final double DOWNSTREAM_DECAY = 0.999;
+
   private final QueueDelayLimit limit;
   private final QueueTracker queue;
   private final ShedPolicy policy;
-  private final Map<ShedReason, LongAdder> shedCounts = new EnumMap<>(ShedReason.class);
+  private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
+  private long admittedCount;
+
+  /** A decaying maximum of the downstream latency while nothing waits here. */
+  private double usualDownstreamNanos;
+
   private volatile Mode mode = Mode.ENFORCE;
 
   /** Creates a controller with the default limit and the system clock. */
@@ -42,125 +50,174 @@ public final class AdmissionController implements AdmissionStatistics {
     this.limit = limit;
     this.queue = new QueueTracker(clock);
     this.policy = new ShedPolicy(limit, clock);
-    for (ShedReason reason : ShedReason.values()) {
-      shedCounts.put(reason, new LongAdder());
-    }
   }
 
-  /** Decides on one request, without blocking. Close the permit on every path. */
+  /** Decides on a first attempt, without blocking. Close the permit on every path. */
   public Permit acquire(Priority priority, Deadline deadline) {
+    return acquire(new RequestContext(deadline, priority, /* isRetry= */ false), Long.MAX_VALUE);
+  }
+
+  /** Decides on a request that is of no use after a wait of over {@code maxWaitNanos}. */
+  public synchronized Permit acquire(RequestContext context, long maxWaitNanos) {
     Mode currentMode = mode;
-    Snapshot snapshot = queue.takeSnapshot();
-    ShedReason reason =
-        currentMode == Mode.OFF || priority.equals(Priority.EXEMPT)
-            ? null
-            : policy.findShedReason(priority, deadline, snapshot);
-    boolean isProbe = reason == ShedReason.DEADLINE_UNREACHABLE && isProbeDue(snapshot);
+    boolean isExempt = currentMode == Mode.OFF || context.priority().equals(Priority.EXEMPT);
+    ShedReason reason = isExempt ? null : findShedReason(context, maxWaitNanos);
+    boolean isProbe =
+        reason == ShedReason.DEADLINE_UNREACHABLE
+            && queue.waiting.count == 0
+            && (queue.running.count == 0 || queue.getStallNanos() > PROBE_INTERVAL_NANOS);
     if (reason != null && !isProbe) {
-      Permit refusal = recordShed(reason);
+      shedCounts.merge(reason, 1L, Long::sum);
       if (currentMode == Mode.ENFORCE) {
-        return refusal;
+        return new UntrackedPermit(reason);
       }
     }
-    return queue.grantPermit(priority, isProbe && currentMode == Mode.ENFORCE);
+    return grantPermit(context.priority(), isProbe && currentMode == Mode.ENFORCE);
   }
 
-  /** Grants a permit without a decision, for a gate that overrides a refusal. */
-  Permit grantPermit(Priority priority) {
-    return queue.grantPermit(priority, /* isProbe= */ false);
+  /** Grants a permit without a decision, as for a request that finds a free worker. */
+  synchronized Permit grantPermit(Priority priority, boolean isProbe) {
+    admittedCount++;
+    queue.waiting.addRequests(priority.isCritical(), 1);
+    return new TrackedPermit(priority.isCritical(), isProbe);
   }
 
-  /** Counts one shed and returns its refusal. */
-  private Permit recordShed(ShedReason reason) {
-    getShedCounter(reason).increment();
-    return new UntrackedPermit(reason);
+  private @Nullable ShedReason findShedReason(RequestContext context, long maxWaitNanos) {
+    Priority priority = context.priority();
+    Deadline deadline = context.deadline();
+    long remainingNanos = deadline.getRemainingNanos();
+    double slackNanos =
+        remainingNanos - SERVICE_MARGIN * queue.getServiceNanos(priority.isCritical());
+    if (slackNanos <= 0) {
+      return remainingNanos <= 0 ? ShedReason.DEADLINE_EXPIRED : ShedReason.DEADLINE_UNREACHABLE;
+    }
+    // While critical work is shed, other work may not wait, and background work may not run.
+    if (priority.equals(Priority.BACKGROUND) && policy.isCriticalOverloaded()) {
+      return ShedReason.QUEUE_DELAY;
+    }
+    if (!queue.isBusy()) {
+      return null;
+    }
+    if (!priority.isCritical()
+        && policy.isCriticalOverloaded()
+        && !limit.isOverdue(priority, deadline)) {
+      return ShedReason.QUEUE_DELAY;
+    }
+    double waitNanos = queue.predictDelayNanos() + queue.predictIntervalNanos();
+    if (queue.waiting.count == 0) {
+      // Refusing the first waiter would leave the next free worker idle. That worker is free within
+      // a few intervals, and within one service.
+      if (SERVICE_MARGIN * Math.min(2, queue.running.count) * waitNanos <= slackNanos) {
+        return null;
+      }
+    }
+    double burstLimitNanos = getBurstLimitNanos(priority, deadline, maxWaitNanos);
+    if (waitNanos > burstLimitNanos) {
+      policy.recordFullQueue(priority);
+      return ShedReason.QUEUE_DELAY;
+    }
+    // Work of lower priority that is too old to refuse may fill the queue past a critical limit.
+    double countedNanos = priority.isCritical() ? queue.predictCriticalDelayNanos() : waitNanos;
+    return policy.tryAdmit(
+                priority,
+                deadline,
+                countedNanos,
+                burstLimitNanos,
+                queue.getIntervalNanos(),
+                queue.isChanging())
+            && waitNanos <= limit.getMaxRetryWaitNanos(context)
+        ? null
+        : ShedReason.QUEUE_DELAY;
+  }
+
+  private double getBurstLimitNanos(Priority priority, Deadline deadline, long maxWaitNanos) {
+    double reservedNanos = QUEUED_SERVICE_MARGIN * queue.getServiceNanos(priority.isCritical());
+    return limit.getMaxWaitNanos(priority, deadline, reservedNanos, maxWaitNanos);
   }
 
   /**
-   * Reports what became of a request after it had released its permit, on a server that then calls
-   * another. Queue delays add up over tiers, so this controller shortens its queue while the next
-   * tier is slow, and keeps it within {@link QueueDelayLimit#promptShedTime} while that tier
-   * refuses requests, for whatever reason.
+   * Reports what became of a request after its wait here, on a server that then calls another.
+   * While that one refuses requests, or has slowed since the queue here formed, work that is not
+   * critical waits at most {@link QueueDelayLimit#promptShedTime}, so that its refusals are in
+   * time.
    */
-  public void recordDownstreamCall(long latencyNanos, boolean wasRefused) {
-    policy.recordDownstreamCall(latencyNanos, wasRefused);
+  public synchronized void recordDownstreamCall(long latencyNanos, boolean wasRefused) {
+    if (queue.waiting.count == 0) {
+      usualDownstreamNanos =
+          Math.max((double) latencyNanos, DOWNSTREAM_DECAY * usualDownstreamNanos);
+    }
+    if (wasRefused
+        || (double) latencyNanos > 2 * (usualDownstreamNanos + limit.promptShedTime().toNanos())) {
+      policy.recordDownstreamOverload();
+    }
   }
 
-  /**
-   * For the next second, lets work that is not critical wait at most {@link
-   * QueueDelayLimit#promptShedTime}.
-   */
-  public void shortenQueue() {
-    policy.shortenQueue();
-  }
-
-  /**
-   * Returns whether a waiting request should give way to a critical one that was refused. It should
-   * if its own refusal is still prompt.
-   */
-  public boolean isDisplaceable(Priority priority, Deadline deadline) {
-    return !priority.isCritical() && !limit.isOverdue(priority, deadline);
-  }
-
-  private static boolean isProbeDue(Snapshot snapshot) {
-    return snapshot.waitingCount() == 0
-        && (snapshot.runningCount() == 0 || snapshot.stallNanos() > PROBE_INTERVAL_NANOS);
-  }
-
-  private LongAdder getShedCounter(ShedReason reason) {
-    return Objects.requireNonNull(shedCounts.get(reason));
+  /** Reports that a request was refused for the length of the queue, without a decision here. */
+  synchronized void recordFullQueue(Priority priority) {
+    policy.recordFullQueue(priority);
   }
 
   @Override
-  public long getQueueDelayNanos() {
-    return (long) queue.takeSnapshot().estimateQueueDelayNanos();
-  }
-
-  /** Returns the part of {@link #getQueueDelayNanos} that is due to critical work. */
-  public long getCriticalQueueDelayNanos() {
-    return (long) queue.takeSnapshot().estimateCriticalDelayNanos();
+  public synchronized long getQueueDelayNanos() {
+    return (long) queue.predictDelayNanos();
   }
 
   /**
-   * Returns the value to report to a caller's {@link RefillLimiter}: the queue delay, scaled so
-   * that it reaches the limits of the plain {@link QueueDelayLimit} when the queue reaches this
-   * controller's current ones.
+   * Returns the value to report to a caller's {@code RefillLimiter}: the queue delay, scaled so
+   * that it reaches {@link QueueDelayLimit#getLimitNanos} when the queue reaches this controller's
+   * current limit.
    */
   public long getBacklogNanos() {
-    return getBacklogNanos(Deadline.NONE);
+    return getBacklogNanos(Long.MAX_VALUE);
   }
 
-  /**
-   * As {@link #getBacklogNanos()}, for a server that shortens the deadline of a new request to
-   * {@code deadline}.
-   */
-  public long getBacklogNanos(Deadline deadline) {
-    return policy.getBacklogNanos(deadline, queue.takeSnapshot());
+  /** As {@link #getBacklogNanos()}, for a server that admits with {@code maxWaitNanos}. */
+  public synchronized long getBacklogNanos(long maxWaitNanos) {
+    if (queue.waiting.count == 0) {
+      return 0;
+    }
+    // Background work is withheld at its own limit, however long a burst may queue.
+    double lowestRankLimitNanos = limit.getLimitNanos(Priority.ofRank(0), Deadline.NONE, 0);
+    return (long)
+        Math.max(
+            Math.min(scaleDelay(Priority.BACKGROUND, maxWaitNanos), lowestRankLimitNanos),
+            scaleDelay(Priority.NORMAL, maxWaitNanos));
   }
 
-  @Override
-  public long getServiceTimeNanos() {
-    return (long) queue.takeSnapshot().getRunningServiceNanos();
-  }
-
-  @Override
-  public int getWaitingCount() {
-    return queue.takeSnapshot().waitingCount();
-  }
-
-  @Override
-  public int getRunningCount() {
-    return queue.takeSnapshot().runningCount();
-  }
-
-  @Override
-  public long getAdmittedCount() {
-    return queue.getGrantedCount();
+  private double scaleDelay(Priority priority, long maxWaitNanos) {
+    double intervalNanos = Math.max(1, queue.getIntervalNanos());
+    double burstLimitNanos = getBurstLimitNanos(priority, Deadline.NONE, maxWaitNanos);
+    double limitNanos =
+        policy.getLimitNanos(
+            priority, Deadline.NONE, burstLimitNanos, intervalNanos, queue.isChanging());
+    return queue.predictDelayNanos()
+        * limit.getLimitNanos(priority, Deadline.NONE, 0)
+        / Math.max(intervalNanos, limitNanos);
   }
 
   @Override
-  public long getShedCount(ShedReason reason) {
-    return getShedCounter(reason).sum();
+  public synchronized long getServiceTimeNanos() {
+    return (long) queue.getRunningServiceNanos();
+  }
+
+  @Override
+  public synchronized int getWaitingCount() {
+    return queue.waiting.count;
+  }
+
+  @Override
+  public synchronized int getRunningCount() {
+    return queue.running.count;
+  }
+
+  @Override
+  public synchronized long getAdmittedCount() {
+    return admittedCount;
+  }
+
+  @Override
+  public synchronized long getShedCount(ShedReason reason) {
+    return shedCounts.getOrDefault(reason, 0L);
   }
 
   @Override
@@ -171,5 +228,60 @@ public final class AdmissionController implements AdmissionStatistics {
   /** Changes the mode for requests that arrive from now on. */
   public void setMode(Mode mode) {
     this.mode = mode;
+  }
+
+  private final class TrackedPermit implements Permit {
+    private final boolean isCritical;
+    private final boolean isProbe;
+
+    /** Null once released. */
+    private QueueTracker.@Nullable Group group = queue.waiting;
+
+    private long startNanos;
+
+    TrackedPermit(boolean isCritical, boolean isProbe) {
+      this.isCritical = isCritical;
+      this.isProbe = isProbe;
+    }
+
+    @Override
+    public @Nullable ShedReason getShedReason() {
+      return null;
+    }
+
+    @Override
+    public boolean isProbe() {
+      return isProbe;
+    }
+
+    @Override
+    public void start() {
+      synchronized (AdmissionController.this) {
+        if (group == queue.waiting) {
+          startNanos = queue.recordStart(isCritical);
+          group = queue.running;
+        }
+      }
+    }
+
+    @Override
+    public void discard() {
+      synchronized (AdmissionController.this) {
+        if (group != null) {
+          group.addRequests(isCritical, -1);
+          group = null;
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (AdmissionController.this) {
+        if (group == queue.running) {
+          queue.recordService(isCritical, startNanos);
+        }
+        discard();
+      }
+    }
   }
 }

@@ -5,12 +5,12 @@ package dev.marisol.controls.admission;
  * the lowest concurrency that gives the service's highest throughput. Immutable.
  *
  * @param min the lowest limit, at least 1
- * @param initial the limit until requests first queue
+ * @param initial the limit until there is evidence of contention
  * @param max the highest limit
  */
 public record ConcurrencyLimit(int min, int initial, int max) {
-  /** Starts at 20, and adapts between 1 and 10,000. */
-  public static final ConcurrencyLimit ADAPTIVE = new ConcurrencyLimit(1, 20, 10_000);
+  /** Stays at 10,000 until latency rises with concurrency. */
+  public static final ConcurrencyLimit ADAPTIVE = new ConcurrencyLimit(1, 10_000, 10_000);
 
   /** Validates the components. */
   public ConcurrencyLimit {

@@ -1,23 +1,51 @@
 package dev.marisol.controls.admission;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RequestContext.Scope;
+import java.util.Collection;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 
 /**
- * The permit under which this thread serves a request. While the request waits for a resource that
- * has a limit of its own, its worker is free for other requests, so that cache hits do not wait
- * behind misses. The adapters attach the permit, and {@link WorkerGate#acquire} suspends it.
+ * The permits of the request that this thread serves. A request never waits at a gate whose permit
+ * it holds. While it waits for a resource that has a limit of its own, its worker is free for other
+ * requests, so that cache hits do not wait behind misses.
  */
 public final class CurrentPermit {
-  private static final ThreadLocal<Permit> CURRENT =
-      ThreadLocal.withInitial(() -> UntrackedPermit.GRANTED);
+  /**
+   * What one request holds, on all of its threads.
+   *
+   * @param attached the permit that an adapter attached, or an untracked one outside a request
+   */
+  private record Holdings(Permit attached, Collection<GatePermit> permits) {
+    Holdings createChild(Permit newAttached) {
+      return new Holdings(newAttached, new CopyOnWriteArrayList<>(permits));
+    }
+  }
+
+  private static final Permit NO_REQUEST = new NotifyingPermit(UntrackedPermit.GRANTED, () -> {});
+  private static final ThreadLocal<Holdings> CURRENT =
+      ThreadLocal.withInitial(() -> new Holdings(NO_REQUEST, new CopyOnWriteArrayList<>()));
 
   private CurrentPermit() {}
 
   /** Makes {@code permit} the current one of this thread until the scope is closed. */
   public static Scope attach(Permit permit) {
-    Permit previous = CURRENT.get();
-    CURRENT.set(permit);
-    return () -> CURRENT.set(previous);
+    Scope scope = attachHoldings(CURRENT.get().createChild(permit));
+    recordPermit(permit);
+    return scope;
+  }
+
+  /**
+   * Returns a function that gives another thread the permits of this one, until its scope is
+   * closed. {@link RequestContext#captureRequest} uses it.
+   */
+  public static Supplier<Scope> capturePermits() {
+    Holdings current = CURRENT.get();
+    // Tasks that are submitted outside a request are independent of each other.
+    Holdings holdings =
+        current.attached().equals(NO_REQUEST) ? current.createChild(NO_REQUEST) : current;
+    return () -> attachHoldings(holdings);
   }
 
   /**
@@ -26,7 +54,7 @@ public final class CurrentPermit {
    * limit.
    */
   public static Permit suspend() {
-    if (!(CURRENT.get() instanceof GatePermit permit)) {
+    if (!(CURRENT.get().attached() instanceof GatePermit permit)) {
       return UntrackedPermit.GRANTED;
     }
     permit.queue.addSuspensions(permit, 1);
@@ -34,7 +62,30 @@ public final class CurrentPermit {
         UntrackedPermit.GRANTED, () -> permit.queue.addSuspensions(permit, -1));
   }
 
-  static boolean isFromOtherGate(GateQueue queue) {
-    return CURRENT.get() instanceof GatePermit permit && permit.queue != queue;
+  /** Counts {@code permit} as the current request's until it is released. */
+  static void recordPermit(Permit permit) {
+    if (permit instanceof NotifyingPermit wrapper) {
+      recordPermit(wrapper.delegate);
+    } else if (permit instanceof GatePermit gatePermit) {
+      Collection<GatePermit> permits = CURRENT.get().permits();
+      permits.removeIf(held -> held.state == GatePermit.State.RELEASED);
+      permits.add(gatePermit);
+    }
+  }
+
+  /** Returns whether the server had almost no free thread when the current request arrived. */
+  static boolean isServerFull() {
+    return CURRENT.get().attached() instanceof GatePermit permit && permit.isServerFull;
+  }
+
+  static boolean holdsPermit(GateQueue queue) {
+    return CURRENT.get().permits().stream()
+        .anyMatch(held -> held.queue == queue && held.state == GatePermit.State.RUNNING);
+  }
+
+  private static Scope attachHoldings(Holdings holdings) {
+    Holdings previous = CURRENT.get();
+    CURRENT.set(holdings);
+    return () -> CURRENT.set(previous);
   }
 }

@@ -17,14 +17,15 @@ final class GatePermit implements Permit {
   final Partition partition;
   final Permit controllerPermit;
   final Deadline deadline;
+  final boolean isServerFull;
   final long arrivalNanos;
   final CompletableFuture<Permit> decision = new CompletableFuture<>();
-  State state = State.WAITING;
-  @Nullable Timer expiryTimer;
-  long startNanos;
 
-  /** The number of workers in use once it had started. */
-  int startConcurrency;
+  /** Volatile for {@link CurrentPermit}, which reads it without the lock. */
+  volatile State state = State.WAITING;
+
+  @Nullable Timer expiryTimer;
+  @Nullable LatencySample sample;
 
   /** While above 0, the request is inside another gate and holds no worker of this one. */
   int suspensionCount;
@@ -33,12 +34,13 @@ final class GatePermit implements Permit {
       GateQueue queue,
       Partition partition,
       Permit controllerPermit,
-      Deadline deadline,
+      AdmissionRequest request,
       long arrivalNanos) {
     this.queue = queue;
     this.partition = partition;
     this.controllerPermit = controllerPermit;
-    this.deadline = deadline;
+    this.deadline = request.context().deadline();
+    this.isServerFull = request.isServerFull();
     this.arrivalNanos = arrivalNanos;
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,14 +23,16 @@ final class GateQueue {
   /** A queue that drains this fast is a burst, and may exceed {@code maxWaitingCount}. */
   private static final long MAX_BURST_DELAY_NANOS = 50_000_000;
 
+  /** Bounds every wait, in case running requests never end. */
+  private static final long MAX_WAIT_NANOS = 30_000_000_000L;
+
   private final ConcurrencyLimit bounds;
   private final int maxWaitingCount;
-  private final long defaultTimeoutNanos;
+  private final QueueDelayLimit delayLimit;
   private final Scheduler scheduler;
   private final PartitionTable partitions;
-  private final LimitEstimator estimator;
-  private final ThroughputSampler sampler;
-  private final ServerQueueMonitor serverQueue;
+  private final AdaptiveLimit limit;
+  private final ShedPolicy serverQueuePolicy;
   private final CallbackRunner callbacks;
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
   private long admittedCount;
@@ -41,13 +44,16 @@ final class GateQueue {
       Scheduler scheduler) {
     this.bounds = bounds;
     this.maxWaitingCount = maxWaitingCount;
-    this.defaultTimeoutNanos = delayLimit.defaultTimeout().toNanos();
+    this.delayLimit = delayLimit;
     this.scheduler = scheduler;
     this.partitions =
-        new PartitionTable(bounds, () -> new AdmissionController(delayLimit, scheduler));
-    this.estimator = new LimitEstimator(bounds);
-    this.sampler = new ThroughputSampler(estimator, partitions, scheduler.nanoTime());
-    this.serverQueue = new ServerQueueMonitor(delayLimit);
+        new PartitionTable(
+            bounds,
+            () ->
+                new Partition(
+                    new AdmissionController(delayLimit, scheduler), scheduler.nanoTime()));
+    this.limit = new AdaptiveLimit(bounds, scheduler.nanoTime());
+    this.serverQueuePolicy = new ShedPolicy(delayLimit, scheduler);
     this.callbacks = new CallbackRunner(scheduler);
   }
 
@@ -57,28 +63,31 @@ final class GateQueue {
     RequestContext context = request.context();
     Partition partition = partitions.getPartition(request.partition());
     partition.setPriority(context.priority());
-    if (!serverQueue.tryAdmit(request, nowNanos)) {
-      return refuseRequest(partition, ShedReason.QUEUE_DELAY);
+    if (!isServerQueueShort(request)) {
+      return refuseRequest(ShedReason.QUEUE_DELAY);
+    }
+    if ((request.isServerFull() || CurrentPermit.isServerFull())
+        && isBlockingServer(partition, context, nowNanos)) {
+      return refuseRequest(ShedReason.QUEUE_FULL);
     }
     boolean canStart =
-        partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, estimator.getLimit());
-    if (!canStart && isQueueFull(partition, context.priority())) {
-      return refuseRequest(partition, ShedReason.QUEUE_FULL);
+        partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, limit.getLimit());
+    if (!canStart) {
+      partition.limitedNanos = nowNanos;
+      if (isQueueFull(partition, context.priority())) {
+        partition.controller.recordFullQueue(context.priority());
+        return refuseRequest(ShedReason.QUEUE_FULL);
+      }
     }
-    Permit controllerPermit = partition.controller.acquire(context.priority(), context.deadline());
-    // The controller does not know the limit, so it predicts a wait for a worker that was just
-    // added.
-    if (controllerPermit.getShedReason() == ShedReason.QUEUE_DELAY
-        && (canStart || isBurst(partition, context, nowNanos))) {
-      controllerPermit = partition.controller.grantPermit(context.priority());
-    }
+    Permit controllerPermit =
+        canStart && !context.deadline().isExpired()
+            ? partition.controller.grantPermit(context.priority(), /* isProbe= */ false)
+            : partition.controller.acquire(context, Long.MAX_VALUE);
     ShedReason reason = controllerPermit.getShedReason();
     if (reason != null) {
-      return refuseRequest(partition, reason);
+      return refuseRequest(reason);
     }
-    GatePermit permit =
-        new GatePermit(this, partition, controllerPermit, context.deadline(), nowNanos);
-    partition.recordDecision(/* isShed= */ false);
+    GatePermit permit = new GatePermit(this, partition, controllerPermit, request, nowNanos);
     if (canStart) {
       startPermit(permit);
       permit.decision.complete(permit);
@@ -95,12 +104,14 @@ final class GateQueue {
             return;
           }
           permit.state = State.RELEASED;
-          partitions.addWorkers(permit.partition, permit.suspensionCount == 0 ? -1 : 0);
+          partitions.setRunning(permit, false);
+          LatencySample sample = Objects.requireNonNull(permit.sample);
+          sample.isIgnored |= !isMeasured;
           if (isMeasured) {
             permit.controllerPermit.close();
             long nowNanos = scheduler.nanoTime();
-            permit.partition.burstAllowance.recordCompletion(nowNanos);
-            sampler.recordCompletion(permit, nowNanos);
+            sample.latencyNanos = nowNanos - sample.startNanos;
+            limit.recordCompletion(partitions.getWorkerCount(), nowNanos);
           } else {
             permit.controllerPermit.discard();
           }
@@ -115,17 +126,15 @@ final class GateQueue {
     updateState(
         () -> {
           if (permit.state == State.RUNNING && !bounds.isFixed()) {
-            int previousCount = permit.suspensionCount;
             permit.suspensionCount += count;
-            partitions.addWorkers(
-                permit.partition,
-                Integer.signum(previousCount) - Integer.signum(permit.suspensionCount));
+            Objects.requireNonNull(permit.sample).isIgnored = true;
+            partitions.setRunning(permit, permit.suspensionCount == 0);
           }
         });
   }
 
   synchronized int getLimit() {
-    return estimator.getLimit();
+    return limit.getLimit();
   }
 
   synchronized long getAdmittedCount() {
@@ -140,13 +149,29 @@ final class GateQueue {
     return partitions.getControllers();
   }
 
-  private boolean isBurst(Partition partition, RequestContext context, long nowNanos) {
-    return !context.priority().equals(Priority.BACKGROUND)
-        && partition.burstAllowance.allowsWaiter(
-            partition.waiters.size(),
-            partition.getOldestWaitNanos(nowNanos),
-            Math.min(context.deadline().getRemainingNanos(), defaultTimeoutNanos),
-            nowNanos);
+  /** Refusals are fast, so they drain the server's queue, which the gate cannot bound. */
+  private boolean isServerQueueShort(AdmissionRequest request) {
+    RequestContext context = request.context();
+    long timeoutNanos = context.deadline().getTimeoutNanos();
+    if (request.serverQueueNanos() == 0 || timeoutNanos == 0) {
+      return true;
+    }
+    Deadline deadlineOnArrival = Deadline.of(() -> 0, 0, timeoutNanos);
+    return serverQueuePolicy.tryAdmit(
+        context.priority(),
+        deadlineOnArrival,
+        (double) request.serverQueueNanos(),
+        (double) delayLimit.getMaxWaitNanos(context.priority(), deadlineOnArrival),
+        0,
+        /* isChanging= */ false);
+  }
+
+  /** The server's last threads are kept from a route that holds many of them for long. */
+  private boolean isBlockingServer(Partition partition, RequestContext context, long nowNanos) {
+    return partition.getOldestAgeNanos(nowNanos)
+            > delayLimit.getLimitNanos(
+                context.priority(), context.deadline(), Double.POSITIVE_INFINITY)
+        && partitions.isAmongLargest(partition);
   }
 
   private boolean isQueueFull(Partition partition, Priority priority) {
@@ -156,11 +181,7 @@ final class GateQueue {
             || partition.controller.getQueueDelayNanos() > MAX_BURST_DELAY_NANOS);
   }
 
-  private CompletableFuture<Permit> refuseRequest(Partition partition, ShedReason reason) {
-    if (reason != ShedReason.DEADLINE_EXPIRED) {
-      partition.recordDecision(/* isShed= */ true);
-      sampler.recordShed(partition);
-    }
+  private CompletableFuture<Permit> refuseRequest(ShedReason reason) {
     return CompletableFuture.completedFuture(recordShed(reason));
   }
 
@@ -172,18 +193,19 @@ final class GateQueue {
   private void startPermit(GatePermit permit) {
     permit.state = State.RUNNING;
     permit.controllerPermit.start();
-    partitions.addWorkers(permit.partition, 1);
-    permit.startNanos = scheduler.nanoTime();
-    permit.startConcurrency = partitions.getWorkerCount();
+    partitions.setRunning(permit, true);
+    permit.sample =
+        new LatencySample(permit.partition, partitions.getWorkerCount(), scheduler.nanoTime());
+    limit.recordStart(permit.sample);
     admittedCount++;
   }
 
   private void enqueuePermit(GatePermit permit) {
     partitions.addWaiter(permit);
-    if (permit.deadline.getTimeoutNanos() != Deadline.NEVER) {
-      permit.expiryTimer =
-          scheduler.schedule(permit.deadline.getRemainingNanos(), () -> expirePermit(permit));
-    }
+    permit.expiryTimer =
+        scheduler.schedule(
+            Math.min(MAX_WAIT_NANOS, permit.deadline.getRemainingNanos()),
+            () -> expirePermit(permit));
     var unused = permit.decision.whenComplete((result, failure) -> removeWaiter(permit));
   }
 
@@ -211,7 +233,9 @@ final class GateQueue {
       if (!removeWaiter(permit)) {
         return;
       }
-      refusal = recordShed(ShedReason.DEADLINE_EXPIRED);
+      refusal =
+          recordShed(
+              permit.deadline.isExpired() ? ShedReason.DEADLINE_EXPIRED : ShedReason.QUEUE_DELAY);
     }
     permit.decision.complete(refusal);
   }
@@ -221,9 +245,9 @@ final class GateQueue {
     List<Runnable> notifications = new ArrayList<>();
     synchronized (this) {
       update.run();
-      for (GatePermit next = partitions.findNextWaiter(estimator.getLimit());
+      for (GatePermit next = partitions.findNextWaiter(limit.getLimit());
           next != null;
-          next = partitions.findNextWaiter(estimator.getLimit())) {
+          next = partitions.findNextWaiter(limit.getLimit())) {
         notifications.add(decideWaiter(next));
       }
     }

@@ -4,31 +4,53 @@ import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.Set;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
 
 /**
  * A connection pool behind a {@link WorkerGate}. Requests that need no connection are not delayed
- * by those that do. {@code getConnection} throws {@link ShedException} if refused. Thread-safe.
+ * by those that do. {@code getConnection} throws {@link ShedException} if refused. A request that
+ * already has a connection needs no second permit. Thread-safe.
  */
 public final class GatedDataSource implements DataSource {
+  private static final Set<String> RELEASING_METHODS = Set.of("close", "abort");
+
   private final DataSource pool;
-  private final ConnectionGate gate;
+  private final WorkerGate gate;
 
   /** Creates a view of {@code pool}, which the caller still closes. Give it a gate of its own. */
   public GatedDataSource(DataSource pool, WorkerGate gate) {
     this.pool = pool;
-    this.gate = new ConnectionGate(gate);
+    this.gate = gate;
   }
 
   @Override
   public Connection getConnection() throws SQLException {
-    return gate.openConnection(pool::getConnection);
+    return openConnection(pool::getConnection);
   }
 
   @Override
   public Connection getConnection(String username, String password) throws SQLException {
-    return gate.openConnection(() -> pool.getConnection(username, password));
+    return openConnection(() -> pool.getConnection(username, password));
+  }
+
+  private Connection openConnection(WorkerGate.Call<Connection, SQLException> opener)
+      throws SQLException {
+    Permit permit;
+    try {
+      permit = gate.acquireOrThrow();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("interrupted while waiting for a connection permit", e);
+    }
+    try {
+      return ReleasingProxy.create(
+          Connection.class, opener.call(), permit, RELEASING_METHODS::contains);
+    } catch (SQLException | RuntimeException | Error e) {
+      permit.discard();
+      throw e;
+    }
   }
 
   @Override

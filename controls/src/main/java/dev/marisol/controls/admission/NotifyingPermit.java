@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A started permit that runs a listener after its first release. Thread-safe. */
 final class NotifyingPermit implements Permit {
-  private final Permit delegate;
+  final Permit delegate;
   private final Runnable releaseListener;
   private final AtomicBoolean isReleased = new AtomicBoolean();
 

@@ -9,23 +9,23 @@ final class Partition {
   private static final int BACKGROUND_WEIGHT = 1;
   private static final int RANKED_WEIGHT = 8;
   private static final int CRITICAL_WEIGHT = 64;
-  private static final int SHED_SHARE_SAMPLES = 256;
 
   final AdmissionController controller;
-  final BurstAllowance burstAllowance = new BurstAllowance();
 
   /** In arrival order. A set, so that a cancellation takes constant time. */
   final Set<GatePermit> waiters = new LinkedHashSet<>();
 
-  int workerCount;
+  /** Those that hold a worker, in start order. */
+  final Set<GatePermit> runningPermits = new LinkedHashSet<>();
 
-  /** The share of its recent requests that were refused on arrival. */
-  double shedShare;
+  /** When the limit last kept one of its requests from starting. */
+  long limitedNanos;
 
   /** Its share of the workers is proportional to this. */
   long weight = RANKED_WEIGHT;
 
-  Partition(AdmissionController controller) {
+  Partition(AdmissionController controller, long nowNanos) {
+    this.limitedNanos = nowNanos;
     this.controller = controller;
   }
 
@@ -42,16 +42,17 @@ final class Partition {
     return (limit * weight - 1) / totalWeight + 1;
   }
 
-  void recordDecision(boolean isShed) {
-    shedShare += ((isShed ? 1 : 0) - shedShare) / SHED_SHARE_SAMPLES;
+  /** Returns the age of its oldest running request, or 0. */
+  long getOldestAgeNanos(long nowNanos) {
+    return runningPermits.isEmpty() ? 0 : nowNanos - runningPermits.iterator().next().arrivalNanos;
   }
 
-  long getOldestWaitNanos(long nowNanos) {
-    return waiters.isEmpty() ? 0 : nowNanos - getOldestWaiter().arrivalNanos;
+  int getRequestCount() {
+    return runningPermits.size() + waiters.size();
   }
 
   boolean isIdle() {
-    return workerCount == 0 && waiters.isEmpty();
+    return getRequestCount() == 0;
   }
 
   GatePermit getOldestWaiter() {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * partition that holds the fewest for its weight. Not thread-safe.
  *
  * <p>That alone would make a fast route wait for a slow one's completion. So under an adaptive
- * limit a partition below its share starts at once if others hold more than theirs, up to twice the
- * limit in all. A fixed limit is never exceeded; instead no partition may take its last tenth.
+ * limit a partition below its share starts at once if others hold more than theirs. A fixed limit
+ * is never exceeded; instead no partition may take its last tenth.
  */
 final class PartitionTable {
   /** Further names share the default partition. */
@@ -23,30 +22,23 @@ final class PartitionTable {
 
   private static final int FIXED_RESERVE_DIVISOR = 10;
 
-  /** A partition is backlogged if its queue delay is within this factor of the longest. */
-  private static final int BACKLOG_RATIO = 4;
-
-  /** Or if more than this share of its requests is shed. */
-  private static final double BACKLOG_SHED_SHARE = 0.05;
-
   private final ConcurrencyLimit bounds;
-  private final Supplier<AdmissionController> controllerFactory;
+  private final Supplier<Partition> partitionFactory;
   private final Map<String, Partition> partitionsByName = new HashMap<>();
   private final Set<Partition> activePartitions = new LinkedHashSet<>();
   private int workerCount;
   private int waitingCount;
 
-  PartitionTable(ConcurrencyLimit bounds, Supplier<AdmissionController> controllerFactory) {
+  PartitionTable(ConcurrencyLimit bounds, Supplier<Partition> partitionFactory) {
     this.bounds = bounds;
-    this.controllerFactory = controllerFactory;
+    this.partitionFactory = partitionFactory;
   }
 
   Partition getPartition(String name) {
     boolean hasRoom =
         partitionsByName.size() < MAX_PARTITION_COUNT || partitionsByName.containsKey(name);
     return partitionsByName.computeIfAbsent(
-        hasRoom ? name : AdmissionRequest.DEFAULT_PARTITION,
-        unused -> new Partition(controllerFactory.get()));
+        hasRoom ? name : AdmissionRequest.DEFAULT_PARTITION, unused -> partitionFactory.get());
   }
 
   List<AdmissionController> getControllers() {
@@ -61,16 +53,15 @@ final class PartitionTable {
     return waitingCount;
   }
 
-  void addWorkers(Partition partition, int count) {
-    partition.workerCount += count;
-    workerCount += count;
-    updateActivity(partition);
+  void setRunning(GatePermit permit, boolean isRunning) {
+    Set<GatePermit> permits = permit.partition.runningPermits;
+    if (isRunning ? permits.add(permit) : permits.remove(permit)) {
+      workerCount += isRunning ? 1 : -1;
+      updateActivity(permit.partition);
+    }
   }
 
   void addWaiter(GatePermit permit) {
-    if (permit.partition.waiters.isEmpty()) {
-      permit.partition.burstAllowance.recordFirstWaiter(permit.arrivalNanos);
-    }
     permit.partition.waiters.add(permit);
     waitingCount++;
     updateActivity(permit.partition);
@@ -86,10 +77,9 @@ final class PartitionTable {
     if (bounds.isFixed()) {
       int reserve =
           partitionsByName.size() > 1 && limit > 1 ? Math.max(1, limit / FIXED_RESERVE_DIVISOR) : 0;
-      return workerCount < limit && partition.workerCount < limit - reserve;
+      return workerCount < limit && partition.runningPermits.size() < limit - reserve;
     }
-    return workerCount < limit
-        || (workerCount < Math.min(2L * limit, bounds.max()) && isBelowShare(partition, limit));
+    return workerCount < limit || (workerCount < bounds.max() && isBelowShare(partition, limit));
   }
 
   /** Returns whether {@code partition} lacks its share only because others exceed theirs. */
@@ -100,10 +90,20 @@ final class PartitionTable {
     }
     long withinShareCount = 0;
     for (Partition other : activePartitions) {
-      withinShareCount += Math.min(other.workerCount, other.computeShare(limit, totalWeight));
+      withinShareCount +=
+          Math.min(other.runningPermits.size(), other.computeShare(limit, totalWeight));
     }
-    return partition.workerCount < partition.computeShare(limit, totalWeight)
+    return partition.runningPermits.size() < partition.computeShare(limit, totalWeight)
         && withinShareCount < limit;
+  }
+
+  /** Returns whether {@code partition} has at least half as many requests as any, by weight. */
+  boolean isAmongLargest(Partition partition) {
+    return activePartitions.stream()
+        .allMatch(
+            other ->
+                2L * partition.getRequestCount() * other.weight
+                    >= other.getRequestCount() * partition.weight);
   }
 
   /** Returns the waiter that gets the next worker, or null if none may start. */
@@ -120,23 +120,10 @@ final class PartitionTable {
     return next != null && hasFreeWorker(next, limit) ? next.getOldestWaiter() : null;
   }
 
-  Set<Partition> findBacklogged(long nowNanos) {
-    long maxDelayNanos =
-        activePartitions.stream()
-            .mapToLong(partition -> partition.getOldestWaitNanos(nowNanos))
-            .max()
-            .orElse(0);
-    return activePartitions.stream()
-        .filter(
-            partition ->
-                partition.shedShare > BACKLOG_SHED_SHARE
-                    || (!partition.waiters.isEmpty()
-                        && partition.getOldestWaitNanos(nowNanos) >= maxDelayNanos / BACKLOG_RATIO))
-        .collect(Collectors.toSet());
-  }
-
   private static boolean isServedBefore(Partition partition, Partition other) {
-    long excess = partition.workerCount * other.weight - other.workerCount * partition.weight;
+    long excess =
+        partition.runningPermits.size() * other.weight
+            - other.runningPermits.size() * partition.weight;
     return excess != 0
         ? excess < 0
         : partition.getOldestWaiter().arrivalNanos - other.getOldestWaiter().arrivalNanos < 0;

@@ -2,23 +2,26 @@ package dev.marisol.controls.admission;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
 import java.time.Duration;
 
 /**
- * How long a queue each priority may join in a lasting overload. A server and its callers share one
- * value. Immutable.
+ * How long a queue each priority may join. A server and its callers share one value. Immutable.
  *
- * <p>The base limit is {@code timeout / slowdownTolerance}: a request admitted at the limit still
- * meets its deadline if the service then becomes almost that many times slower. Critical work gets
- * the whole base limit, ranked work 55% to 85% of it, and background work 20%. The queue stays
- * FIFO, so an admitted request is never overtaken, and under overload it settles at the length at
- * which the admitted priorities just fill the capacity.
+ * <p>The queue stays FIFO, so an admitted request is never overtaken, and under overload it settles
+ * at the length at which the admitted priorities just fill the capacity.
+ *
+ * <p>A burst may use most of the remaining time: {@link #getMaxWaitNanos}. In a lasting overload
+ * the limit falls to {@link #getLimitNanos}, a share of the base limit {@code timeout /
+ * slowdownTolerance}. What is admitted then still meets its deadline if the service becomes almost
+ * that many times slower.
  *
  * @param defaultTimeout the timeout assumed for a request without a deadline, and the most that the
  *     base limit is taken from
  * @param slowdownTolerance at least 1; a higher value means shorter queues and earlier sheds
  * @param promptShedTime the age past which a refusal no longer counts as prompt. An older request,
- *     delayed by a pause or a failover, gets three times its limit, so that it is answered instead
+ *     delayed by a pause or a failover, may use most of its remaining time, so that it is answered
+ *     instead
  */
 public record QueueDelayLimit(
     Duration defaultTimeout, double slowdownTolerance, Duration promptShedTime) {
@@ -26,8 +29,15 @@ public record QueueDelayLimit(
   public static final QueueDelayLimit DEFAULT =
       new QueueDelayLimit(Duration.ofSeconds(1), 7, Duration.ofMillis(20));
 
-  static final double OVERDUE_FACTOR = 3;
-  static final double LOWEST_RANK_SHARE = 0.55;
+  /** Of the remaining time. The rest is for errors of the prediction. */
+  private static final double CRITICAL_BURST_SHARE = 0.85;
+
+  private static final Priority HIGHEST_RANK = Priority.ofRank(1);
+
+  /**
+   * Of the timeout. Otherwise a queue that outlasts the callers' hedge delay doubles its own load.
+   */
+  private static final double RETRY_SHARE = 0.25;
 
   /** Random arrivals at 80% utilization fill a queue this long about once in 100,000 requests. */
   private static final int MIN_QUEUE_LENGTH = 28;
@@ -47,16 +57,55 @@ public record QueueDelayLimit(
     }
   }
 
-  /** Returns the longest predicted wait that {@code priority} may join with {@code deadline}. */
+  /**
+   * Returns the longest predicted wait that {@code priority} may ever join with {@code deadline}:
+   * 85% of the remaining time for critical work, and 63% to 78% for ranked work.
+   */
   public long getMaxWaitNanos(Priority priority, Deadline deadline) {
-    return (long) getLimitNanos(priority, deadline, 0);
+    return (long) getMaxWaitNanos(priority, deadline, 0, Long.MAX_VALUE);
   }
 
-  /** Returns the limit for a request, on a server that finishes one every {@code intervalNanos}. */
+  /** The same, with {@code reservedNanos} less time, and for waits of at most {@code maxNanos}. */
+  double getMaxWaitNanos(
+      Priority priority, Deadline deadline, double reservedNanos, long maxNanos) {
+    long remainingNanos =
+        deadline.getTimeoutNanos() == Deadline.NEVER
+            ? defaultTimeout.toNanos()
+            : deadline.getRemainingNanos();
+    // Normal work may use all of maxNanos, and lower ranks less.
+    double slackNanos =
+        Math.max(
+            0, Math.min(remainingNanos - reservedNanos, maxNanos / getBurstShare(Priority.NORMAL)));
+    if (priority.equals(Priority.BACKGROUND)) {
+      return Math.min(getShare(priority) * slackNanos, getLimitNanos(priority, deadline, 0));
+    }
+    // A request that is too old to refuse in time has at least the highest rank.
+    Priority effective =
+        isOverdue(priority, deadline) && !priority.isCritical() ? HIGHEST_RANK : priority;
+    return Math.min((double) maxNanos, getBurstShare(effective) * slackNanos);
+  }
+
+  private static double getBurstShare(Priority priority) {
+    return CRITICAL_BURST_SHARE * Math.sqrt(getShare(priority));
+  }
+
+  /** Returns the further limit that holds for a retry or hedge, or infinity for a first attempt. */
+  double getMaxRetryWaitNanos(RequestContext context) {
+    long timeoutNanos = context.deadline().getTimeoutNanos();
+    return context.isRetry()
+        ? RETRY_SHARE * (timeoutNanos == Deadline.NEVER ? defaultTimeout.toNanos() : timeoutNanos)
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /**
+   * Returns the limit in a lasting overload, on a server that finishes a request every {@code
+   * intervalNanos}: the base limit for critical work, 55% to 85% of it for ranked work, and 20% for
+   * background work.
+   */
   public double getLimitNanos(Priority priority, Deadline deadline, double intervalNanos) {
-    return getShare(priority)
-        * getBaseNanos(deadline, intervalNanos)
-        * (isOverdue(priority, deadline) ? OVERDUE_FACTOR : 1);
+    double timeoutNanos = (double) Math.min(deadline.getTimeoutNanos(), defaultTimeout.toNanos());
+    double minNanos = Math.min(MIN_QUEUE_LENGTH * intervalNanos, timeoutNanos / 2);
+    return getShare(priority) * Math.max(timeoutNanos / slowdownTolerance, minNanos);
   }
 
   /**
@@ -72,22 +121,6 @@ public record QueueDelayLimit(
     if (priority.equals(Priority.BACKGROUND)) {
       return 0.2;
     }
-    return priority.isCritical()
-        ? 1
-        : LOWEST_RANK_SHARE + 0.3 * priority.level() / Priority.CRITICAL.level();
-  }
-
-  double getBaseNanos(Deadline deadline, double intervalNanos) {
-    return Math.max(
-        getAllowedNanos(deadline) / slowdownTolerance, getMinBaseNanos(deadline, intervalNanos));
-  }
-
-  /** Returns the base limit that random arrivals need without any overload. */
-  double getMinBaseNanos(Deadline deadline, double intervalNanos) {
-    return Math.min(MIN_QUEUE_LENGTH * intervalNanos, getAllowedNanos(deadline) / 2.0);
-  }
-
-  private long getAllowedNanos(Deadline deadline) {
-    return Math.min(deadline.getTimeoutNanos(), defaultTimeout.toNanos());
+    return priority.isCritical() ? 1 : 0.55 + 0.3 * priority.level() / Priority.CRITICAL.level();
   }
 }

@@ -18,8 +18,8 @@ import java.util.stream.LongStream;
  *
  * <p>A request counts once: as admitted when it starts, or as shed. One that is cancelled in the
  * queue counts as neither. In {@link Mode#OBSERVE_ONLY} no request waits, and the statistics
- * estimate what enforcement would do. In {@link Mode#OFF}, and for {@link Priority#EXEMPT}, nothing
- * is counted.
+ * estimate what enforcement would do. In {@link Mode#OFF}, for {@link Priority#EXEMPT}, and for a
+ * request that already holds a {@link CurrentPermit} of this gate, nothing is counted.
  */
 public final class WorkerGate implements AdmissionStatistics {
   /** Abandoned work may hold its worker for at least this many mean service times. */
@@ -68,15 +68,15 @@ public final class WorkerGate implements AdmissionStatistics {
 
   /**
    * Returns a refusal at once, or blocks until a worker is free and returns a started permit. A
-   * request whose deadline expires in the queue is refused then. Close the permit on every path.
-   * Until then, the {@link CurrentPermit} of another gate is suspended.
+   * request is refused in the queue at its deadline, and at the latest after 30 s. Close the permit
+   * on every path. Until then, the {@link CurrentPermit} of another gate is suspended.
    *
    * @throws InterruptedException if interrupted while waiting, in which case nothing is held
    */
   public Permit acquire(AdmissionRequest request) throws InterruptedException {
     CompletableFuture<Permit> decision = acquireAsync(request);
     boolean isLimited = !decision.isDone() || decision.join() instanceof GatePermit;
-    if (!isLimited || !CurrentPermit.isFromOtherGate(queue)) {
+    if (!isLimited) {
       return awaitDecision(decision);
     }
     Permit suspension = CurrentPermit.suspend();
@@ -84,7 +84,9 @@ public final class WorkerGate implements AdmissionStatistics {
     try {
       Permit permit = awaitDecision(decision);
       isGranted = permit.isGranted();
-      return isGranted ? new NotifyingPermit(permit, suspension::close) : permit;
+      return isGranted && suspension instanceof NotifyingPermit
+          ? new NotifyingPermit(permit, suspension::close)
+          : permit;
     } finally {
       if (!isGranted) {
         suspension.close();
@@ -104,7 +106,9 @@ public final class WorkerGate implements AdmissionStatistics {
    * was delivered and must be closed.
    */
   public CompletableFuture<Permit> acquireAsync(AdmissionRequest request) {
-    return switch (request.context().priority().equals(Priority.EXEMPT) ? Mode.OFF : mode) {
+    boolean isExempt =
+        request.context().priority().equals(Priority.EXEMPT) || CurrentPermit.holdsPermit(queue);
+    return switch (isExempt ? Mode.OFF : mode) {
       case ENFORCE -> queue.submitRequest(request);
       case OBSERVE_ONLY -> CompletableFuture.completedFuture(shadow.observeRequest(request));
       case OFF -> CompletableFuture.completedFuture(UntrackedPermit.GRANTED);
@@ -128,6 +132,7 @@ public final class WorkerGate implements AdmissionStatistics {
     if (reason != null) {
       throw new ShedException(reason);
     }
+    CurrentPermit.recordPermit(permit);
     return permit;
   }
 

@@ -144,17 +144,6 @@ class AdaptiveLimitTest {
     assertThat(service.gate.getQueueDelayNanos()).isLessThan(Duration.ofMillis(150).toNanos());
   }
 
-  @Test
-  void endsTheBurstAllowanceInALastingStall() {
-    SimulatedService service = new SimulatedService(Model.POOL, 1);
-    service.offerLoad(0.25, 5);
-
-    service.slowdownFactor = 1000;
-    SimulatedService.Counts counts = service.offerLoad(0.25, 1);
-
-    assertThat(counts.getShedShare()).isGreaterThan(0.4);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 30})
   void findsThePeakOfARetrogradeService(int routeCount) {

@@ -9,6 +9,7 @@ import dev.marisol.controls.Threads;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import javax.sql.DataSource;
 import org.h2.jdbcx.JdbcDataSource;
@@ -54,6 +55,26 @@ class GatedDataSourceTest {
     dataSource.getConnection("user", "password").close();
 
     assertThat(gate.getAdmittedCount()).isEqualTo(2);
+  }
+
+  @Test
+  void transactionThatWaitsForAQueryOnAnotherThreadNeedsOnePermit() throws Exception {
+    Executor executor = RequestContext.wrapExecutor(task -> new Thread(task).start());
+    FutureTask<Boolean> query =
+        new FutureTask<>(
+            () -> {
+              try (Connection connection = dataSource.getConnection()) {
+                return connection.isValid(1);
+              }
+            });
+
+    try (Connection unused = dataSource.getConnection()) {
+      executor.execute(query);
+      assertThat(query.get()).isTrue();
+    }
+
+    assertThat(gate.getAdmittedCount()).isOne();
+    assertThat(gate.getRunningCount()).isZero();
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -69,6 +70,47 @@ class WorkerGateTest {
     assertThat(gate.getAdmittedCount()).isEqualTo(1);
     assertThat(gate.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(1);
     assertThat(gate.getWaitingCount()).isZero();
+  }
+
+  @Test
+  void refusesAWaiterWithoutADeadlineAfterThirtySeconds() throws Exception {
+    gate.acquire(DEFAULT);
+    CompletableFuture<Permit> decision = gate.acquireAsync(DEFAULT);
+
+    clock.advance(Duration.ofSeconds(30));
+
+    assertThat(decision)
+        .isCompletedWithValueMatching(permit -> permit.getShedReason() == ShedReason.QUEUE_DELAY);
+  }
+
+  @Test
+  void nestedCallNeedsNoSecondPermit() throws Exception {
+    assertThat(gate.<Integer, Exception>runCall(() -> gate.runCall(gate::getRunningCount))).isOne();
+    assertThat(gate.getRunningCount()).isZero();
+  }
+
+  @Test
+  void independentTasksOfOneThreadEachNeedAPermit() {
+    Executor executor = RequestContext.wrapExecutor(Runnable::run);
+    executor.execute(() -> CurrentPermit.recordPermit(gate.acquireAsync(DEFAULT).join()));
+
+    executor.execute(() -> assertThat(gate.acquireAsync(DEFAULT)).isNotDone());
+  }
+
+  @Test
+  void keepsTheLastServerThreadsFromAStalledRoute() {
+    WorkerGate shared = WorkerGate.builder().scheduler(clock).build();
+    AdmissionRequest query = new AdmissionRequest(DEFAULT, "query", 0, /* isServerFull= */ true);
+    AdmissionRequest page = new AdmissionRequest(DEFAULT, "page", 0, /* isServerFull= */ true);
+    for (int index = 0; index < 180; index++) {
+      assertThat(shared.acquireAsync(query)).isCompletedWithValueMatching(Permit::isGranted);
+    }
+    assertThat(shared.acquireAsync(page)).isCompletedWithValueMatching(Permit::isGranted);
+
+    clock.advance(Duration.ofSeconds(1));
+
+    assertThat(shared.acquireAsync(query).join().getShedReason()).isEqualTo(ShedReason.QUEUE_FULL);
+    assertThat(shared.acquireAsync(page)).isCompletedWithValueMatching(Permit::isGranted);
   }
 
   @Test
@@ -201,7 +243,7 @@ class WorkerGateTest {
   @Test
   void slowRouteDoesNotHoldEveryWorker() {
     for (ConcurrencyLimit limit :
-        List.of(ConcurrencyLimit.ADAPTIVE, ConcurrencyLimit.ofFixed(10))) {
+        List.of(new ConcurrencyLimit(1, 20, 10_000), ConcurrencyLimit.ofFixed(10))) {
       WorkerGate shared = WorkerGate.builder().limit(limit).scheduler(clock).build();
       AdmissionRequest read = new AdmissionRequest(DEFAULT, "read", 0);
       shared.acquireAsync(read).join().close();
@@ -216,21 +258,25 @@ class WorkerGateTest {
   }
 
   @Test
-  void shedsAStandingServerQueueButNotABurst() throws Exception {
-    AdmissionRequest delayed = new AdmissionRequest(DEFAULT, "", Duration.ofMillis(300).toNanos());
-    try (Permit permit = gate.acquire(delayed)) {
-      assertThat(permit.isGranted()).isTrue();
-    }
+  void shedsAServerQueueThatFillsAndThenKeepsItShort() throws Exception {
+    assertThat(isAdmittedAfterServerQueue(700)).isTrue();
+    assertThat(isAdmittedAfterServerQueue(800)).isFalse();
 
-    for (int count = 0; count < 3; count++) {
+    // The queue follows the limit down.
+    for (int waitMillis = 750; waitMillis > 100; waitMillis -= 50) {
       clock.advance(Duration.ofMillis(250));
-      try (Permit permit = gate.acquire(delayed)) {
-        assertThat(permit.isGranted()).isTrue();
-      }
+      assertThat(isAdmittedAfterServerQueue(waitMillis)).isFalse();
     }
-    clock.advance(Duration.ofMillis(250));
 
-    assertThat(gate.acquire(delayed).getShedReason()).isEqualTo(ShedReason.QUEUE_DELAY);
+    assertThat(isAdmittedAfterServerQueue(110)).isFalse();
+    assertThat(isAdmittedAfterServerQueue(90)).isTrue();
+  }
+
+  private boolean isAdmittedAfterServerQueue(int waitMillis) throws InterruptedException {
+    long waitNanos = Duration.ofMillis(waitMillis).toNanos();
+    try (Permit permit = gate.acquire(new AdmissionRequest(DEFAULT, "", waitNanos))) {
+      return permit.isGranted();
+    }
   }
 
   @Test

@@ -16,11 +16,6 @@ public interface AdmissionPolicy {
   /** Returns null to shed {@code request}. */
   @Nullable Ticket tryAdmit(Message request, RequestContext context);
 
-  /** Returns whether queued work should be refused to make room for critical work. */
-  default boolean isDisplaceable(RequestContext context) {
-    return false;
-  }
-
   /** See {@link ServiceStage#trackDownstream}. */
   default Responder trackDownstream(Responder responder) {
     return responder;

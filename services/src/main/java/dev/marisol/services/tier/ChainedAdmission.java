@@ -23,11 +23,6 @@ public record ChainedAdmission(AdmissionPolicy first, AdmissionPolicy second)
   }
 
   @Override
-  public boolean isDisplaceable(RequestContext context) {
-    return first.isDisplaceable(context) || second.isDisplaceable(context);
-  }
-
-  @Override
   public Responder trackDownstream(Responder responder) {
     return first.trackDownstream(second.trackDownstream(responder));
   }

@@ -1,8 +1,6 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
-import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.AdmissionController;
 import dev.marisol.controls.admission.Permit;
@@ -11,17 +9,18 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.Tier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code admission} control for a stage with workers: an {@link AdmissionController}. */
 public final class MeasuredAdmission implements AdmissionPolicy {
 
-  /** Below the gateway, a read's wait counts twice: in its age, and in the rider's round trip. */
-  private static final double INNER_STALENESS_SHARE = 0.5;
+  /** Of what is left of {@code max_staleness}. The rest is for errors of the prediction. */
+  private static final double STALENESS_SHARE = 0.95;
 
-  /** The rest is left for the age of a cached entry. */
-  private static final double GATEWAY_STALENESS_SHARE = 0.8;
+  /** How fast the highest age of an answer is forgotten, in seconds per second. */
+  private static final double AGE_DECAY_RATE = 0.05;
 
   /** A cache node cannot see the store, which may still refuse a read that missed here. */
   private static final long MAX_CACHE_WAIT_NANOS = 60_000_000;
@@ -32,15 +31,9 @@ public final class MeasuredAdmission implements AdmissionPolicy {
   private final long promptShedNanos;
   private final long maxStalenessNanos;
 
-  /** The share of what is left of {@link #maxStalenessNanos} that a read may spend here. */
-  private final double stalenessShare;
-
   private final long maxWaitNanos;
-
-  /**
-   * The deadline of a read at its start. Callers assume the rider's timeout, which may be longer.
-   */
-  private final Deadline newReadDeadline;
+  private long peakAgeNanos;
+  private long peakAgeAtNanos;
 
   /** Creates the policy of a stage of {@code tier}. */
   public MeasuredAdmission(
@@ -54,15 +47,8 @@ public final class MeasuredAdmission implements AdmissionPolicy {
     this.tier = tier;
     this.promptShedNanos = limit.promptShedTime().toNanos();
     this.maxStalenessNanos = maxStalenessNanos;
-    this.stalenessShare = tier == Tier.GATEWAY ? GATEWAY_STALENESS_SHARE : INNER_STALENESS_SHARE;
     this.maxWaitNanos =
         tier == Tier.CACHE ? Math.min(queueTimeoutNanos, MAX_CACHE_WAIT_NANOS) : queueTimeoutNanos;
-    this.newReadDeadline =
-        Deadline.of(
-            () -> 0,
-            0,
-            Math.min(
-                limit.defaultTimeout().toNanos(), (long) (stalenessShare * maxStalenessNanos)));
     this.controller = new AdmissionController(limit, workerClock);
     controller.setMode(mode);
   }
@@ -71,8 +57,11 @@ public final class MeasuredAdmission implements AdmissionPolicy {
     controller.setMode(mode);
   }
 
+  /** Returns the backlog for replies. A shard's is scaled for its callers' refill pacing. */
   public long getBacklogNanos() {
-    return controller.getBacklogNanos(newReadDeadline);
+    return tier == Tier.STORE
+        ? controller.getBacklogNanos(getMaxReadWaitNanos(0))
+        : controller.getQueueDelayNanos();
   }
 
   public long getQueueDelayNanos() {
@@ -81,51 +70,36 @@ public final class MeasuredAdmission implements AdmissionPolicy {
 
   @Override
   public @Nullable Ticket tryAdmit(Message request, RequestContext context) {
-    if (mayBeRefusedLate(context)) {
-      return null;
-    }
-    Permit permit =
-        controller.acquire(context.priority(), shortenDeadline(request, context.deadline()));
-    if (tier == Tier.GATEWAY
-        && context.isRetry()
-        && context.priority().level() > Priority.NORMAL.level()
-        && !permit.isGranted()) {
-      // The excess already waits at the riders, and their last resends have little time left.
-      controller.shortenQueue();
-    }
+    long requestMaxWaitNanos =
+        request instanceof ReadAvailability
+            ? getMaxReadWaitNanos(context.deadline().getElapsedNanos())
+            : maxWaitNanos;
+    Permit permit = controller.acquire(context, requestMaxWaitNanos);
     return permit.isGranted() ? new PermitTicket(permit) : null;
   }
 
   /**
-   * A resent booking needs retry credit at a booking node, and the bookings queued ahead of it earn
-   * almost none.
+   * A rider refuses a read whose age and round trip exceed {@code max_staleness}. Below the
+   * gateway, a wait counts in both, and a new read leaves room for those that are too old to refuse
+   * in time.
    */
-  private boolean mayBeRefusedLate(RequestContext context) {
-    return tier != Tier.STORE
-        && context.isRetry()
-        && context.priority().isCritical()
-        && controller.getMode() == Mode.ENFORCE
-        && controller.getCriticalQueueDelayNanos() > promptShedNanos;
+  private long getMaxReadWaitNanos(long elapsedNanos) {
+    long leftNanos = maxStalenessNanos - elapsedNanos;
+    long waitNanos =
+        tier == Tier.GATEWAY
+            ? leftNanos - getPeakAgeNanos()
+            : leftNanos / (elapsedNanos > promptShedNanos ? 2 : 3);
+    return Math.min(maxWaitNanos, (long) (STALENESS_SHARE * waitNanos));
   }
 
-  private Deadline shortenDeadline(Message request, Deadline deadline) {
-    long elapsedNanos = deadline.getElapsedNanos();
-    long allowedNanos =
-        elapsedNanos
-            + Math.min(
-                maxWaitNanos,
-                request instanceof ReadAvailability
-                    ? (long) (stalenessShare * (maxStalenessNanos - elapsedNanos))
-                    : Long.MAX_VALUE);
-    return allowedNanos < deadline.getTimeoutNanos()
-        ? deadline.withExpiry(deadline.getStartNanos() + allowedNanos)
-        : deadline;
+  private void recordAge(long ageNanos) {
+    peakAgeNanos = Math.max(getPeakAgeNanos(), Math.min(ageNanos, maxStalenessNanos / 2));
+    peakAgeAtNanos = clock.nanoTime();
   }
 
-  @Override
-  public boolean isDisplaceable(RequestContext context) {
-    return controller.getMode() == Mode.ENFORCE
-        && controller.isDisplaceable(context.priority(), context.deadline());
+  private long getPeakAgeNanos() {
+    return Math.max(
+        0, peakAgeNanos - (long) (AGE_DECAY_RATE * (clock.nanoTime() - peakAgeAtNanos)));
   }
 
   @Override
@@ -136,6 +110,9 @@ public final class MeasuredAdmission implements AdmissionPolicy {
     long servedNanos = clock.nanoTime();
     return reply -> {
       controller.recordDownstreamCall(clock.nanoTime() - servedNanos, reply instanceof Refusal);
+      if (reply instanceof SeatSnapshot snapshot) {
+        recordAge(clock.getLoopNanos() - snapshot.currentAtNanos());
+      }
       responder.reply(reply);
     };
   }

@@ -27,6 +27,11 @@ public final class WorkerClock implements NanoClock {
     return Math.min(loop.nanoTime() - pausedNanos, stopNanos);
   }
 
+  /** Returns the time of the event loop, pauses included. */
+  long getLoopNanos() {
+    return loop.nanoTime();
+  }
+
   void stopAt(long timeNanos) {
     stopNanos = timeNanos;
   }

@@ -12,7 +12,6 @@ import dev.marisol.services.settings.Operation;
 import dev.marisol.services.tier.AdmissionPolicy.Ticket;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
 
@@ -138,9 +137,6 @@ public final class WorkerStage implements NodeStage {
       return;
     }
     Ticket ticket = admission.tryAdmit(request, context);
-    while (ticket == null && context.priority().isCritical() && tryDisplaceJob()) {
-      ticket = admission.tryAdmit(request, context);
-    }
     if (ticket != null) {
       double cost = costs.getCost(request instanceof BookSeat ? Operation.BOOKING : Operation.READ);
       enqueueJob(
@@ -221,24 +217,6 @@ public final class WorkerStage implements NodeStage {
     if (queue.size() > MAX_QUEUE_LENGTH) {
       expireJob(dequeueJob());
     }
-  }
-
-  private boolean tryDisplaceJob() {
-    for (Iterator<Job> jobs = queue.descendingIterator(); jobs.hasNext(); ) {
-      Job job = jobs.next();
-      if (job.context().priority().isCritical()) {
-        continue;
-      }
-      if (!admission.isDisplaceable(job.context())) {
-        return false;
-      }
-      jobs.remove();
-      metrics.add(Metric.QUEUE_LENGTH, -1);
-      job.ticket().onIgnore();
-      refuseWork(job.work(), job.context(), Metric.SHED);
-      return true;
-    }
-    return false;
   }
 
   private Job dequeueJob() {

@@ -13,7 +13,6 @@ import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -46,6 +45,10 @@ class WorkerStageTest {
   private final WorkerClock clock = new WorkerClock(loop);
   private final Metrics metrics = new Metrics();
   private final Map<Priority, Integer> refusedCounts = new HashMap<>();
+
+  /** Of the requests that were served after their timeout, or refused after a wait. */
+  private final List<Long> lateArrivalTimes = new ArrayList<>();
+
   private long queueTimeoutNanos = 10 * SECOND;
   private CostModel costs = CostModel.DEFAULT;
   private long timeoutNanos = SECOND;
@@ -68,15 +71,17 @@ class WorkerStageTest {
   @Test
   void keepsItsCapacityWhenTheLoopPollsLessOftenThanServicesEnd() {
     WorkerStage stage = createStage(5000, 1, createAdmission());
-    // The start of an overload cannot be told from a burst, which may use half of the timeout. That
-    // queue is full after 0.5 s, and shrinks by 175 ms each second.
-    pollUnderOverload(stage, 350);
-    assertThat(maxLatencyNanos).isLessThan(SECOND / 2);
-    maxLatencyNanos = 0;
-    pollUnderOverload(stage, 250);
-    assertThat(maxLatencyNanos).isLessThan(SECOND / 7 + MILLISECONDS.toNanos(175));
+    // The start of an overload cannot be told from a burst, which may use 71% of the timeout. That
+    // queue is full after 0.7 s, and shrinks by 200 ms each second.
+    pollUnderOverload(stage, 300);
+    for (int second = 0; second < 4; second++) {
+      assertThat(maxLatencyNanos)
+          .isLessThan(MILLISECONDS.toNanos(730 - 200 * Math.max(0, second - 1)));
+      maxLatencyNanos = 0;
+      pollUnderOverload(stage, 250);
+    }
     long burstServedCount = metrics.getValue(Metric.SERVED);
-    assertThat(burstServedCount).isCloseTo(12_000, withinPercentage(1));
+    assertThat(burstServedCount).isCloseTo(26_000, withinPercentage(1));
     maxLatencyNanos = 0;
 
     pollUnderOverload(stage, 1000);
@@ -125,7 +130,7 @@ class WorkerStageTest {
         new QueueDelayLimit(Duration.ofNanos(timeoutNanos), 7, Duration.ofMillis(20));
     MeasuredAdmission admission =
         new MeasuredAdmission(
-            clock, limit, Mode.ENFORCE, Tier.BOOKING, 2 * SECOND, queueTimeoutNanos);
+            clock, limit, Mode.ENFORCE, Tier.STORE, 2 * SECOND, queueTimeoutNanos);
     offerLoad(createStage(1000, 5, admission), 3000, 6 * SECOND, Priority.NORMAL);
     world.runFor(5 * SECOND);
 
@@ -194,6 +199,41 @@ class WorkerStageTest {
 
     assertThat(maxLatencyNanos).isPositive().isLessThan(SECOND);
     assertThat(metrics.getValue(Metric.SHED)).isEqualTo(shedCount);
+  }
+
+  /**
+   * No admission on arrival can foresee a slowdown. What was queued before it may time out, at most
+   * 0.7 s of work, and nothing that arrives once it has shown does.
+   */
+  @ParameterizedTest
+  @CsvSource({"1.2, 0", "2, 700", "5, 700", "20, 700"})
+  void slowdownDuringABurstFailsOnlyWhatWasAlreadyQueued(double factor, int maxLateCount) {
+    WorkerStage stage = createStage(1000, 5, createAdmission());
+    offerLoad(stage, 500, 10 * SECOND, Priority.NORMAL);
+    world.runFor(2 * SECOND);
+    offerLoad(stage, 1500, 8 * SECOND, Priority.NORMAL);
+    world.runFor(MILLISECONDS.toNanos(500));
+    assertThat(refusedCounts).isEmpty();
+
+    long slowdownNanos = loop.nanoTime();
+    stage.setSlowdown(factor);
+    world.runFor(9 * SECOND);
+
+    assertThat(lateArrivalTimes).hasSizeLessThanOrEqualTo(maxLateCount);
+    assertThat(lateArrivalTimes)
+        .allMatch(nanos -> nanos < slowdownNanos + MILLISECONDS.toNanos(100));
+  }
+
+  @Test
+  void shedsHedgesBeforeFirstAttempts() {
+    AdmissionPolicy admission = createAdmission();
+    offerLoad(createStage(1000, 5, admission), 1500, SECOND, Priority.NORMAL);
+    world.runFor(MILLISECONDS.toNanos(700));
+    RequestContext original =
+        RequestContext.DEFAULT.withDeadline(Deadline.of(loop, loop.nanoTime(), SECOND));
+
+    assertThat(admission.tryAdmit(READ, original.asRetry())).isNull();
+    assertThat(admission.tryAdmit(READ, original)).isNotNull();
   }
 
   @Test
@@ -268,39 +308,6 @@ class WorkerStageTest {
     assertThat(maxLatencyNanos).isBetween(SECOND / 5, SECOND / 2);
   }
 
-  @ParameterizedTest
-  @CsvSource({"60, false", "1, true"})
-  void shedsBurstOnlyIfDownstreamLatencyHasRisen(int earlierLatencyMillis, boolean isShed) {
-    WorkerStage stage = createStage(1000, 5, createAdmission(Tier.GATEWAY));
-    offerLoad(stage, 500, 4 * SECOND, Priority.NORMAL);
-    for (int step = 0; step < 40; step++) {
-      Responder responder = stage.trackDownstream(reply -> {});
-      loop.schedule(
-          MILLISECONDS.toNanos(step < 20 ? earlierLatencyMillis : 60), () -> responder.reply(READ));
-      if (step == 20) {
-        offerLoad(stage, 1500, SECOND / 4, Priority.NORMAL);
-      }
-      world.runFor(SECOND / 10);
-    }
-
-    assertThat(refusedCounts.containsKey(Priority.NORMAL)).isEqualTo(isShed);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"GATEWAY, true", "BOOKING, true", "STORE, false"})
-  void upperTiersQueueNoResentBookingBehindOtherBookings(Tier tier, boolean isShed) {
-    AdmissionPolicy admission = createAdmission(tier);
-    offerLoad(createStage(1000, 5, admission), 1200, SECOND, Priority.CRITICAL);
-    world.runFor(SECOND / 2);
-    RequestContext original =
-        RequestContext.DEFAULT
-            .withPriority(Priority.CRITICAL)
-            .withDeadline(Deadline.of(loop, loop.nanoTime(), SECOND));
-
-    assertThat(admission.tryAdmit(BOOKING, original)).isNotNull();
-    assertThat(admission.tryAdmit(BOOKING, original.asRetry()) == null).isEqualTo(isShed);
-  }
-
   @Test
   void leavesRoomForBookingsWhenTheDeadlineBoundsTheQueue() {
     timeoutNanos = SECOND / 10;
@@ -311,22 +318,6 @@ class WorkerStageTest {
     world.runFor(20 * SECOND);
     assertThat(refusedCounts.getOrDefault(Priority.CRITICAL, 0)).isLessThan(36);
     assertThat(maxLatencyNanos).isLessThan(timeoutNanos);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void bookingsDisplaceReadsThatCanStillBeRefusedPromptly(boolean isChained) {
-    WorkerStage stage = createStage(1000, 5, createAdmission(isChained));
-    offerLoad(stage, 500, SECOND, Priority.NORMAL);
-    world.runFor(2 * SECOND);
-    for (int count = 0; count < 50; count++) {
-      submitRequest(stage, Priority.NORMAL);
-    }
-    assertThat(refusedCounts).isEmpty();
-    for (int count = 0; count < 1000; count++) {
-      submitRequest(stage, Priority.CRITICAL);
-    }
-    assertThat(refusedCounts).containsEntry(Priority.NORMAL, 45);
   }
 
   @ParameterizedTest
@@ -431,11 +422,17 @@ class WorkerStageTest {
           @Override
           public void onServed() {
             maxLatencyNanos = Math.max(maxLatencyNanos, loop.nanoTime() - startNanos);
+            if (loop.nanoTime() - startNanos > timeoutNanos) {
+              lateArrivalTimes.add(startNanos);
+            }
           }
 
           @Override
           public void onRefused(Refusal refusal) {
             maxRefusalNanos = Math.max(maxRefusalNanos, loop.nanoTime() - startNanos);
+            if (loop.nanoTime() > startNanos) {
+              lateArrivalTimes.add(startNanos);
+            }
             refusedCounts.merge(priority, 1, Integer::sum);
           }
         });

@@ -1,0 +1,204 @@
+package dev.marisol.controls.admission;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The concurrency limit of a gate. Not thread-safe. See journal/adaptive-limit.md.
+ *
+ * <p>It stays at its initial value until a {@link ContentionDetector} finds contention. While it
+ * then holds requests back, it tries a higher or lower value and compares the latencies in a sign
+ * test. The lower of the two is kept only if latency rose about as much as concurrency, which by
+ * Little's law means that throughput did not. There is no baseline latency that could drift.
+ */
+final class AdaptiveLimit {
+  private static final double MIN_STEP = 1.2;
+  private static final double MAX_STEP = 2;
+
+  /** A round is the requests that start at the limit: this many, and at least the limit. */
+  private static final int MIN_ROUND_SIZE = 12;
+
+  private static final long MIN_ROUND_NANOS = 50_000_000;
+  private static final int MAX_TRIAL_ROUNDS = 6;
+  private static final int MAX_BASELINE_ROUNDS = 24;
+
+  /** In standard deviations: the score that ends a trial early, and the least that is evidence. */
+  private static final double DECISIVE_SCORE = 2;
+
+  private static final double MIN_SCORE = 1.2;
+
+  /** A limit that no request has reached for this long returns to its initial value. */
+  private static final long EXPIRY_NANOS = 30_000_000_000L;
+
+  private final ConcurrencyLimit bounds;
+  private final ContentionDetector detector = new ContentionDetector();
+  private final List<LatencySample> baseline = new ArrayList<>();
+  private final List<LatencySample> trial = new ArrayList<>();
+  private int limit;
+  private int baselineLimit;
+  private double step = MIN_STEP;
+  private boolean isRising = true;
+  private long reachedNanos;
+  private int baselineRoundCount = 1;
+  private int roundCount;
+  private int roundSize;
+  private long roundStartNanos;
+  private long roundNanos;
+
+  AdaptiveLimit(ConcurrencyLimit bounds, long nowNanos) {
+    this.bounds = bounds;
+    this.limit = bounds.initial();
+    this.baselineLimit = limit;
+    this.reachedNanos = nowNanos;
+  }
+
+  int getLimit() {
+    return limit;
+  }
+
+  void recordCompletion(int runningCount, long nowNanos) {
+    detectContention(runningCount, nowNanos);
+  }
+
+  void recordStart(LatencySample sample) {
+    if (bounds.isFixed()) {
+      return;
+    }
+    detector.addSample(sample);
+    detectContention(sample.concurrency, sample.startNanos);
+    // A raised limit that ends the queue may only have moved it into the service, so it is judged
+    // once half of the increase is in use.
+    if (sample.concurrency >= Math.min(limit, (limit + baselineLimit + 1L) / 2)) {
+      reachedNanos = sample.startNanos;
+      extendRound(sample);
+    } else if (sample.startNanos - reachedNanos > EXPIRY_NANOS && limit < bounds.initial()) {
+      restartBaseline(bounds.initial(), 1);
+    }
+  }
+
+  private void detectContention(int runningCount, long nowNanos) {
+    int concurrency = detector.findContention(runningCount, nowNanos);
+    if (concurrency > 0 && MAX_STEP * concurrency < limit) {
+      // The first limit errs on the high side, where it costs only latency.
+      restartBaseline(clampLimit(MIN_STEP * concurrency + 2), 1);
+      step = Math.sqrt(MAX_STEP);
+      isRising = false;
+      reachedNanos = nowNanos;
+    }
+  }
+
+  private void extendRound(LatencySample sample) {
+    (limit == baselineLimit ? baseline : trial).add(sample);
+    if (roundSize++ == 0) {
+      roundStartNanos = sample.startNanos;
+      roundNanos = MIN_ROUND_NANOS;
+    }
+    if (sample.partition.limitedNanos - roundStartNanos >= 0) {
+      // A fast route's latency fluctuates over the service time of the slowest.
+      roundNanos = Math.max(roundNanos, sample.partition.controller.getServiceTimeNanos());
+    }
+    if (roundSize >= Math.max(MIN_ROUND_SIZE, limit)
+        && sample.startNanos - roundStartNanos >= roundNanos) {
+      roundSize = 0;
+      roundCount++;
+      if (limit != baselineLimit) {
+        evaluateTrial(sample.startNanos);
+      } else if (roundCount >= baselineRoundCount) {
+        startTrial();
+      }
+    }
+  }
+
+  private void startTrial() {
+    isRising = limit == bounds.min() || (isRising && limit < bounds.max());
+    limit =
+        clampLimit(
+            isRising
+                ? Math.max(limit + 1.0, limit * step)
+                : Math.min(limit - 1.0, limit / Math.min(step, Math.sqrt(MAX_STEP))));
+    trial.clear();
+    roundCount = 0;
+  }
+
+  private void evaluateTrial(long nowNanos) {
+    double score =
+        isRising
+            ? computeScore(baseline, trial, nowNanos)
+            : computeScore(trial, baseline, nowNanos);
+    boolean isDecisive = Math.abs(score) >= DECISIVE_SCORE;
+    if (!isDecisive && roundCount < MAX_TRIAL_ROUNDS) {
+      return;
+    }
+    boolean isContended = score > MIN_SCORE;
+    if (isContended == isRising) {
+      step = Math.max(MIN_STEP, Math.sqrt(step));
+      isRising = !isRising;
+      restartBaseline(baselineLimit, Math.min(MAX_BASELINE_ROUNDS, 3 * baselineRoundCount));
+    } else {
+      step = isDecisive ? Math.min(MAX_STEP, step * Math.sqrt(step)) : step;
+      restartBaseline(limit, 1);
+      baseline.addAll(trial);
+      startTrial();
+    }
+  }
+
+  private void restartBaseline(int newLimit, int newRoundCount) {
+    limit = newLimit;
+    baselineLimit = newLimit;
+    baselineRoundCount = newRoundCount;
+    baseline.clear();
+    roundCount = 0;
+    roundSize = 0;
+  }
+
+  private int clampLimit(double value) {
+    return (int) Math.max(bounds.min(), Math.min(bounds.max(), Math.round(value)));
+  }
+
+  /**
+   * Returns by how many standard deviations the pairs in which latency rose enough outnumber the
+   * others. Partitions that the limit did not hold back are left out.
+   */
+  private double computeScore(
+      List<LatencySample> lowSamples, List<LatencySample> highSamples, long nowNanos) {
+    Map<Partition, List<LatencySample>> lowGroups = LatencySample.groupByPartition(lowSamples);
+    Map<Partition, List<LatencySample>> highGroups = LatencySample.groupByPartition(highSamples);
+    highGroups.keySet().removeIf(key -> key.limitedNanos - baseline.get(0).startNanos < 0);
+    double elasticity =
+        getMinElasticity(
+            highGroups.keySet().stream()
+                .mapToLong(partition -> partition.controller.getServiceTimeNanos())
+                .max()
+                .orElse(0));
+    int risingCount = 0;
+    int otherCount = 0;
+    for (Map.Entry<Partition, List<LatencySample>> entry : highGroups.entrySet()) {
+      List<LatencySample> highGroup = entry.getValue();
+      List<LatencySample> lowGroup = lowGroups.getOrDefault(entry.getKey(), List.of());
+      double meanNanos =
+          lowGroup.stream()
+              .mapToLong(sample -> sample.latencyNanos)
+              .filter(nanos -> nanos >= 0)
+              .average()
+              .orElse(0);
+      long pairCount = Math.min(lowGroup.size(), highGroup.size());
+      for (long index = 0; index < pairCount; index++) {
+        LatencySample low = lowGroup.get((int) (index * lowGroup.size() / pairCount));
+        LatencySample high = highGroup.get((int) (index * highGroup.size() / pairCount));
+        double riseNanos = meanNanos * low.computeRise(high, elasticity);
+        risingCount += high.isSlowerThan(low, riseNanos, nowNanos) ? 1 : 0;
+        otherCount += low.isSlowerThan(high, -riseNanos, nowNanos) ? 1 : 0;
+      }
+    }
+    return (risingCount - otherCount) / Math.sqrt(Math.max(1, risingCount + otherCount));
+  }
+
+  /**
+   * Returns the rise of log latency over that of log concurrency that counts as contention. Above
+   * 1, throughput falls. Spare concurrency absorbs bursts, so a fast service keeps it until then.
+   */
+  private static double getMinElasticity(long latencyNanos) {
+    return Math.max(0.5, 1.2 - latencyNanos / 3e8);
+  }
+}

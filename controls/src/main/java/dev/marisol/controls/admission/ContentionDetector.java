@@ -1,0 +1,114 @@
+package dev.marisol.controls.admission;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds out, without delaying a request, whether latency rises with concurrency. Not thread-safe.
+ *
+ * <p>It splits consecutive requests into thirds by concurrency, and counts the triples whose
+ * latency rises at both steps. Without contention at most one in six does, whatever the
+ * distribution. Across a change of the service's speed at most one in two does. Contention is a
+ * share above that.
+ */
+final class ContentionDetector {
+  private static final int MIN_WINDOW_SIZE = 24;
+  private static final int MAX_WINDOW_SIZE = 1536;
+
+  /** A window is tested this many times while as many requests as it holds start or complete. */
+  private static final int TESTS_PER_WINDOW = 6;
+
+  /** The rise of log latency over that of log concurrency, at the first step and at the second. */
+  private static final double LOWER_ELASTICITY = 0.25;
+
+  private static final double UPPER_ELASTICITY = 0.6;
+
+  /** The share of rising triples that the likelihood ratio compares with one half. */
+  private static final double RISING_SHARE = 0.8;
+
+  private static final double MIN_LOG_LIKELIHOOD_RATIO = 3;
+
+  private final List<LatencySample> history = new ArrayList<>();
+  private long eventCount;
+
+  void addSample(LatencySample sample) {
+    history.add(sample);
+    if (history.size() > 2 * (MAX_WINDOW_SIZE + sample.concurrency)) {
+      history.subList(0, MAX_WINDOW_SIZE).clear();
+    }
+  }
+
+  /**
+   * Returns a concurrency at which there was contention, or 0 without evidence of any. Call it at
+   * each start and completion.
+   */
+  int findContention(int runningCount, long nowNanos) {
+    eventCount++;
+    for (int size = MIN_WINDOW_SIZE;
+        size <= MAX_WINDOW_SIZE && eventCount % (size / TESTS_PER_WINDOW) == 0;
+        size *= 2) {
+      // Running requests have no latency yet. In every other test, the last third may be running.
+      int overlap =
+          eventCount % (2 * size / TESTS_PER_WINDOW) == 0
+              ? 0
+              : Math.min(runningCount / 2, size / 3);
+      int end = history.size() - runningCount + overlap;
+      if (end >= size && isContended(history.subList(end - size, end), nowNanos)) {
+        List<LatencySample> sorted = sortSamples(history.subList(end - size, end));
+        history.clear();
+        return sorted.get(size / 2).concurrency;
+      }
+    }
+    return 0;
+  }
+
+  private static boolean isContended(List<LatencySample> window, long nowNanos) {
+    double separateScore = 0;
+    for (List<LatencySample> samples : LatencySample.groupByPartition(window).values()) {
+      separateScore += computeScore(samples, nowNanos);
+    }
+    // Many routes on one resource have too few samples each, so they are also tested together.
+    // A burst of one route counts twice, or three bursts of ever slower routes would be evidence.
+    List<LatencySample> mixedSamples =
+        IntStream.range(0, window.size())
+            .filter(index -> index < 2 || !isInBurst(window, index))
+            .mapToObj(window::get)
+            .filter(sample -> !sample.isIgnored)
+            .toList();
+    return Math.max(separateScore, computeScore(mixedSamples, nowNanos)) > MIN_LOG_LIKELIHOOD_RATIO;
+  }
+
+  private static boolean isInBurst(List<LatencySample> window, int index) {
+    Partition partition = window.get(index).partition;
+    return partition == window.get(index - 1).partition
+        && partition == window.get(index - 2).partition;
+  }
+
+  /** Returns the log likelihood ratio, if {@code samples} are contended with probability 1/2. */
+  private static double computeScore(List<LatencySample> samples, long nowNanos) {
+    List<LatencySample> sorted = sortSamples(samples);
+    int tripleCount = sorted.size() / 3;
+    double ratio = 1;
+    for (int index = 0; index < tripleCount; index++) {
+      LatencySample low = sorted.get(index);
+      LatencySample middle = sorted.get(index + tripleCount);
+      LatencySample high = sorted.get(index + 2 * tripleCount);
+      boolean isRising =
+          isRising(low, middle, LOWER_ELASTICITY, nowNanos)
+              && isRising(middle, high, UPPER_ELASTICITY, nowNanos);
+      ratio *= 2 * (isRising ? RISING_SHARE : 1 - RISING_SHARE);
+    }
+    return StrictMath.log((1 + ratio) / 2);
+  }
+
+  private static boolean isRising(
+      LatencySample low, LatencySample high, double elasticity, long nowNanos) {
+    return low.concurrency < high.concurrency
+        && high.isSlowerThan(low, low.latencyNanos * low.computeRise(high, elasticity), nowNanos);
+  }
+
+  private static List<LatencySample> sortSamples(List<LatencySample> samples) {
+    return samples.stream().sorted(LatencySample.BY_CONCURRENCY).toList();
+  }
+}

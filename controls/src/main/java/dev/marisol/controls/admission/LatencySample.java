@@ -1,0 +1,54 @@
+package dev.marisol.controls.admission;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The latency of one request, and the concurrency at which it started. Guarded by the lock of its
+ * {@link GateQueue}.
+ */
+final class LatencySample {
+  static final Comparator<LatencySample> BY_CONCURRENCY =
+      Comparator.comparingInt(sample -> sample.concurrency);
+
+  final Partition partition;
+  final int concurrency;
+  final long startNanos;
+
+  /** Negative until the request completes. */
+  long latencyNanos = -1;
+
+  /** Whether the latency says nothing about this gate, as that of a discarded permit. */
+  boolean isIgnored;
+
+  LatencySample(Partition partition, int concurrency, long startNanos) {
+    this.partition = partition;
+    this.concurrency = concurrency;
+    this.startNanos = startNanos;
+  }
+
+  static Map<Partition, List<LatencySample>> groupByPartition(List<LatencySample> samples) {
+    return samples.stream()
+        .filter(sample -> !sample.isIgnored)
+        .collect(
+            Collectors.groupingBy(
+                sample -> sample.partition, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  /**
+   * Returns whether it is known that this latency exceeds that of {@code other} by over {@code
+   * marginNanos}. A running request's latency is at least its age.
+   */
+  boolean isSlowerThan(LatencySample other, double marginNanos, long nowNanos) {
+    long minLatencyNanos = latencyNanos >= 0 ? latencyNanos : nowNanos - startNanos;
+    return other.latencyNanos >= 0 && (double) (minLatencyNanos - other.latencyNanos) > marginNanos;
+  }
+
+  /** Returns by what share latency rises from here to {@code higher}, at {@code elasticity}. */
+  double computeRise(LatencySample higher, double elasticity) {
+    return StrictMath.pow((double) higher.concurrency / concurrency, elasticity) - 1;
+  }
+}

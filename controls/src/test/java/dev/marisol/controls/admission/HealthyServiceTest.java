@@ -1,0 +1,49 @@
+package dev.marisol.controls.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.RequestContext;
+import java.time.Duration;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A default gate leaves a service alone unless its latency rises with its concurrency. */
+class HealthyServiceTest {
+  @Property(tries = 80, seed = "1")
+  void shedsAtMostOneRequestInAThousand(@ForAll long seed) {
+    HealthyService service = new HealthyService(seed);
+
+    assertThat(service.measureShedShare(5000)).as("%s", service).isLessThanOrEqualTo(0.001);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "150, 10000, 100, 0",
+    "1, 111, 2000, 0",
+    "1, 200, 10000, 0",
+    "1, 250, 25000, 0",
+    "40, 60000, 5000, 0",
+    "1, 100, 650, 1000",
+    "2000, 60000, 30000, 31000"
+  })
+  void startsEveryRequestAtOnce(
+      int burstSize, int intervalMillis, int serviceMillis, int timeoutMillis) {
+    ManualClock clock = new ManualClock();
+    WorkerGate gate = WorkerGate.builder().scheduler(clock).build();
+    for (int index = 1; index <= 4000; index++) {
+      Deadline deadline =
+          timeoutMillis == 0
+              ? Deadline.NONE
+              : clock.createDeadline(Duration.ofMillis(timeoutMillis));
+      var decision = gate.acquireAsync(RequestContext.DEFAULT.withDeadline(deadline));
+
+      assertThat(decision).isCompletedWithValueMatching(Permit::isGranted);
+      clock.schedule(Duration.ofMillis(serviceMillis).toNanos(), decision.join()::close);
+      clock.advance(Duration.ofMillis(index % burstSize == 0 ? intervalMillis : 0));
+    }
+  }
+}
