@@ -30,6 +30,9 @@ import java.util.function.Function;
  * each dispatch has the context. Error dispatches are never gated.
  */
 public final class AdmissionFilter extends HttpFilter {
+  /** The request attribute of an event stream that has not set its content type yet. */
+  public static final String EVENT_STREAM_ATTRIBUTE = "dev.marisol.controls.eventStream";
+
   private static final long serialVersionUID = 1;
 
   /** Unique to this filter, so that a request also passes the gate of any other. */
@@ -133,7 +136,7 @@ public final class AdmissionFilter extends HttpFilter {
       request.setAttribute(admittedAttribute, context);
       AdmittedRequest admitted = new AdmittedRequest(request, gate, permit);
       runChain(admitted, response, chain, context);
-      if (request.isAsyncStarted() && !isEventStream(response)) {
+      if (request.isAsyncStarted() && !isEventStream(request, response)) {
         request.getAsyncContext().addListener(admitted);
         isReleaseDeferred = true;
       }
@@ -144,9 +147,10 @@ public final class AdmissionFilter extends HttpFilter {
     }
   }
 
-  private static boolean isEventStream(HttpServletResponse response) {
+  private static boolean isEventStream(HttpServletRequest request, HttpServletResponse response) {
     String contentType = response.getContentType();
-    return contentType != null && contentType.startsWith("text/event-stream");
+    return request.getAttribute(EVENT_STREAM_ATTRIBUTE) != null
+        || (contentType != null && contentType.startsWith("text/event-stream"));
   }
 
   private Permit acquirePermit(AdmissionRequest admission) throws ServletException {

@@ -91,6 +91,11 @@ public final class AdmissionAutoConfiguration {
   }
 
   @Bean
+  EventStreamInterceptor eventStreamInterceptor() {
+    return new EventStreamInterceptor();
+  }
+
+  @Bean
   AdmissionMetrics httpAdmissionMetrics(@Qualifier(GATE_BEAN) WorkerGate gate) {
     return new AdmissionMetrics("http", gate);
   }

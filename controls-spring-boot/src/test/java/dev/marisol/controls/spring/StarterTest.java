@@ -17,6 +17,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -116,6 +117,31 @@ class StarterTest {
     assertThat(sendRequest("/priority/a", 0).get().statusCode()).isEqualTo(429);
     assertThat(sendRequest("/actuator/health", 0).get().statusCode()).isEqualTo(200);
     assertThat(readMeter("limit", "http")).isEqualTo(20);
+    application.getBean(Application.class).uploadEnd.countDown();
+    assertThat(uploads).allMatch(upload -> upload.join().statusCode() == 200);
+  }
+
+  @Test
+  void defaultsRunConcurrentUploadsAndKeepThreadsForOtherRoutes() throws Exception {
+    WorkerGate gate = startApplication("server.tomcat.threads.max=60");
+    List<CompletableFuture<HttpResponse<String>>> uploads = new ArrayList<>();
+    while (uploads.size() < 40) {
+      uploads.add(sendRequest("/upload/1", 100_000));
+    }
+    waitUntil(() -> gate.getRunningCount() == 40);
+    Thread.sleep(500); // Exceeds the age at which a route has stalled.
+
+    while (gate.getShedCount(ShedReason.QUEUE_FULL) == 0) {
+      int runningCount = gate.getRunningCount();
+      var upload = sendRequest("/upload/1", 100_000);
+      waitUntil(() -> upload.isDone() || gate.getRunningCount() > runningCount);
+    }
+
+    assertThat(gate.getRunningCount()).isBetween(50, 54);
+    assertThat(sendRequest("/priority/a", 100_000).get().statusCode()).isEqualTo(200);
+    assertThat(sendRequest("/priority/a", 0).get().statusCode()).isEqualTo(429);
+    assertThat(sendRequest("/actuator/health", 0).get().statusCode()).isEqualTo(200);
+    assertThat(readMeter("limit", "http")).isEqualTo(10_000);
     application.getBean(Application.class).uploadEnd.countDown();
     assertThat(uploads).allMatch(upload -> upload.join().statusCode() == 200);
   }
