@@ -5,6 +5,7 @@ import dev.marisol.checker.events.Event.FaultStarted;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.RunDescription;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,9 +48,11 @@ final class FaultTimeline {
   }
 
   private final List<Entry> entries = new ArrayList<>();
+  private final RunDescription run;
   private final long lagNanos;
 
-  FaultTimeline(List<FaultStarted> starts, ChainModel model) {
+  FaultTimeline(RunDescription run, List<FaultStarted> starts, ChainModel model) {
+    this.run = run;
     lagNanos = model.faultLagNanos();
     var startsByIndex =
         starts.stream()
@@ -79,8 +82,36 @@ final class FaultTimeline {
     }
   }
 
-  /** Returns the periods in which {@code node} is down or paused, ordered by start. */
+  /**
+   * Returns the periods in which {@code node} is down, paused or in its start-up gate, ordered by
+   * start.
+   */
   List<Interval> listStops(int node) {
+    return sortPeriods(
+        Stream.concat(
+            listProcessStops(node).stream(),
+            listPeriods(node, FaultType.RESTART).stream()
+                .map(
+                    restart ->
+                        new Interval(restart.endNanos(), findRejoin(node, restart.endNanos())))));
+  }
+
+  /** A restarted replica may have lost data, so it must first hear from a majority of others. */
+  private long findRejoin(int node, long startNanos) {
+    if (node == RIDERS || run.nodes().get(node).tier() != RunDescription.Tier.STORE) {
+      return startNanos;
+    }
+    List<Integer> replicas = run.findReplicas(run.nodes().get(node).group());
+    return replicas.stream()
+        .filter(other -> other != node)
+        .mapToLong(other -> Link.skipOutages(listProcessStops(other), startNanos))
+        .sorted()
+        .skip(replicas.size() / 2)
+        .findFirst()
+        .orElse(startNanos);
+  }
+
+  private List<Interval> listProcessStops(int node) {
     return listPeriods(node, FaultType.KILL, FaultType.RESTART, FaultType.PAUSE);
   }
 

@@ -35,7 +35,7 @@ public final class LossBound {
     this.model = model;
     run = events.run();
     bins = TimeBins.covering(events.endNanos() + run.riderTimeoutNanos());
-    faults = new FaultTimeline(events.findEvents(Event.FaultStarted.class), model);
+    faults = new FaultTimeline(run, events.findEvents(Event.FaultStarted.class), model);
     gatewayCaches = model.gatewayCaches();
     retrySpanNanos = model.retrySpanNanos();
     routes = new ChainRoutes(run, faults, gatewayCaches);

@@ -98,6 +98,7 @@ class LeastLossTest {
           {type: delay, target: gateway, latency: 400ms, duration: 3s} |                      | 0    | 0
           {type: partition, target: gateway, direction: inbound, duration: 3s} |              | 2000 | 20
           {type: pause, target: [store-0-1, store-0-2], duration: 6s} |                       | 3020 | 50
+          {type: pause, target: store-0-1, duration: 6s} | faults.1={at: 2s, type: restart, target: store-0-2, duration: 1ms} | 3020 | 50
           {type: partition, target: store, from: booking, duration: 6s} |                     | 50   | 50
           {type: slow_disk, target: store, latency: 1500ms, duration: 6s} |                   | 50   | 50
           {type: slowdown, target: booking, factor: 4, duration: 4s} | booking.capacity=2000  | 880  | 0
