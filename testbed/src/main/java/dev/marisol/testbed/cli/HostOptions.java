@@ -9,7 +9,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
-/** The options that spread a run over several machines. */
+/** The options that spread a chain over several machines. */
 final class HostOptions {
   @Option(
       names = "--hosts",
@@ -44,7 +44,7 @@ final class HostOptions {
   @Option(
       names = "--generator-hosts",
       paramLabel = "N",
-      description = "Runs load generators on the first N hosts only. Default: on all.")
+      description = "run: puts load generators on the first N hosts only. Default: on all.")
   private @Nullable Integer generatorHostCount;
 
   /** Returns the hosts, or throws a usage error if they cannot run {@code topology}. */

@@ -1,5 +1,10 @@
 package dev.marisol.testbed.up;
 
+import java.util.List;
+import dev.marisol.services.settings.Tier;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.LockedDirectory;
@@ -13,7 +18,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 /** The directory of {@code marisol up}, held by one process at a time. */
 final class ClusterDirectory implements Closeable {
   private static final String LAYOUT_FILE_NAME = "data-layout.json";
-  private static final int LAYOUT_VERSION = 1;
+  private static final String SHARE_FILE_NAME = "host-replicas.json";
+ private static final int LAYOUT_VERSION = 1;
 
   private final Path path;
   private final LockedDirectory lock;
@@ -37,7 +43,10 @@ final class ClusterDirectory implements Closeable {
     }
   }
 
-  private ClusterDirectory(Path path, LockedDirectory lock) {
+  /** The replicas of one host among several. A directory without this file has all. */
+ record HostReplicas(int formatVersion, List<String> replicas) {}
+
+ private ClusterDirectory(Path path, LockedDirectory lock) {
     this.path = path;
     this.lock = lock;
   }
@@ -50,10 +59,18 @@ final class ClusterDirectory implements Closeable {
   }
 
   /** Records the layout of a new directory, and refuses to reopen one with another layout. */
-  void checkLayout(Scenario scenario) throws IOException {
+  void checkLayout(Scenario scenario, List<Integer> localNodes) throws IOException {
     Path file = path.resolve(LAYOUT_FILE_NAME);
     DataLayout layout = DataLayout.fromScenario(scenario);
+    Topology topology = scenario.topology();
+    Path shareFile = path.resolve(SHARE_FILE_NAME);
+    HostReplicas share = listReplicas(topology, localNodes.stream());
+    HostReplicas all = listReplicas(topology, IntStream.range(0, topology.countNodes()).boxed());
     if (!Files.exists(file)) {
+      Files.deleteIfExists(shareFile);
+      if (!share.equals(all)) {
+        JsonFiles.replaceFile(shareFile, share);
+      }
       JsonFiles.replaceFile(file, layout);
     }
     DataLayout stored = JsonFiles.readFile(file, DataLayout.class);
@@ -62,6 +79,18 @@ final class ClusterDirectory implements Closeable {
           "%s holds bookings for %s, got %s; use the same scenario and --scale, or another --output"
               .formatted(path, stored.describeLayout(), layout.describeLayout()));
     }
+    // Replicas that moved would start empty, and a majority of them would lose their shard's data.
+    HostReplicas storedShare = Files.exists(shareFile) ? JsonFiles.readFile(shareFile, HostReplicas.class) : all;
+    if (!storedShare.equals(share)) {
+      throw new BadRequestException(
+          "%s holds the replicas %s, got %s; use the same --hosts, --host-index and topology, or another --output"
+              .formatted(path, storedShare.replicas(), share.replicas()));
+    }
+  }
+
+  private static HostReplicas listReplicas(Topology topology, Stream<Integer> nodes) {
+    return new HostReplicas(
+        LAYOUT_VERSION, nodes.filter(node -> topology.getTier(node) == Tier.STORE).map(topology::getNodeName).toList());
   }
 
   void writeControlEndpoint(String url) throws IOException {

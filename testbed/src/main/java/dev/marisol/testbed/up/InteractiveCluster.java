@@ -1,5 +1,9 @@
 package dev.marisol.testbed.up;
 
+import dev.marisol.testbed.hosts.HostList;
+import java.net.InetAddress;
+import org.jspecify.annotations.Nullable;
+import dev.marisol.services.settings.Topology;
 import dev.marisol.checker.events.Event;
 import dev.marisol.node.http.HttpServer;
 import dev.marisol.node.process.ClassArchive;
@@ -34,9 +38,11 @@ public final class InteractiveCluster {
   private final Path path;
   private final PrintWriter out;
   private final LivePage page;
+  private final @Nullable HostList hosts;
 
-  /** Creates a cluster with {@code controls} and its data in {@code path}. */
-  public InteractiveCluster(Scenario scenario, ControlSet controls, Path path, PrintWriter out) {
+  /** Creates a cluster with its data in {@code path}, or with {@code hosts}, this host's share. */
+  public InteractiveCluster(Scenario scenario, ControlSet controls, @Nullable HostList hosts, Path path, PrintWriter out) {
+ this.hosts = hosts;
     this.scenario = scenario;
     this.controls = controls;
     this.path = path;
@@ -47,7 +53,7 @@ public final class InteractiveCluster {
   /** Serves, and ends the JVM with status 0 on a signal. Leaves otherwise only by an exception. */
   public void serve() throws IOException, InterruptedException {
     try (ClusterDirectory directory = ClusterDirectory.open(path)) {
-      directory.checkLayout(scenario);
+      
       try (PortLease ports = new PortLease();
           ProcessGroup group = new ProcessGroup(path, this::handleEvent)) {
         Thread shutdownHook = new Thread(() -> stopOnSignal(group, directory), "stop-cluster");
@@ -64,7 +70,13 @@ public final class InteractiveCluster {
 
   private void startCluster(ClusterDirectory directory, PortLease ports, ProcessGroup group)
       throws IOException, InterruptedException {
-    ClusterLayout layout = ClusterLayout.createLocal(scenario.topology(), ports);
+    Topology topology = scenario.topology();
+    ClusterLayout layout =
+        hosts == null
+            ? ClusterLayout.createLocal(topology, ports)
+            : ClusterLayout.createDistributed(topology, hosts, hosts.deriveRunToken(controls, "up\0" + scenario.yaml()));
+    directory.checkLayout(scenario, layout.listLocalNodes());
+    OtherHosts otherHosts = hosts == null ? OtherHosts.NONE : new NetworkedHosts(hosts, topology, layout, group);
     ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path);
     FaultInjector injector =
         new FaultInjector(
@@ -77,7 +89,12 @@ public final class InteractiveCluster {
     ConflictMonitor conflicts =
         new ConflictMonitor(
             scenario.topology(), group.getLoop(), group.getRecorder().getLatestSamples());
-    out.printf("Starting %d nodes with controls %s.%n", layout.addresses().size(), controls);
+    ClusterConsole console = new ClusterConsole(scenario, controls, group, cluster, injector, otherHosts);
+    group.getLoop().execute(() -> otherHosts.startReports(console));
+    out.printf("Starting %d nodes with controls %s.%n", layout.listLocalNodes().size(), controls);
+    if (hosts != null) {
+      out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
+    }
     group.runOnLoop(
         () ->
             Futures.limitTime(
@@ -86,7 +103,7 @@ public final class InteractiveCluster {
                 "the start-up",
                 startNodes(cluster, injector, conflicts)));
     List<String> gateways = layout.listGatewayUrls(scenario.topology());
-    new GatewayClient(gateways).waitUntilServing(scenario);
+    new GatewayClient(layout.listLocalNodes().stream().filter(node -> node < gateways.size()).map(gateways::get).toList()).waitUntilServing(scenario);
     group.runOnLoop(
         () ->
             Futures.runAll(
@@ -96,18 +113,18 @@ public final class InteractiveCluster {
 
     ConsoleHandler handler =
         new ConsoleHandler(
-            new ClusterConsole(scenario, controls, group, cluster, injector),
-            page,
+            console, page,
             group.getRecorder());
-    InetSocketAddress address = new InetSocketAddress(layout.bindHost(), ports.acquirePort());
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.acquirePort());
     group.runOnLoop(
         () -> {
           conflicts.printConflicts(out, List.of());
+ otherHosts.acceptRequests();
           group.getRecorder().startRecording(group.getLoop().nanoTime());
           return new HttpServer(group.getLoop(), new NetworkFaults(group.getLoop()), handler)
               .listen(address);
         });
-    String consoleUrl = ClusterFile.formatUrl(layout.bindHost(), address.getPort());
+    String consoleUrl = ClusterFile.formatUrl(address.getAddress().getHostAddress(), address.getPort());
     directory.writeControlEndpoint(consoleUrl + handler.getControlPath());
     cluster.writeClusterFile();
     out.printf(

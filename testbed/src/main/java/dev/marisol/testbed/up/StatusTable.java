@@ -1,5 +1,6 @@
 package dev.marisol.testbed.up;
 
+import java.util.function.IntPredicate;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -20,30 +21,31 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the nodes, controls and faults of a cluster for {@code marisol status}. */
-record StatusTable(Topology topology, FaultInjector injector) {
+record StatusTable(Topology topology, FaultInjector injector, IntPredicate isRunning) {
   private static final String ROW_FORMAT = "%-12s %8s  %-10s %12s %7s %10s %10s %10s%n";
 
   String formatStatus(
       ControlSet controls,
       Collection<Sample> samples,
-      Map<Integer, Long> pidsByNode,
-      List<String> failures) {
+      List<String> notes) {
     Map<Integer, Sample> samplesByNode =
         samples.stream().collect(Collectors.toMap(Sample::node, Function.identity()));
     StringBuilder table = new StringBuilder();
     table.append(
         ROW_FORMAT.formatted(
             "node", "pid", "state", "limit req/s", "queued", "backlog ms", "served", "shed"));
-    pidsByNode.forEach((node, pid) -> table.append(formatRow(node, pid, samplesByNode.get(node))));
+    for (int node = 0; node < topology.countNodes(); node++) {
+ table.append(formatRow(node, samplesByNode.get(node)));
+}
     for (Sample sample : new TreeMap<>(samplesByNode).values()) {
       long replicaMask = sample.getValue(Metric.STORE_AWAITED_REPLICAS);
-      if (replicaMask != 0 && injector.isRunning(sample.node())) {
+      if (replicaMask != 0 && isRunning.test(sample.node())) {
         table
             .append(AwaitedReplicas.describeWait(topology, sample.node(), replicaMask))
             .append(System.lineSeparator());
       }
     }
-    Stream.concat(ConflictMonitor.describeConflicts(topology, samples).stream(), failures.stream())
+    Stream.concat(ConflictMonitor.describeConflicts(topology, samples).stream(), notes.stream())
         .forEach(line -> table.append(line).append(System.lineSeparator()));
     List<String> faults = new ArrayList<>(injector.listActiveFaults());
     injector.listKilledNodes().forEach(node -> faults.add("kill " + topology.getNodeName(node)));
@@ -52,16 +54,14 @@ record StatusTable(Topology topology, FaultInjector injector) {
             .formatted(controls, faults.isEmpty() ? "none" : String.join("; ", faults));
   }
 
-  private String formatRow(int node, long pid, @Nullable Sample sample) {
+  private String formatRow(int node, @Nullable Sample sample) {
     String name = topology.getNodeName(node);
     if (sample == null) {
       return ROW_FORMAT.formatted(name, "-", "down", "-", "-", "-", "-", "-");
     }
     long capacity = sample.getValue(Metric.MEASURED_CAPACITY);
     return ROW_FORMAT.formatted(
-        name,
-        pid,
-        describeState(sample),
+        name, sample.incarnation(), describeState(sample),
         capacity > 0 ? Long.toString(capacity) : "-",
         sample.getValue(Metric.QUEUE_LENGTH),
         Duration.ofNanos(sample.getValue(Metric.BACKLOG_NANOS)).toMillis(),
@@ -70,7 +70,7 @@ record StatusTable(Topology topology, FaultInjector injector) {
   }
 
   private String describeState(Sample sample) {
-    if (!injector.isRunning(sample.node())) {
+    if (!isRunning.test(sample.node())) {
       return "paused";
     }
     if (topology.getTier(sample.node()) != Tier.STORE) {

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.up;
 
+import java.util.Map;
+import dev.marisol.node.process.PortLease;
 import static dev.marisol.testbed.MarisolProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,6 +93,50 @@ class UpCommandIT {
               "store-0-1 cannot use its data directory: bookings.log belongs to store-0-2",
               "move DIR/data/store-0-1 away");
     }
+  }
+
+  @Test
+  void keepsBookingWhenOneOfThreeHostsIsReplaced() throws Exception {
+    try (PortLease ports = new PortLease()) {
+      int basePort = ports.acquirePorts(3 + 3 * 6);
+      Path lostDirectory = temporaryDirectory.resolve("lost");
+      try (MarisolProcess first = startHost(0, basePort, getDirectory());
+          MarisolProcess second = startHost(1, basePort, temporaryDirectory.resolve("second"))) {
+        String booking;
+        try (MarisolProcess lost = startHost(2, basePort, lostDirectory)) {
+          for (MarisolProcess host : List.of(first, second, lost)) {
+            host.waitForOutput("Serving");
+          }
+          booking = waitForReply("PUT", "{\"rider\":42,\"seat\":12}");
+          runCommand(0, "fault", "kill", "cache-0");
+          MarisolProcess.waitUntil("the kill", () -> runCommand(0, "status").matches("(?s).*cache-0 +- +down.*"));
+        }
+        MarisolProcess.waitUntil("the loss", () -> runCommand(0, "status").contains("host 2 (127.0.0.1) does not reply"));
+        assertThat(runCommand(3, "fault", "pause", "store-0-2", "--duration=1ms")).contains("did not confirm");
+        assertThat(runCommand(0, "controls", "off")).contains("host 2");
+        try (MarisolProcess misplaced = startHost(1, basePort, lostDirectory)) {
+          assertThat(misplaced.waitForExit()).isEqualTo(2);
+          assertThat(misplaced.readOutput()).contains("holds the replicas [store-0-2]");
+        }
+
+        Path newDirectory = temporaryDirectory.resolve("replacement");
+        try (MarisolProcess replacement = startHost(2, basePort, newDirectory)) {
+          replacement.waitForOutput("Serving");
+          ControlClient console = new ControlClient(newDirectory);
+          MarisolProcess.waitUntil("the catch-up", () -> countNodesInState("leader|follower") == 3);
+          MarisolProcess.waitUntil("the switch", () -> console.getStatus().contains("controls: off"));
+          console.injectFault(Map.of("type", "kill", "target", "store-0-leader"), false);
+
+          assertThat(waitForReply("GET", "")).isEqualTo(booking);
+          MarisolProcess.waitUntil("the kill", () -> countNodesInState("leader|follower") == 2);
+          assertThat(runCommand(0, "status")).containsPattern("active faults: kill store-0-[0-2]\\n");
+        }
+      }
+    }
+  }
+
+  private MarisolProcess startHost(int hostIndex, int basePort, Path output) throws IOException {
+    return MarisolProcess.startHost(temporaryDirectory, hostIndex, basePort, "up", "--scale=0.1", "--set", TOPOLOGY, "--output=" + output);
   }
 
   private String bookSeatAndStop(String body) throws Exception {
