@@ -36,4 +36,4 @@ frames above TCP, so no scenario showed it; the [audit](audit.md) did.
 `TCP_USER_TIMEOUT` was not used. It also ends a connection to a paused process once its receive buffer is full, which would
 turn a `pause` into a disconnect. `TCP_RTO_MAX_MS` needs Linux 6.15. Instead a connection that writes reads `TCP_INFO` twice a
 second, and is reset after three retransmissions or window probes with no acknowledgement. Goodput then returned 0.5 s after
-partitions of 15 s and 73 s. No test in the build covers this, since it needs dropped packets.
+partitions of 15 s and 73 s. `PartitionIT` covers it in two network namespaces.

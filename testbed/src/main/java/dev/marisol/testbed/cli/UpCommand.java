@@ -1,8 +1,7 @@
 package dev.marisol.testbed.cli;
 
-import org.jspecify.annotations.Nullable;
-import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,10 +49,16 @@ final class UpCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     // The scenario's faults are not applied, so they may name nodes that this topology lacks.
     ScenarioDocument document = scenarioOptions.loadDocument().withoutFaults();
-    Scenario scenario = hostOptions != null ? document.resolve() : scenarioOptions.getOverrides().resolveForMachine(document, out);
+    Scenario scenario =
+        hostOptions != null
+            ? document.resolve()
+            : scenarioOptions.getOverrides().resolveForMachine(document, out);
     ControlLists.validateSets(spec.commandLine(), List.of(controls), scenario, false);
-    HostList hosts = hostOptions == null ? null : hostOptions.createHostList(spec.commandLine(), scenario.topology());
- new InteractiveCluster(scenario, controls, hosts, output.createDirectory("up"), out).serve();
+    HostList hosts =
+        hostOptions == null
+            ? null
+            : hostOptions.createHostList(spec.commandLine(), scenario.topology());
+    new InteractiveCluster(scenario, controls, hosts, output.createDirectory("up"), out).serve();
     return ExitStatus.EXPECTED;
   }
 }

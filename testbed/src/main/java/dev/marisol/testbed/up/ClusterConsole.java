@@ -1,9 +1,5 @@
 package dev.marisol.testbed.up;
 
-import java.util.List;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
@@ -15,6 +11,10 @@ import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -43,10 +43,11 @@ final class ClusterConsole {
       ControlSet controls,
       ProcessGroup group,
       ProcessCluster cluster,
-      FaultInjector injector, OtherHosts otherHosts) {
- this.otherHosts = otherHosts;
- latestControls = new HostMessage.Controls(0, controls.name());
- this.scenario = scenario;
+      FaultInjector injector,
+      OtherHosts otherHosts) {
+    this.otherHosts = otherHosts;
+    latestControls = new HostMessage.Controls(0, controls.name());
+    this.scenario = scenario;
     this.group = group;
     this.cluster = cluster;
     this.injector = injector;
@@ -84,7 +85,8 @@ final class ClusterConsole {
   /** Switches this host's nodes to {@code change} unless they have it, or a newer one, already. */
   CompletableFuture<Void> adoptControls(HostMessage.Controls change) {
     if (change.isNewerThan(latestControls)) {
-      Action action = new Action.SetControls(Duration.ZERO, ControlSet.parseSwitchTarget(change.name()));
+      Action action =
+          new Action.SetControls(Duration.ZERO, ControlSet.parseSwitchTarget(change.name()));
       latestControls = change;
       latestSwitch = actions.executeAction(nextActionIndex++, action);
     }
@@ -94,7 +96,8 @@ final class ClusterConsole {
   private CompletableFuture<String> injectFault(ControlRequest.InjectFault request) {
     Fault fault = parseFault(request.keys());
     if (damagesDisk(fault)
-        && (!lastDiskDamage.isDone() || otherHosts.listReports().stream().anyMatch(HostMessage.Report::damagesDisk))) {
+        && (!lastDiskDamage.isDone()
+            || otherHosts.listReports().stream().anyMatch(HostMessage.Report::damagesDisk))) {
       throw new BadRequestException("disk must be keep until the last damaged replica is back");
     }
     return otherHosts.equals(OtherHosts.NONE)
@@ -103,11 +106,14 @@ final class ClusterConsole {
   }
 
   /** Roles are resolved here, so that every host applies the fault to the same nodes. */
-  private CompletableFuture<String> injectOnAllHosts(ControlRequest.InjectFault request, Fault fault) {
+  private CompletableFuture<String> injectOnAllHosts(
+      ControlRequest.InjectFault request, Fault fault) {
     var targets = injector.resolveTargets("target", fault.targets());
     var fromNodes = injector.resolveTargets("from", fault.from());
     return Futures.limitTime(
-            group.getLoop(), START_TIMEOUT, fault.getLabel() + " was not applied: the wait for a role's holder",
+            group.getLoop(),
+            START_TIMEOUT,
+            fault.getLabel() + " was not applied: the wait for a role's holder",
             CompletableFuture.allOf(targets, fromNodes))
         .thenCompose(
             resolved -> {
@@ -117,7 +123,8 @@ final class ClusterConsole {
               var message = new HostMessage.FaultKeys(keys, request.waitsForRemoval());
               return applyFault(message)
                   .thenCombine(
-                      otherHosts.forwardRequest(message, FORWARD_TIMEOUT.plus(fault.duration()), targets.join()),
+                      otherHosts.forwardRequest(
+                          message, FORWARD_TIMEOUT.plus(fault.duration()), targets.join()),
                       String::concat);
             });
   }
@@ -128,7 +135,8 @@ final class ClusterConsole {
       throw new BadRequestException(type + " needs the load of marisol run; up generates none");
     }
     if ("external".equals(type)) {
-      throw new BadRequestException("external declares a fault to the checker of marisol run; up has none");
+      throw new BadRequestException(
+          "external declares a fault to the checker of marisol run; up has none");
     }
     return ScenarioDocument.parseFault(keys, scenario);
   }
@@ -167,7 +175,7 @@ final class ClusterConsole {
                     .formatted(
                         Fault.formatType(fault.type()),
                         request.waitsForRemoval() ? "ended on" : "applied to",
-joinNames(active.targetNodes())));
+                        joinNames(active.targetNodes())));
   }
 
   /** Records that another host has started {@code nodes} anew. */
@@ -186,7 +194,13 @@ joinNames(active.targetNodes())));
   }
 
   HostMessage.Report createReport(int host, long incarnation, List<HostMessage.NodeReport> nodes) {
-    return new HostMessage.Report(host, incarnation, nodes, cluster.describeFailures(), latestControls, !lastDiskDamage.isDone());
+    return new HostMessage.Report(
+        host,
+        incarnation,
+        nodes,
+        cluster.describeFailures(),
+        latestControls,
+        !lastDiskDamage.isDone());
   }
 
   private String joinNames(Set<Integer> nodes) {
@@ -198,6 +212,7 @@ joinNames(active.targetNodes())));
     otherHosts.listReports().forEach(report -> notes.addAll(report.failures()));
     notes.addAll(otherHosts.describeHosts());
     return new StatusTable(scenario.topology(), injector, this::isRunning)
-        .formatStatus(actions.getControls(), group.getRecorder().getLatestSamples().getSamples(), notes);
+        .formatStatus(
+            actions.getControls(), group.getRecorder().getLatestSamples().getSamples(), notes);
   }
 }

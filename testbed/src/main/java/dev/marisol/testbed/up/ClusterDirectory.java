@@ -1,9 +1,6 @@
 package dev.marisol.testbed.up;
 
-import java.util.List;
 import dev.marisol.services.settings.Tier;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.run.JsonFiles;
@@ -14,12 +11,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The directory of {@code marisol up}, held by one process at a time. */
 final class ClusterDirectory implements Closeable {
   private static final String LAYOUT_FILE_NAME = "data-layout.json";
   private static final String SHARE_FILE_NAME = "host-replicas.json";
- private static final int LAYOUT_VERSION = 1;
+  private static final int LAYOUT_VERSION = 1;
 
   private final Path path;
   private final LockedDirectory lock;
@@ -44,9 +44,9 @@ final class ClusterDirectory implements Closeable {
   }
 
   /** The replicas of one host among several. A directory without this file has all. */
- record HostReplicas(int formatVersion, List<String> replicas) {}
+  record HostReplicas(int formatVersion, List<String> replicas) {}
 
- private ClusterDirectory(Path path, LockedDirectory lock) {
+  private ClusterDirectory(Path path, LockedDirectory lock) {
     this.path = path;
     this.lock = lock;
   }
@@ -80,7 +80,8 @@ final class ClusterDirectory implements Closeable {
               .formatted(path, stored.describeLayout(), layout.describeLayout()));
     }
     // Replicas that moved would start empty, and a majority of them would lose their shard's data.
-    HostReplicas storedShare = Files.exists(shareFile) ? JsonFiles.readFile(shareFile, HostReplicas.class) : all;
+    HostReplicas storedShare =
+        Files.exists(shareFile) ? JsonFiles.readFile(shareFile, HostReplicas.class) : all;
     if (!storedShare.equals(share)) {
       throw new BadRequestException(
           "%s holds the replicas %s, got %s; use the same --hosts, --host-index and topology, or another --output"
@@ -90,7 +91,11 @@ final class ClusterDirectory implements Closeable {
 
   private static HostReplicas listReplicas(Topology topology, Stream<Integer> nodes) {
     return new HostReplicas(
-        LAYOUT_VERSION, nodes.filter(node -> topology.getTier(node) == Tier.STORE).map(topology::getNodeName).toList());
+        LAYOUT_VERSION,
+        nodes
+            .filter(node -> topology.getTier(node) == Tier.STORE)
+            .map(topology::getNodeName)
+            .toList());
   }
 
   void writeControlEndpoint(String url) throws IOException {

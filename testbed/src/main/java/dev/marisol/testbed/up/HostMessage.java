@@ -3,6 +3,7 @@ package dev.marisol.testbed.up;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** What the runners of {@code marisol up --hosts} send each other. The receiver validates it. */
 sealed interface HostMessage {
   /** Sent to every other host at a fixed interval. {@code nodes} are those that have a process. */
@@ -29,5 +30,6 @@ sealed interface HostMessage {
   record Result(@Nullable String failure) implements HostMessage {}
 
   /** A node's latest sample, whose {@code nanoTime} is on the clock of its host. */
-  record NodeReport(int node, long pid, long nanoTime, long ageNanos, boolean isRunning, List<Long> values) {}
+  record NodeReport(
+      int node, long pid, long nanoTime, long ageNanos, boolean isRunning, List<Long> values) {}
 }

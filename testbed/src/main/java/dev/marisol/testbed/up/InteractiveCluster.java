@@ -1,9 +1,5 @@
 package dev.marisol.testbed.up;
 
-import dev.marisol.testbed.hosts.HostList;
-import java.net.InetAddress;
-import org.jspecify.annotations.Nullable;
-import dev.marisol.services.settings.Topology;
 import dev.marisol.checker.events.Event;
 import dev.marisol.node.http.HttpServer;
 import dev.marisol.node.process.ClassArchive;
@@ -11,6 +7,7 @@ import dev.marisol.node.process.PortLease;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.cluster.ProcessCluster;
@@ -18,16 +15,19 @@ import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
+import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.phase.RunDescriptions;
 import dev.marisol.testbed.report.LivePage;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A chain without load that serves until this process gets SIGINT or SIGTERM. */
 public final class InteractiveCluster {
@@ -41,8 +41,13 @@ public final class InteractiveCluster {
   private final @Nullable HostList hosts;
 
   /** Creates a cluster with its data in {@code path}, or with {@code hosts}, this host's share. */
-  public InteractiveCluster(Scenario scenario, ControlSet controls, @Nullable HostList hosts, Path path, PrintWriter out) {
- this.hosts = hosts;
+  public InteractiveCluster(
+      Scenario scenario,
+      ControlSet controls,
+      @Nullable HostList hosts,
+      Path path,
+      PrintWriter out) {
+    this.hosts = hosts;
     this.scenario = scenario;
     this.controls = controls;
     this.path = path;
@@ -53,7 +58,7 @@ public final class InteractiveCluster {
   /** Serves, and ends the JVM with status 0 on a signal. Leaves otherwise only by an exception. */
   public void serve() throws IOException, InterruptedException {
     try (ClusterDirectory directory = ClusterDirectory.open(path)) {
-      
+
       try (PortLease ports = new PortLease();
           ProcessGroup group = new ProcessGroup(path, this::handleEvent)) {
         Thread shutdownHook = new Thread(() -> stopOnSignal(group, directory), "stop-cluster");
@@ -74,9 +79,11 @@ public final class InteractiveCluster {
     ClusterLayout layout =
         hosts == null
             ? ClusterLayout.createLocal(topology, ports)
-            : ClusterLayout.createDistributed(topology, hosts, hosts.deriveRunToken(controls, "up\0" + scenario.yaml()));
+            : ClusterLayout.createDistributed(
+                topology, hosts, hosts.deriveRunToken(controls, "up\0" + scenario.yaml()));
     directory.checkLayout(scenario, layout.listLocalNodes());
-    OtherHosts otherHosts = hosts == null ? OtherHosts.NONE : new NetworkedHosts(hosts, topology, layout, group);
+    OtherHosts otherHosts =
+        hosts == null ? OtherHosts.NONE : new NetworkedHosts(hosts, topology, layout, group);
     ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path);
     FaultInjector injector =
         new FaultInjector(
@@ -89,7 +96,8 @@ public final class InteractiveCluster {
     ConflictMonitor conflicts =
         new ConflictMonitor(
             scenario.topology(), group.getLoop(), group.getRecorder().getLatestSamples());
-    ClusterConsole console = new ClusterConsole(scenario, controls, group, cluster, injector, otherHosts);
+    ClusterConsole console =
+        new ClusterConsole(scenario, controls, group, cluster, injector, otherHosts);
     group.getLoop().execute(() -> otherHosts.startReports(console));
     out.printf("Starting %d nodes with controls %s.%n", layout.listLocalNodes().size(), controls);
     if (hosts != null) {
@@ -103,7 +111,12 @@ public final class InteractiveCluster {
                 "the start-up",
                 startNodes(cluster, injector, conflicts)));
     List<String> gateways = layout.listGatewayUrls(scenario.topology());
-    new GatewayClient(layout.listLocalNodes().stream().filter(node -> node < gateways.size()).map(gateways::get).toList()).waitUntilServing(scenario);
+    new GatewayClient(
+            layout.listLocalNodes().stream()
+                .filter(node -> node < gateways.size())
+                .map(gateways::get)
+                .toList())
+        .waitUntilServing(scenario);
     group.runOnLoop(
         () ->
             Futures.runAll(
@@ -111,20 +124,19 @@ public final class InteractiveCluster {
                 node -> Futures.call(done -> cluster.setWarmUp(node, false, done))));
     group.runOnLoop(() -> injector.limitTiers(scenario::getCpuLimit));
 
-    ConsoleHandler handler =
-        new ConsoleHandler(
-            console, page,
-            group.getRecorder());
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.acquirePort());
+    ConsoleHandler handler = new ConsoleHandler(console, page, group.getRecorder());
+    InetSocketAddress address =
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.acquirePort());
     group.runOnLoop(
         () -> {
           conflicts.printConflicts(out, List.of());
- otherHosts.acceptRequests();
+          otherHosts.acceptRequests();
           group.getRecorder().startRecording(group.getLoop().nanoTime());
           return new HttpServer(group.getLoop(), new NetworkFaults(group.getLoop()), handler)
               .listen(address);
         });
-    String consoleUrl = ClusterFile.formatUrl(address.getAddress().getHostAddress(), address.getPort());
+    String consoleUrl =
+        ClusterFile.formatUrl(address.getAddress().getHostAddress(), address.getPort());
     directory.writeControlEndpoint(consoleUrl + handler.getControlPath());
     cluster.writeClusterFile();
     out.printf(

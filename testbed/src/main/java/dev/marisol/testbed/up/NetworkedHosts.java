@@ -1,30 +1,30 @@
 package dev.marisol.testbed.up;
 
-import org.apache.commons.lang3.exception.ExceptionUtils;
-import java.time.Duration;
-import java.util.TreeMap;
-import java.io.IOException;
-import java.util.List;
-import dev.marisol.testbed.cluster.ProcessGroup;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Arrays;
 import dev.marisol.services.settings.Topology;
-import java.util.stream.Collectors;
 import dev.marisol.testbed.cluster.ClusterLayout;
-import java.util.concurrent.CompletableFuture;
-import dev.marisol.testbed.hosts.HostLinks;
-import java.util.stream.IntStream;
+import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.Futures;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Objects;
-import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
+import dev.marisol.testbed.hosts.HostLinks;
+import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.up.HostMessage.NodeReport;
 import dev.marisol.testbed.up.HostMessage.Report;
 import dev.marisol.testbed.up.HostMessage.Result;
+import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /**
  * Shares the samples of every node with every host, so that each can show the whole chain and find
@@ -59,8 +59,12 @@ final class NetworkedHosts implements OtherHosts {
     links.serveRequests(
         message ->
             CompletableFuture.completedFuture(message)
-                .thenCompose(request -> handleMessage(console, request).thenApply(done -> new Result(null)))
-                .exceptionally(failure -> new Result(String.valueOf(ExceptionUtils.getRootCause(failure).getMessage()))));
+                .thenCompose(
+                    request -> handleMessage(console, request).thenApply(done -> new Result(null)))
+                .exceptionally(
+                    failure ->
+                        new Result(
+                            String.valueOf(ExceptionUtils.getRootCause(failure).getMessage()))));
     sendReports(console);
   }
 
@@ -70,17 +74,25 @@ final class NetworkedHosts implements OtherHosts {
   }
 
   @Override
-  public CompletableFuture<String> forwardRequest(HostMessage request, Duration timeout, Set<Integer> requiredNodes) {
+  public CompletableFuture<String> forwardRequest(
+      HostMessage request, Duration timeout, Set<Integer> requiredNodes) {
     Map<Integer, String> failuresByHost = new TreeMap<>();
     return Futures.runAll(
             links.listOtherHosts(),
-            host -> callHost(host, request, timeout).thenAccept(failure -> failure.ifPresent(text -> failuresByHost.put(host, text))))
+            host ->
+                callHost(host, request, timeout)
+                    .thenAccept(
+                        failure -> failure.ifPresent(text -> failuresByHost.put(host, text))))
         .thenCompose(
             done -> {
               StringBuilder lines = new StringBuilder();
               failuresByHost.forEach(
-                  (host, failure) -> lines.append("%s did not confirm: %s%n".formatted(hosts.describeHost(host), failure)));
-              return requiredNodes.stream().map(layout.hostsByNode()::get).anyMatch(failuresByHost::containsKey)
+                  (host, failure) ->
+                      lines.append(
+                          "%s did not confirm: %s%n".formatted(hosts.describeHost(host), failure)));
+              return requiredNodes.stream()
+                      .map(layout.hostsByNode()::get)
+                      .anyMatch(failuresByHost::containsKey)
                   ? CompletableFuture.failedFuture(new IOException(lines.toString().strip()))
                   : CompletableFuture.completedFuture(lines.toString());
             });
@@ -103,20 +115,27 @@ final class NetworkedHosts implements OtherHosts {
                     .formatted(
                         hosts.describeHost(host),
                         host == layout.hostIndex() || isReplying(host) ? "" : " does not reply",
-                        layout.listNodes(host).stream().map(topology::getNodeName).collect(Collectors.joining(", "))))
+                        layout.listNodes(host).stream()
+                            .map(topology::getNodeName)
+                            .collect(Collectors.joining(", "))))
         .toList();
   }
 
   /** Completes with the reason for which {@code host} did not carry out {@code request}, if any. */
-  private CompletableFuture<Optional<String>> callHost(int host, HostMessage request, Duration timeout) {
+  private CompletableFuture<Optional<String>> callHost(
+      int host, HostMessage request, Duration timeout) {
     CompletableFuture<Optional<HostMessage>> reply =
-        isReplying(host) ? links.callHost(host, request, timeout) : CompletableFuture.completedFuture(Optional.empty());
-    return reply.thenApply(result -> Optional.ofNullable(((Result) result.orElse(new Result("no reply"))).failure()));
+        isReplying(host)
+            ? links.callHost(host, request, timeout)
+            : CompletableFuture.completedFuture(Optional.empty());
+    return reply.thenApply(
+        result -> Optional.ofNullable(((Result) result.orElse(new Result("no reply"))).failure()));
   }
 
   private boolean isReplying(int host) {
     ReceivedReport received = reportsByHost.get(host);
-    return received != null && group.getLoop().nanoTime() - received.arrivalNanos() < SILENCE_TIMEOUT.toNanos();
+    return received != null
+        && group.getLoop().nanoTime() - received.arrivalNanos() < SILENCE_TIMEOUT.toNanos();
   }
 
   private void sendReports(ClusterConsole console) {
@@ -127,8 +146,12 @@ final class NetworkedHosts implements OtherHosts {
             .map(
                 sample ->
                     new NodeReport(
-                        sample.node(), sample.incarnation(), sample.nanoTime(), nowNanos - sample.nanoTime(),
-                        console.isRunning(sample.node()), Arrays.stream(sample.values()).boxed().toList()))
+                        sample.node(),
+                        sample.incarnation(),
+                        sample.nanoTime(),
+                        nowNanos - sample.nanoTime(),
+                        console.isRunning(sample.node()),
+                        Arrays.stream(sample.values()).boxed().toList()))
             .toList();
     Report report = console.createReport(layout.hostIndex(), incarnation, nodes);
     for (int host : links.listOtherHosts()) {
@@ -155,7 +178,8 @@ final class NetworkedHosts implements OtherHosts {
 
   private void receiveReport(ClusterConsole console, Report report) {
     long nowNanos = group.getLoop().nanoTime();
-    ReceivedReport previous = reportsByHost.put(report.host(), new ReceivedReport(report, nowNanos));
+    ReceivedReport previous =
+        reportsByHost.put(report.host(), new ReceivedReport(report, nowNanos));
     if (previous != null && previous.report().incarnation() != report.incarnation()) {
       console.forgetKills(Set.copyOf(layout.listNodes(report.host())));
     }
@@ -163,7 +187,9 @@ final class NetworkedHosts implements OtherHosts {
     for (NodeReport node : report.nodes()) {
       if (!Objects.equals(sampleTimesByNode.put(node.node(), node.nanoTime()), node.nanoTime())) {
         long[] values = node.values().stream().mapToLong(Long::longValue).toArray();
-        group.getRecorder().recordSample(new Sample(node.node(), node.pid(), nowNanos - node.ageNanos(), values));
+        group
+            .getRecorder()
+            .recordSample(new Sample(node.node(), node.pid(), nowNanos - node.ageNanos(), values));
       }
     }
     if (acceptsRequests) {

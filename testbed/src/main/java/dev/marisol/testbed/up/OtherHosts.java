@@ -1,9 +1,10 @@
 package dev.marisol.testbed.up;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+
 /** The rest of a chain that is up, as its console sees it. Confined to the event loop. */
 interface OtherHosts {
   /** A chain on one host. */
@@ -18,7 +19,8 @@ interface OtherHosts {
    * Completes with a line for each host that did not confirm {@code request}, or fails if such a
    * host has one of {@code requiredNodes}.
    */
-  default CompletableFuture<String> forwardRequest(HostMessage request, Duration timeout, Set<Integer> requiredNodes) {
+  default CompletableFuture<String> forwardRequest(
+      HostMessage request, Duration timeout, Set<Integer> requiredNodes) {
     return CompletableFuture.completedFuture("");
   }
 

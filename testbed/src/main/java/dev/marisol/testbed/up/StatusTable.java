@@ -1,6 +1,5 @@
 package dev.marisol.testbed.up;
 
-import java.util.function.IntPredicate;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +24,7 @@ import org.jspecify.annotations.Nullable;
 record StatusTable(Topology topology, FaultInjector injector, IntPredicate isRunning) {
   private static final String ROW_FORMAT = "%-12s %8s  %-10s %12s %7s %10s %10s %10s%n";
 
-  String formatStatus(
-      ControlSet controls,
-      Collection<Sample> samples,
-      List<String> notes) {
+  String formatStatus(ControlSet controls, Collection<Sample> samples, List<String> notes) {
     Map<Integer, Sample> samplesByNode =
         samples.stream().collect(Collectors.toMap(Sample::node, Function.identity()));
     StringBuilder table = new StringBuilder();
@@ -35,8 +32,8 @@ record StatusTable(Topology topology, FaultInjector injector, IntPredicate isRun
         ROW_FORMAT.formatted(
             "node", "pid", "state", "limit req/s", "queued", "backlog ms", "served", "shed"));
     for (int node = 0; node < topology.countNodes(); node++) {
- table.append(formatRow(node, samplesByNode.get(node)));
-}
+      table.append(formatRow(node, samplesByNode.get(node)));
+    }
     for (Sample sample : new TreeMap<>(samplesByNode).values()) {
       long replicaMask = sample.getValue(Metric.STORE_AWAITED_REPLICAS);
       if (replicaMask != 0 && isRunning.test(sample.node())) {
@@ -61,7 +58,9 @@ record StatusTable(Topology topology, FaultInjector injector, IntPredicate isRun
     }
     long capacity = sample.getValue(Metric.MEASURED_CAPACITY);
     return ROW_FORMAT.formatted(
-        name, sample.incarnation(), describeState(sample),
+        name,
+        sample.incarnation(),
+        describeState(sample),
         capacity > 0 ? Long.toString(capacity) : "-",
         sample.getValue(Metric.QUEUE_LENGTH),
         Duration.ofNanos(sample.getValue(Metric.BACKLOG_NANOS)).toMillis(),

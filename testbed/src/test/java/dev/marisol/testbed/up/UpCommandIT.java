@@ -1,10 +1,9 @@
 package dev.marisol.testbed.up;
 
-import java.util.Map;
-import dev.marisol.node.process.PortLease;
 import static dev.marisol.testbed.MarisolProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.node.process.PortLease;
 import dev.marisol.testbed.MarisolProcess;
 import dev.marisol.testbed.cli.MarisolCommand;
 import dev.marisol.testbed.cluster.ClusterFile;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -109,10 +109,14 @@ class UpCommandIT {
           }
           booking = waitForReply("PUT", "{\"rider\":42,\"seat\":12}");
           runCommand(0, "fault", "kill", "cache-0");
-          MarisolProcess.waitUntil("the kill", () -> runCommand(0, "status").matches("(?s).*cache-0 +- +down.*"));
+          MarisolProcess.waitUntil(
+              "the kill", () -> runCommand(0, "status").matches("(?s).*cache-0 +- +down.*"));
         }
-        MarisolProcess.waitUntil("the loss", () -> runCommand(0, "status").contains("host 2 (127.0.0.1) does not reply"));
-        assertThat(runCommand(3, "fault", "pause", "store-0-2", "--duration=1ms")).contains("did not confirm");
+        MarisolProcess.waitUntil(
+            "the loss",
+            () -> runCommand(0, "status").contains("host 2 (127.0.0.1) does not reply"));
+        assertThat(runCommand(3, "fault", "pause", "store-0-2", "--duration=1ms"))
+            .contains("did not confirm");
         assertThat(runCommand(0, "controls", "off")).contains("host 2");
         try (MarisolProcess misplaced = startHost(1, basePort, lostDirectory)) {
           assertThat(misplaced.waitForExit()).isEqualTo(2);
@@ -124,19 +128,29 @@ class UpCommandIT {
           replacement.waitForOutput("Serving");
           ControlClient console = new ControlClient(newDirectory);
           MarisolProcess.waitUntil("the catch-up", () -> countNodesInState("leader|follower") == 3);
-          MarisolProcess.waitUntil("the switch", () -> console.getStatus().contains("controls: off"));
+          MarisolProcess.waitUntil(
+              "the switch", () -> console.getStatus().contains("controls: off"));
           console.injectFault(Map.of("type", "kill", "target", "store-0-leader"), false);
 
           assertThat(waitForReply("GET", "")).isEqualTo(booking);
           MarisolProcess.waitUntil("the kill", () -> countNodesInState("leader|follower") == 2);
-          assertThat(runCommand(0, "status")).containsPattern("active faults: kill store-0-[0-2]\\n");
+          assertThat(runCommand(0, "status"))
+              .containsPattern("active faults: kill store-0-[0-2]\\n");
         }
       }
     }
   }
 
   private MarisolProcess startHost(int hostIndex, int basePort, Path output) throws IOException {
-    return MarisolProcess.startHost(temporaryDirectory, hostIndex, basePort, "up", "--scale=0.1", "--set", TOPOLOGY, "--output=" + output);
+    return MarisolProcess.startHost(
+        temporaryDirectory,
+        hostIndex,
+        basePort,
+        "up",
+        "--scale=0.1",
+        "--set",
+        TOPOLOGY,
+        "--output=" + output);
   }
 
   private String bookSeatAndStop(String body) throws Exception {

@@ -1,0 +1,33 @@
+# A lost host, and its return
+
+A run in which a machine died was `invalid`, so the failure that users fear most had no verdict. The runners met only at
+barriers. They learned of a death up to a minute late and could not date it, and a restarted runner knew neither the run nor its clock.
+
+## The protocol
+
+Each runner now sends its whole state to every other ten times a second: the run, the time since time zero, its open proposals, and
+its decisions on the receiver's proposals. That replaced per-key announcements with acknowledgements, and dates a loss within 100 ms.
+
+| option for a runner that returns | outcome |
+|---|---|
+| It only restarts its nodes and takes no part | Not built. Later faults on its nodes would be recorded and not applied, and a leader on it could never be a target |
+| A coordinator sends it the schedule's state | Not built. It adds a second way to reach each state, and a host that must not fail |
+| It runs the same sequence, and adopts the decisions that it missed | Chosen. It skips ended faults and shortens active ones |
+
+The first version let a host adopt a decision at once. A test showed it passing a barrier before its own timeout for the dead host,
+so it recorded no loss. A host now adopts nothing while another is silent and not yet lost.
+
+Both sides of a partition lose each other, so the checker takes the view of the first host with a complete log. That is host 0,
+which has a generator. The runners agree on the last outage 2 s before the planned end and go on if its recovery window is not
+over. Otherwise an undeclared outage late in a run would leave too short a period, and no verdict.
+
+## A live chain
+
+`up` uses no barriers. Every host receives every node's samples, so the code for one machine finds leaders and prints the status unchanged,
+and a replacement starts like a first start. Roles are resolved where the command is typed. Forwarding single operations, such as "pause this
+node", was rejected: the node would stay paused if the sender died.
+
+## Zones
+
+Nodes are placed greedily, each in the zone that holds the least of its data. The smaller of the booking and cache tiers goes first, since a node of the larger one
+then overlaps at most two placed nodes, and a third zone is always free. Without zones the placement is unchanged.
