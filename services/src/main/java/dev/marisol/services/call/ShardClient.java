@@ -226,7 +226,7 @@ public final class ShardClient implements Destination {
       recordConfirmation(loop.nanoTime() - sentNanos);
     } else if (reply != Refusal.SHED) {
       // A timeout may be the leader's queue, which a successor would have too.
-      if (reply == Refusal.UNAVAILABLE && loop.nanoTime() - sentNanos < call.timeoutNanos()) {
+      if (reply == Refusal.UNAVAILABLE && loop.nanoTime() - sentNanos < call.timeoutNanos() / 2) {
         reportFailure(replica);
       }
       searchLeader();

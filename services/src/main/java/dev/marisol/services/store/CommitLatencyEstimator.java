@@ -1,5 +1,7 @@
 package dev.marisol.services.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.controls.NanoClock;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -11,11 +13,18 @@ import java.util.function.LongSupplier;
  * to the query loop.
  */
 final class CommitLatencyEstimator {
+  private static final double RATE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
+
   private final NanoClock clock;
   private final LongSupplier remainingSyncNanos;
   private final Set<Commit> pendingCommits = new LinkedHashSet<>();
   private long batchStartNanos;
   private long batchLatencyNanos;
+
+  // The commits, and the time during which some were pending, with exponentially falling weights.
+  private double weightedCommitCount;
+  private double weightedBusyNanos;
+  private long updatedNanos;
 
   /** A log entry on its way to a majority. */
   final class Commit {
@@ -23,6 +32,8 @@ final class CommitLatencyEstimator {
     private final long syncWaitNanos = remainingSyncNanos.getAsLong();
 
     void finish() {
+      updateRate();
+      weightedCommitCount++;
       pendingCommits.remove(this);
       // A batch ends with the first commit that began after the batch's first had finished.
       if (startNanos - batchStartNanos >= 0) {
@@ -44,6 +55,9 @@ final class CommitLatencyEstimator {
   }
 
   Commit startCommit() {
+    if (pendingCommits.isEmpty()) {
+      updatedNanos = clock.nanoTime();
+    }
     Commit commit = new Commit();
     pendingCommits.add(commit);
     return commit;
@@ -55,6 +69,19 @@ final class CommitLatencyEstimator {
 
   long getAgeNanos() {
     return clock.nanoTime() - batchStartNanos;
+  }
+
+  /** Returns the time that the pending commits take at the recent rate of commits. */
+  long predictDrainNanos() {
+    return (long) (pendingCommits.size() * weightedBusyNanos / Math.max(1, weightedCommitCount));
+  }
+
+  private void updateRate() {
+    double elapsedNanos = (double) (clock.nanoTime() - updatedNanos);
+    updatedNanos = clock.nanoTime();
+    double decay = RATE_WINDOW_NANOS / (RATE_WINDOW_NANOS + elapsedNanos);
+    weightedCommitCount *= decay;
+    weightedBusyNanos = (weightedBusyNanos + elapsedNanos) * decay;
   }
 
   long predictLatencyNanos() {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes queries on the query loop during one period of leadership. */
 final class LeaderQueries {
   private static final double LATENCY_MARGIN = 1.05;
+  private static final double MAX_REPLICATION_QUEUE_SHARE = 0.3;
   private static final double MIN_PROBED_TIMEOUT_SHARE = 0.9;
   private static final long PROMPT_SHED_NANOS = QueueDelayLimit.DEFAULT.promptShedTime().toNanos();
 
@@ -95,7 +96,8 @@ final class LeaderQueries {
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {
     observations.recordRequest(/* isQuery= */ true);
     Query query = new Query(request, context, responder);
-    if (query.wouldBeLate(request instanceof BookSeat ? queueDelayNanos.getAsLong() : 0)) {
+    if (query.exceedsReplicationQueue()
+        || query.wouldBeLate(request instanceof BookSeat ? queueDelayNanos.getAsLong() : 0)) {
       stage.shedWork(context, query);
       probeSlowCommits();
     } else {
@@ -248,7 +250,7 @@ final class LeaderQueries {
       } else if (pendingBookings.size() < Leader.MAX_PENDING_BOOKINGS) {
         replicateBooking(booking, this);
       } else {
-        sendReply(Refusal.UNAVAILABLE);
+        sendReply(controls.get().refusesLateQueries() ? Refusal.SHED : Refusal.UNAVAILABLE);
       }
     }
 
@@ -267,6 +269,15 @@ final class LeaderQueries {
     @Override
     public void onRefused(Refusal refusal) {
       sendReply(redirect == null ? refusal : redirect);
+    }
+
+    /** Without CPU, the replication loop is a queue like any other. A slow disk is not. */
+    boolean exceedsReplicationQueue() {
+      return request instanceof BookSeat
+          && controls.get().refusesLateQueries()
+          && observations.isLagging()
+          && commitLatency.predictDrainNanos()
+              > MAX_REPLICATION_QUEUE_SHARE * (double) deadline.getRemainingNanos();
     }
 
     boolean wouldBeLate(long waitNanos) {

@@ -72,6 +72,7 @@ public final class StoreService implements Service {
   private final TransferBackoff transferBackoff;
   private volatile StoreControls controls;
   private int term;
+  private long lastRelayNanos;
   private NotLeader redirect = new NotLeader(StoreMessage.NO_LEADER);
   private @Nullable LeaderQueries leaderQueries;
 
@@ -108,6 +109,7 @@ public final class StoreService implements Service {
     this.identity = ReplicaIdentity.of(topology, settings.inventory(), nodeIndex);
     this.queryLoop = environment.loop();
     this.replicationLoop = replication.loop();
+    this.lastRelayNanos = queryLoop.nanoTime();
     this.stage = stage;
     this.metrics = metrics;
     this.controls = StoreControls.of(settings);
@@ -167,9 +169,7 @@ public final class StoreService implements Service {
     } else if (request instanceof LeaderStatus announcement) {
       applyAnnouncement(announcement);
     } else if (request instanceof LeaderComplaint complaint) {
-      otherReplicas.send(
-          redirect.leaderReplica(),
-          new RelayedComplaint(identity.replica(), complaint.term(), complaint.excessNanos()));
+      relayComplaint(complaint);
     } else if (request instanceof RelayedComplaint complaint) {
       if (leaderQueries != null && complaint.term() == term && controls.transfersLeadership()) {
         leaderQueries
@@ -203,6 +203,16 @@ public final class StoreService implements Service {
     if (leaderQueries != null) {
       metrics.increment(Metric.STORE_TRANSFERS);
       leaderQueries.transferLeadership(successor);
+    }
+  }
+
+  /** The leader assesses itself once a tick, and may be short of CPU. */
+  private void relayComplaint(LeaderComplaint complaint) {
+    if (queryLoop.nanoTime() - lastRelayNanos >= getTickNanos()) {
+      lastRelayNanos = queryLoop.nanoTime();
+      otherReplicas.send(
+          redirect.leaderReplica(),
+          new RelayedComplaint(identity.replica(), complaint.term(), complaint.excessNanos()));
     }
   }
 

@@ -18,7 +18,7 @@ public final class LeaderObservations {
   private static final int MAX_REQUEST_COUNT = 1024;
   private static final int RATE_WINDOW_TICKS = 40;
   private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(10);
-  private static final int LAG_MEMORY_TICKS = 8;
+  private static final long LAG_MEMORY_NANOS = MILLISECONDS.toNanos(200);
 
   // By how many standard errors a difference must exceed chance.
   private static final double SERVICE_ERROR_COUNT = 4;
@@ -37,16 +37,18 @@ public final class LeaderObservations {
   private double weightedQueryCount;
   private double weightedNanos;
   private long lastTickNanos;
-  private int remainingLagTicks;
+  private long lastLagNanos;
 
   LeaderObservations(EventLoop loop) {
     this.loop = loop;
     this.times = new ServiceTimes(loop);
+    this.lastLagNanos = loop.nanoTime() - LAG_MEMORY_NANOS;
     this.lastTickNanos = loop.nanoTime();
   }
 
   /** Records a request that reached the leader. Only a query needs a worker. */
   public void recordRequest(boolean isQuery) {
+    recordLag(loop.getLagNanos());
     weightedQueryCount += isQuery ? 1 : 0;
     failures.clear((int) (requestCount++ % MAX_REQUEST_COUNT));
   }
@@ -72,9 +74,7 @@ public final class LeaderObservations {
 
   void onTick(long tickNanos) {
     long nowNanos = loop.nanoTime();
-    long lagNanos = Math.max(loop.getLagNanos(), nowNanos - lastTickNanos - tickNanos);
-    remainingLagTicks =
-        lagNanos > MAX_LAG_NANOS ? LAG_MEMORY_TICKS : Math.max(0, remainingLagTicks - 1);
+    recordLag(Math.max(loop.getLagNanos(), nowNanos - lastTickNanos - tickNanos));
     double decay = 1 - 1.0 / RATE_WINDOW_TICKS;
     weightedQueryCount *= decay;
     weightedNanos = (weightedNanos + (double) (nowNanos - lastTickNanos)) * decay;
@@ -82,8 +82,14 @@ public final class LeaderObservations {
   }
 
   /** Returns whether the query loop has lately waited for the CPU. */
-  boolean isLagging() {
-    return remainingLagTicks > 0;
+  public boolean isLagging() {
+    return loop.nanoTime() - lastLagNanos < LAG_MEMORY_NANOS;
+  }
+
+  private void recordLag(long lagNanos) {
+    if (lagNanos > MAX_LAG_NANOS) {
+      lastLagNanos = loop.nanoTime();
+    }
   }
 
   ServiceTimes getServiceTimes() {
