@@ -30,9 +30,14 @@ public final class ClusterSamples {
     for (Tier tier : Tier.values()) {
       nodesByTier.put(tier, run.findNodes(tier));
     }
+    List<PackedLongs> timesByNode = run.nodes().stream().map(node -> new PackedLongs()).toList();
     for (SampledMetric metric : SampledMetric.values()) {
       int valueIndex = run.metricNames().indexOf(metric.name());
-      columns.put(metric, new Column(valueIndex, createSeries(run, metric.isCounter())));
+      List<Series> seriesByNode =
+          valueIndex < 0
+              ? createSeries(run, metric.isCounter())
+              : timesByNode.stream().map(times -> new Series(metric.isCounter(), times)).toList();
+      columns.put(metric, new Column(valueIndex, seriesByNode));
     }
     replicasByShard =
         IntStream.range(0, run.countGroups(Tier.STORE)).mapToObj(run::findReplicas).toList();

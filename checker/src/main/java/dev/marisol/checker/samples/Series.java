@@ -2,8 +2,7 @@ package dev.marisol.checker.samples;
 
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Nanos;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.stream.IntStream;
 
 /** The samples of one metric of one node. A counter keeps rising across restarts of the node. */
 public final class Series {
@@ -11,58 +10,68 @@ public final class Series {
   private static final long MAX_SAMPLE_GAP_NANOS = 2 * Nanos.SECOND;
 
   private final boolean counter;
-  private final LongArrayList times = new LongArrayList();
-  private final LongArrayList values = new LongArrayList();
+  private final PackedLongs times;
+  private final PackedLongs values = new PackedLongs();
   private long incarnation;
   private long offset;
 
   Series(boolean counter) {
+    this(counter, new PackedLongs());
+  }
+
+  /** Series that share {@code times} must each be given every sample, one sample after another. */
+  Series(boolean counter, PackedLongs times) {
     this.counter = counter;
+    this.times = times;
   }
 
   /** Adds a sample, unless a later one exists already. */
   void addSample(long timeNanos, long sampleIncarnation, long value) {
-    if (!times.isEmpty()) {
-      if (timeNanos <= times.topLong()) {
+    boolean isFirst = values.getEndIndex() == 0;
+    if (values.getEndIndex() == times.getEndIndex()) {
+      if (!isFirst && timeNanos <= times.getLast()) {
         return;
       }
-      if (counter && sampleIncarnation != incarnation) {
-        offset = values.topLong();
-      }
+      times.add(timeNanos);
+    }
+    if (!isFirst && counter && sampleIncarnation != incarnation) {
+      offset = values.getLast();
     }
     incarnation = sampleIncarnation;
-    times.add(timeNanos);
     values.add(offset + value);
   }
 
   void discardBefore(long timeNanos) {
-    int count = Math.max(0, findLatestIndex(timeNanos));
-    times.removeElements(0, count);
-    values.removeElements(0, count);
+    int index = findLatestIndex(timeNanos);
+    times.discardBefore(index);
+    values.discardBefore(index);
   }
 
   /** Returns whether the node was being sampled at {@code timeNanos}. */
   public boolean isSampledAt(long timeNanos) {
     int index = findLatestIndex(timeNanos);
-    return index >= 0 && timeNanos - times.getLong(index) <= MAX_SAMPLE_GAP_NANOS;
+    return index >= 0 && timeNanos - times.get(index) <= MAX_SAMPLE_GAP_NANOS;
   }
 
   /** Returns a gauge's latest value at {@code timeNanos}, or 0 while the node is stopped. */
   public long getLevel(long timeNanos) {
-    return isSampledAt(timeNanos) ? values.getLong(findLatestIndex(timeNanos)) : 0;
+    return isSampledAt(timeNanos) ? values.get(findLatestIndex(timeNanos)) : 0;
   }
 
   /** Returns a gauge's highest value up to {@code timeNanos}, or 0 if it has none. */
   public long getMaximumUntil(long timeNanos) {
-    return values.subList(0, findLatestIndex(timeNanos) + 1).longStream().max().orElse(0);
+    return IntStream.rangeClosed(times.getStartIndex(), findLatestIndex(timeNanos))
+        .mapToLong(values::get)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether a gauge was above 0 at some time in [fromNanos, toNanos]. */
   public boolean isEverPositive(long fromNanos, long toNanos) {
     for (int index = findLatestIndex(toNanos);
-        index >= 0 && times.getLong(index) > fromNanos;
+        index >= times.getStartIndex() && times.get(index) > fromNanos;
         index--) {
-      if (values.getLong(index) > 0) {
+      if (values.get(index) > 0) {
         return true;
       }
     }
@@ -75,21 +84,33 @@ public final class Series {
   }
 
   private double interpolateValue(long timeNanos) {
-    if (times.isEmpty()) {
+    if (times.getEndIndex() == 0) {
       return 0;
     }
     int index = findLatestIndex(timeNanos);
-    if (index < 0 || index == times.size() - 1) {
-      return (double) values.getLong(Math.max(0, index));
+    if (index < 0 || index == times.getEndIndex() - 1) {
+      return (double) values.get(Math.max(times.getStartIndex(), index));
     }
-    long nextNanos = times.getLong(index + 1);
-    long startNanos = Math.max(times.getLong(index), nextNanos - MAX_SAMPLE_GAP_NANOS);
+    long nextNanos = times.get(index + 1);
+    long startNanos = Math.max(times.get(index), nextNanos - MAX_SAMPLE_GAP_NANOS);
     double share = Math.max(0, (double) (timeNanos - startNanos) / (nextNanos - startNanos));
-    return values.getLong(index) + share * (values.getLong(index + 1) - values.getLong(index));
+    return values.get(index) + share * (values.get(index + 1) - values.get(index));
   }
 
+  /** Returns -1 if no sample is that early. */
   private int findLatestIndex(long timeNanos) {
-    int index = LongArrays.binarySearch(times.elements(), 0, times.size(), timeNanos);
-    return index >= 0 ? index : -index - 2;
+    int latest = -1;
+    int low = times.getStartIndex();
+    int high = times.getEndIndex() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      if (times.get(middle) <= timeNanos) {
+        latest = middle;
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return latest;
   }
 }
