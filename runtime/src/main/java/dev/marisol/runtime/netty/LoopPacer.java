@@ -1,5 +1,6 @@
 package dev.marisol.runtime.netty;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +15,10 @@ public final class LoopPacer {
   /** A loop that is over half busy skips polls for up to this long, since batches are cheaper. */
   private static final long MAX_STRETCHED_CYCLE_NANOS = MILLISECONDS.toNanos(3);
 
+  /** Of this much work, the wake-up is a fifth. */
+  private static final long FULL_BATCH_NANOS = MICROSECONDS.toNanos(600);
+
+  private static final double MIN_BUSY_SHARE = 0.001;
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
 
   /** How the loop waits for its next poll. */
@@ -58,15 +63,24 @@ public final class LoopPacer {
       plannedWakeNanos = nowNanos;
       return Wait.NONE;
     }
-    if (traffic.isDense(nowNanos)) {
+    if (traffic.isDense(nowNanos, busyNanos)) {
       long earliestNanos = wakeNanos + Math.min(2 * lastWorkNanos, MAX_STRETCHED_CYCLE_NANOS);
       long pollNanos =
           schedule.getNextPollNanos(earliestNanos + wallClockOffsetNanos) - wallClockOffsetNanos;
-      plannedWakeNanos = Math.max(nowNanos, pollNanos);
+      plannedWakeNanos = Math.max(nowNanos, Math.min(pollNanos, wakeNanos + getMaxCycleNanos()));
       return Wait.SLEEP;
     }
     plannedWakeNanos = Math.max(nowNanos, Math.min(nextTimerNanos, nowNanos + MAX_WAIT_NANOS));
     return Wait.BLOCK;
+  }
+
+  /**
+   * Returns the cycle in which the recent load makes one full batch. A longer one would save few
+   * wake-ups, and its bursts would look like overload to the controls.
+   */
+  private long getMaxCycleNanos() {
+    double busyShare = Math.max(MIN_BUSY_SHARE, traffic.getBusyShare());
+    return Math.max(MAX_STRETCHED_CYCLE_NANOS, (long) (FULL_BATCH_NANOS / busyShare));
   }
 
   public long getPlannedWakeNanos() {

@@ -11,6 +11,8 @@ final class TrafficMeter {
   private final PollSchedule schedule;
   private long windowStartNanos;
   private long eventCount;
+  private long windowBusyNanos;
+  private double busyShare;
   private boolean dense;
 
   TrafficMeter(PollSchedule schedule) {
@@ -21,12 +23,20 @@ final class TrafficMeter {
     eventCount += count;
   }
 
-  boolean isDense(long nowNanos) {
+  /** Returns the share of the last window in which the loop worked. */
+  double getBusyShare() {
+    return busyShare;
+  }
+
+  /** {@code busyNanos} is the cumulative time that the loop has worked. */
+  boolean isDense(long nowNanos, long busyNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (schedule.isBatching() && elapsedNanos >= WINDOW_PERIODS * schedule.periodNanos()) {
       long pollCount = elapsedNanos / schedule.periodNanos() * schedule.phaseNanos().size();
       dense = eventCount >= MIN_EVENTS_PER_POLL * pollCount;
       eventCount = 0;
+      busyShare = (double) (busyNanos - windowBusyNanos) / (double) elapsedNanos;
+      windowBusyNanos = busyNanos;
       windowStartNanos = nowNanos;
     }
     return dense;

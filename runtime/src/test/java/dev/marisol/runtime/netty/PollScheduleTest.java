@@ -24,8 +24,8 @@ class PollScheduleTest {
   void appliesOnlyWhileTrafficIsDense() {
     TrafficMeter meter = new TrafficMeter(schedule);
     meter.recordEvents(1000);
-    assertThat(meter.isDense(100_000)).isTrue();
+    assertThat(meter.isDense(100_000, 0)).isTrue();
     meter.recordEvents(100);
-    assertThat(meter.isDense(200_000)).isFalse();
+    assertThat(meter.isDense(200_000, 0)).isFalse();
   }
 }
