@@ -3,6 +3,7 @@ package dev.marisol.node.assembly;
 import static java.lang.Double.POSITIVE_INFINITY;
 
 import dev.marisol.runtime.fault.LinkConditions;
+import java.io.Serializable;
 
 /**
  * What is imposed on a running node from outside.
@@ -22,7 +23,8 @@ public record NodeConditions(
     long diskLatencyNanos,
     double cpuLimit,
     LinkConditions links,
-    long expiresAfterNanos) {
+    long expiresAfterNanos)
+    implements Serializable {
   public static final NodeConditions HEALTHY = ofSlowdown(1);
 
   public static NodeConditions ofSlowdown(double factor) {

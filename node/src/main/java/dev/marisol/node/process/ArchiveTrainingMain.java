@@ -33,7 +33,7 @@ final class ArchiveTrainingMain {
               List.of(command));
       NodeProcess.start(
               NodeProtocol.LAUNCH.decode(NodeProtocol.LAUNCH.encode(launch)),
-              NodeProtocol.EVENTS::encode)
+              NodeProtocol::encodeEvent)
           .submitCommand(NodeProtocol.COMMANDS.decode(NodeProtocol.COMMANDS.encode(command)));
     }
     System.exit(0);

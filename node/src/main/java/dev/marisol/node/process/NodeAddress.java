@@ -1,6 +1,7 @@
 package dev.marisol.node.process;
 
 import java.io.IOException;
+import java.io.Serializable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
@@ -12,7 +13,8 @@ import java.net.InetSocketAddress;
  * @param tierPort the rider API of a gateway or the Raft port of a store replica; other tiers
  *     ignore it
  */
-public record NodeAddress(String host, int rpcPort, int tierPort, int metricsPort) {
+public record NodeAddress(String host, int rpcPort, int tierPort, int metricsPort)
+    implements Serializable {
   public InetSocketAddress resolveTierAddress() {
     return new InetSocketAddress(host, tierPort);
   }

@@ -1,6 +1,7 @@
 package dev.marisol.node.process;
 
 import dev.marisol.services.settings.ChainSettings;
+import java.io.Serializable;
 import java.util.List;
 
 /**
@@ -22,7 +23,8 @@ public record NodeLaunch(
     String token,
     String dataDirectory,
     boolean selfWarmUp,
-    List<NodeCommand> initialCommands) {
+    List<NodeCommand> initialCommands)
+    implements Serializable {
 
   public NodeLaunch {
     addresses = List.copyOf(addresses);

@@ -29,7 +29,7 @@ public final class NodeMain {
       NodeProcess node =
           NodeProcess.start(
               NodeProtocol.LAUNCH.decode(line),
-              event -> events.println(NodeProtocol.EVENTS.encode(event)));
+              event -> events.println(NodeProtocol.encodeEvent(event)));
       while ((line = input.readLine()) != null) {
         node.submitCommand(NodeProtocol.COMMANDS.decode(line));
       }

@@ -1,11 +1,40 @@
 package dev.marisol.node.process;
 
-/** The codecs of the UTF-8 lines on a node's standard input and output. */
+import java.util.ArrayList;
+import java.util.List;
+
+/** The codecs of the lines on a node's standard input and output. */
 public final class NodeProtocol {
-  public static final JsonLineCodec<NodeLaunch> LAUNCH =
-      new JsonLineCodec<>(NodeLaunch.class, NodeCommand.class);
-  public static final JsonLineCodec<NodeCommand> COMMANDS = new JsonLineCodec<>(NodeCommand.class);
-  public static final JsonLineCodec<NodeEvent> EVENTS = new JsonLineCodec<>(NodeEvent.class);
+  public static final SerializedLineCodec<NodeLaunch> LAUNCH =
+      new SerializedLineCodec<>(NodeLaunch.class);
+  public static final SerializedLineCodec<NodeCommand> COMMANDS =
+      new SerializedLineCodec<>(NodeCommand.class);
+
+  private static final String READY = "ready";
+  private static final String CONFIRMED = "confirmed";
 
   private NodeProtocol() {}
+
+  /** Returns a word, or for a sample its time and its values, separated by spaces. */
+  static String encodeEvent(NodeEvent event) {
+    if (!(event instanceof NodeEvent.MetricsRead sample)) {
+      return event instanceof NodeEvent.Ready ? READY : CONFIRMED;
+    }
+    StringBuilder line = new StringBuilder().append(sample.nanoTime());
+    for (long value : sample.values()) {
+      line.append(' ').append(value);
+    }
+    return line.toString();
+  }
+
+  public static NodeEvent decodeEvent(String line) {
+    if (line.equals(READY) || line.equals(CONFIRMED)) {
+      return line.equals(READY) ? new NodeEvent.Ready() : new NodeEvent.Confirmed();
+    }
+    List<Long> numbers = new ArrayList<>();
+    for (String number : line.split(" ", -1)) {
+      numbers.add(Long.parseLong(number));
+    }
+    return new NodeEvent.MetricsRead(numbers.remove(0), numbers);
+  }
 }

@@ -131,7 +131,7 @@ class NodeMainIT {
         process
             .inputReader(UTF_8)
             .lines()
-            .map(NodeProtocol.EVENTS::decode)
+            .map(NodeProtocol::decodeEvent)
             .anyMatch(expected::equals);
     assertThat(found).as(Files.readString(directory.resolve("log"))).isTrue();
   }

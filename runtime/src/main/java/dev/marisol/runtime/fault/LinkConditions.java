@@ -1,5 +1,6 @@
 package dev.marisol.runtime.fault;
 
+import java.io.Serializable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,7 +15,8 @@ import java.util.stream.Collectors;
  * @param blockedDestinations nodes to which this node's messages are silently dropped
  */
 public record LinkConditions(
-    long delayNanos, Map<Integer, Long> delayNanosByDestination, Set<Integer> blockedDestinations) {
+    long delayNanos, Map<Integer, Long> delayNanosByDestination, Set<Integer> blockedDestinations)
+    implements Serializable {
   public static final LinkConditions HEALTHY = ofDelay(0);
 
   public LinkConditions {

@@ -1,6 +1,7 @@
 package dev.marisol.services.availability;
 
 import dev.marisol.controls.cache.PopularityEstimator;
+import java.io.Serializable;
 import java.util.List;
 
 /**
@@ -14,7 +15,8 @@ public record WarmState(
     List<Integer> keys,
     List<Long> remainingTtlNanos,
     List<Integer> countedKeys,
-    List<Integer> readCounts) {
+    List<Integer> readCounts)
+    implements Serializable {
   public static final WarmState EMPTY = new WarmState(List.of(), List.of(), List.of(), List.of());
 
   /** Replaces the counts of {@code popularity}, if this state has any. */

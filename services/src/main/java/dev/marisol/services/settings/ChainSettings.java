@@ -1,6 +1,7 @@
 package dev.marisol.services.settings;
 
 import dev.marisol.controls.retry.Backoff;
+import java.io.Serializable;
 import java.util.Map;
 
 /**
@@ -21,10 +22,11 @@ public record ChainSettings(
     Stage storeStage,
     Cache cache,
     ControlSet controls,
-    Map<String, String> controlParameters) {
+    Map<String, String> controlParameters)
+    implements Serializable {
 
   /** The calls that a tier makes to the next one. {@code timeoutNanos} is per attempt. */
-  public record Calls(long timeoutNanos, int retries, Backoff backoff) {}
+  public record Calls(long timeoutNanos, int retries, Backoff backoff) implements Serializable {}
 
   /**
    * The queue and workers of each node in a tier.
@@ -38,7 +40,8 @@ public record ChainSettings(
       long serviceTimeNanos,
       int maxConcurrency,
       long queueTimeoutNanos,
-      CostModel costs) {
+      CostModel costs)
+      implements Serializable {
     public Stage(
         double capacity, long serviceTimeNanos, int maxConcurrency, long queueTimeoutNanos) {
       this(capacity, serviceTimeNanos, maxConcurrency, queueTimeoutNanos, CostModel.DEFAULT);
@@ -58,7 +61,8 @@ public record ChainSettings(
       boolean changeFeed,
       int maxEntries,
       Eviction eviction,
-      long recoveryWindowNanos) {}
+      long recoveryWindowNanos)
+      implements Serializable {}
 
   public Stage getStage(Tier tier) {
     return switch (tier) {

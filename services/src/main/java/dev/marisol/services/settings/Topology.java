@@ -1,5 +1,7 @@
 package dev.marisol.services.settings;
 
+import java.io.Serializable;
+
 /**
  * Node counts. Node indexes run through the tiers in order, and through the store shard by shard.
  */
@@ -9,7 +11,8 @@ public record Topology(
     int cacheNodes,
     int storeShards,
     int replicas,
-    CachePlacement cachePlacement) {
+    CachePlacement cachePlacement)
+    implements Serializable {
   public Topology(int gateways, int bookingNodes, int cacheNodes, int storeShards, int replicas) {
     this(gateways, bookingNodes, cacheNodes, storeShards, replicas, CachePlacement.INDEPENDENT);
   }

@@ -17,7 +17,7 @@ final class JobsOption {
   @Option(
       names = "--jobs",
       paramLabel = "N",
-      description = "Simulations at a time. Default: one per core, as memory allows.")
+      description = "The most runs at a time. Default: as many as the cores and the memory allow.")
   private int jobCount =
       (int)
           Math.max(

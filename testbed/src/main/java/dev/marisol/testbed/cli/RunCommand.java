@@ -4,7 +4,6 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.report.ResultCommands;
-import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
@@ -65,6 +64,7 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--simulate", description = "Runs in one process on a virtual clock.")
   private boolean simulated;
 
+  @Mixin private JobsOption jobsOption = new JobsOption();
   @Mixin private OutputOption output = new OutputOption();
 
   @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
@@ -75,6 +75,7 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
+    var unused = jobsOption.getJobCount();
     ScenarioDocument loaded = scenarioOptions.loadDocument();
     ScenarioDocument document =
         simulated || hostOptions != null
@@ -97,10 +98,7 @@ final class RunCommand implements Callable<Integer> {
           runs.stream().map(PlannedRun::directoryName).toList(), scenarioOptions.listInputFiles());
       OutputDirectory.writeScenario(path, scenario);
       printSetup(scenario, path, out);
-      List<Path> runDirectories =
-          simulated && runs.get(0).notes().variant() != null
-              ? executeInParallel(runs, path, out)
-              : executeInSequence(runs, path, out);
+      List<Path> runDirectories = executeRuns(runs, path, out);
       out.println();
 
       int status = ResultCommands.publishRuns(runDirectories, path, out);
@@ -163,38 +161,37 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  private List<Path> executeInSequence(List<PlannedRun> runs, Path directory, PrintWriter out)
+  private List<Path> executeRuns(List<PlannedRun> runs, Path directory, PrintWriter out)
       throws IOException, InterruptedException {
     if (runs.stream().allMatch(run -> run.scenario().service() != null)) {
       return new RunSeries(new ProcessRunner(), directory, out, spec.commandLine().getErr())
           .executeRuns(runs);
     }
-    List<Path> runDirectories = new ArrayList<>();
-    for (PlannedRun run : runs) {
-      out.printf("%n%s%n", run.getTitle());
-      runDirectories.add(run.execute(createRunner(), directory, new ProgressPrinter(out)));
+    if (simulated && runs.get(0).notes().variant() != null) {
+      return simulateVariants(runs, directory, out);
     }
-    return runDirectories;
+    ConcurrentRuns executor =
+        simulated
+            ? new ConcurrentRuns(new SimulatedRunner(), jobsOption.getJobCount())
+            : ConcurrentRuns.forProcesses(runs, jobsOption.getJobCount());
+    return executor.executeRuns(runs, directory, out);
   }
 
-  private List<Path> executeInParallel(List<PlannedRun> runs, Path directory, PrintWriter out)
+  private List<Path> simulateVariants(List<PlannedRun> runs, Path directory, PrintWriter out)
       throws IOException, InterruptedException {
-    int jobCount = Math.min(runs.size(), new JobsOption().getJobCount());
+    int jobCount = Math.min(runs.size(), jobsOption.getJobCount());
     out.printf("%nSimulating %d variants, %d at a time%n", runs.size(), jobCount);
     try (JobPool jobs = new JobPool(jobCount)) {
       List<CompletableFuture<Path>> runDirectories = new ArrayList<>();
       for (PlannedRun run : runs) {
         runDirectories.add(
-            jobs.submitJob(() -> run.execute(createRunner(), directory, ProgressListener.SILENT))
+            jobs.submitJob(
+                    () -> run.execute(new SimulatedRunner(), directory, ProgressListener.SILENT))
                 .whenComplete(
                     (path, failure) -> out.println("  " + run.getTitle() + ": finished")));
       }
       return jobs.awaitResult(JobPool.collectAll(runDirectories));
     }
-  }
-
-  private ChainRunner createRunner() {
-    return simulated ? new SimulatedRunner() : new ProcessRunner();
   }
 
   private void checkHosts(Scenario scenario) {

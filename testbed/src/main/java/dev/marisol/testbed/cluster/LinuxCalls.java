@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
+import java.io.IOException;
+import java.util.BitSet;
 import java.util.OptionalLong;
 
 /** The system calls that the JDK lacks. {@code /proc} reports CPU time only in steps of 10 ms. */
@@ -13,9 +15,20 @@ final class LinuxCalls {
 
   private LinuxCalls() {}
 
+  static boolean isSupported() {
+    return Platform.isLinux() && Platform.is64Bit();
+  }
+
+  static void setThreadAffinity(BitSet cores) throws IOException {
+    long[] mask = cores.toLongArray();
+    if (Libc.sched_setaffinity(0, (long) Long.BYTES * mask.length, mask) != 0) {
+      throw new IOException("cannot confine a run to the cores " + cores);
+    }
+  }
+
   /** Returns the CPU time of all threads of a process, in the kernel too, unless it has exited. */
   static OptionalLong readCpuNanos(long pid) {
-    if (!Platform.isLinux() || !Platform.is64Bit()) {
+    if (!isSupported()) {
       throw new IllegalStateException("a CPU limit on real processes needs 64-bit Linux");
     }
     int[] clockId = new int[1];
@@ -39,6 +52,8 @@ final class LinuxCalls {
     static native int clock_getcpuclockid(int pid, int[] clockId);
 
     static native int clock_gettime(int clockId, long[] time);
+
+    static native int sched_setaffinity(int threadId, long maskBytes, long[] mask);
 
     static native int kill(int pid, int signal);
   }

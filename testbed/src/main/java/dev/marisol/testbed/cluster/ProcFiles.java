@@ -54,11 +54,14 @@ final class ProcFiles {
     return socketCount;
   }
 
-  /** Returns the times of the cores that this process may run on. */
+  /** Returns the cores that the calling thread may run on. */
+  static BitSet readAllowedCores() throws IOException {
+    return parseCoreList(readField("thread-self/status", "Cpus_allowed_list:"));
+  }
+
+  /** Returns the times of those cores. */
   static CpuTimes readCpuTimes() throws IOException {
-    return parseCpuTimes(
-        Files.readAllLines(ROOT.resolve("stat")),
-        parseCoreList(readField("self/status", "Cpus_allowed_list:")));
+    return parseCpuTimes(Files.readAllLines(ROOT.resolve("stat")), readAllowedCores());
   }
 
   static CpuTimes parseCpuTimes(List<String> statLines, BitSet allowedCores) {

@@ -16,6 +16,7 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.LatestSamples;
 import dev.marisol.testbed.load.CachePreload;
 import dev.marisol.testbed.run.JsonFiles;
+import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,8 +33,7 @@ import java.util.function.Consumer;
 
 /** The nodes of this host as real processes. Confined to the group's event loop. */
 public final class ProcessCluster implements ClusterControl {
-  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-
+  private final int coreCount = CoreSet.countUsableCores();
   private final ProcessGroup group;
 
   private final Topology topology;
@@ -67,7 +67,10 @@ public final class ProcessCluster implements ClusterControl {
     localNodeCount = listLocalNodes().size();
     isRescued = scenario.switchesControls(controls);
     // Restarts share the cores with the load, yet a tier of hundreds must be back within seconds.
-    restarts = new StartLimiter(Math.max(1, Math.max(CORE_COUNT / 4, localNodeCount / 16)));
+    restarts =
+        new StartLimiter(
+            Math.max(
+                1, Math.max(coreCount / MachineSizing.CORES_PER_RESTART, localNodeCount / 16)));
   }
 
   /**
@@ -79,7 +82,7 @@ public final class ProcessCluster implements ClusterControl {
   public CompletableFuture<Void> startNodes(boolean selfWarmUp) {
     List<Integer> nodes = new ArrayList<>(listLocalNodes());
     Collections.reverse(nodes);
-    StartLimiter limiter = new StartLimiter(2 * CORE_COUNT);
+    StartLimiter limiter = new StartLimiter(2 * coreCount);
     return Futures.runAll(
         nodes,
         node ->
@@ -235,7 +238,7 @@ public final class ProcessCluster implements ClusterControl {
           onReady.run();
         });
     process.readEvents(
-        NodeProtocol.EVENTS::decode,
+        NodeProtocol::decodeEvent,
         event -> handleEvent(node, process, event),
         () -> {
           applyToLimiter(node, limiter -> limiter.setLimit(Double.POSITIVE_INFINITY));

@@ -25,6 +25,7 @@ final class WarmUpPlan {
 
   private final LongSupplier cpuNanos;
   private final long startNanos = System.nanoTime();
+  private final int coreCount = CoreSet.countUsableCores();
   private long previousNanos = startNanos;
   private long previousCpuNanos;
   private double utilization;
@@ -78,6 +79,6 @@ final class WarmUpPlan {
         (double) (totalCpuNanos - previousCpuNanos) / (double) (nowNanos - previousNanos);
     previousNanos = nowNanos;
     previousCpuNanos = totalCpuNanos;
-    utilization = usedCores / Runtime.getRuntime().availableProcessors();
+    utilization = usedCores / coreCount;
   }
 }

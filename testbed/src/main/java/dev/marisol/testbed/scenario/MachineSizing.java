@@ -3,9 +3,13 @@ package dev.marisol.testbed.scenario;
 import dev.marisol.services.settings.Tier;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Fits a scenario to the machine that runs its processes. */
 public final class MachineSizing {
+  /** A run restarts one node at a time for this many of its cores. */
+  public static final int CORES_PER_RESTART = 4;
+
   private static final double[] FACTORS = {
     0.9, 0.8, 0.7, 0.6, 0.5, 0.4, 0.3, 0.25, 0.2, 0.16, 0.12, 0.1, 0.08, 0.06, 0.04, 0.03, 0.02,
     0.01, 0.005, 0.002
@@ -41,6 +45,30 @@ public final class MachineSizing {
       }
     }
     return Optional.ofNullable(smallest).map(shrinker::restoreHitRatio);
+  }
+
+  /**
+   * Returns how many runs of {@code scenario} fit {@code machine} side by side, at their peak load,
+   * and without waiting longer for restarted nodes than one run would.
+   */
+  public static int countConcurrentRuns(Scenario scenario, Machine machine) {
+    ResourceEstimate estimate = ResourceEstimate.ofPeak(scenario);
+    int restartCount =
+        Stream.concat(
+                scenario.faults().stream()
+                    .filter(Fault.Restart.class::isInstance)
+                    .flatMap(fault -> fault.targets().stream()),
+                scenario.actions().stream()
+                    .filter(Action.Restart.class::isInstance)
+                    .flatMap(action -> ((Action.Restart) action).targets().stream()))
+            .mapToInt(target -> target.nodeIndexes().size())
+            .sum();
+    double cores = Math.max(estimate.cores(), CORES_PER_RESTART * Math.max(1, restartCount));
+    long count =
+        Math.min(
+            machine.cores() / (long) Math.ceil(cores),
+            machine.memoryBytes() / estimate.memoryBytes());
+    return (int) Math.max(1, count);
   }
 
   /** Returns a warning if {@code scenario} is estimated not to fit {@code machine}. */

@@ -49,8 +49,22 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
   private static final long STORM_BYTES_PER_REQUEST_RATE = 550_000;
 
   public static ResourceEstimate of(Scenario scenario) {
+    return estimateResources(scenario, scenario.workload().rateProfile().getMaxRate());
+  }
+
+  /** Returns what the scenario needs if all its surges coincide with the peak of its profile. */
+  static ResourceEstimate ofPeak(Scenario scenario) {
+    return estimateResources(
+        scenario,
+        scenario.faults().stream()
+            .filter(Fault.LoadChange.class::isInstance)
+            .mapToDouble(change -> Math.max(1, change.factor()))
+            .reduce(
+                scenario.workload().rateProfile().getMaxRate(), (rate, factor) -> rate * factor));
+  }
+
+  private static ResourceEstimate estimateResources(Scenario scenario, double rate) {
     int nodeCount = scenario.topology().countNodes();
-    double rate = scenario.workload().rateProfile().getMaxRate();
     boolean isCompact = nodeCount >= JvmCommand.MIN_COMPACT_NODE_COUNT;
     long nodeBytes = isCompact ? COMPACT_NODE_BYTES : NODE_BYTES;
     double wakeUpSeconds =

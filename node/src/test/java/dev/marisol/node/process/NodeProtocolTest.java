@@ -1,0 +1,48 @@
+package dev.marisol.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.runtime.fault.LinkConditions;
+import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.ControlSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class NodeProtocolTest {
+  @Test
+  void decodesTheLaunchAndEveryCommandThatItEncodes() {
+    ChainSettings settings = SmallChain.createSettings(ControlSet.ON);
+    List<NodeCommand> commands =
+        List.of(
+            new NodeCommand.SetConditions(
+                NodeConditions.ofLinks(LinkConditions.ofPartition(Set.of(1)))),
+            new NodeCommand.SetControls(SmallChain.createSettings(ControlSet.parse("netflix"))),
+            new NodeCommand.SetWarmUp(true),
+            new NodeCommand.FlushCache(),
+            new NodeCommand.PreloadCache(WarmState.EMPTY));
+    List<NodeAddress> addresses =
+        Collections.nCopies(settings.topology().countNodes(), new NodeAddress("::1", 1, 2, 3));
+    NodeLaunch launch = new NodeLaunch(settings, 1, addresses, "::", "t", "a\nb", true, commands);
+
+    String line = NodeProtocol.LAUNCH.encode(launch);
+
+    assertThat(line).doesNotContain("\n");
+    assertThat(NodeProtocol.LAUNCH.decode(line)).isEqualTo(launch);
+    assertThat(commands).hasSameSizeAs(NodeCommand.class.getPermittedSubclasses());
+  }
+
+  @Test
+  void decodesEveryEventThatItEncodes() {
+    for (NodeEvent event :
+        List.of(
+            new NodeEvent.Ready(),
+            new NodeEvent.Confirmed(),
+            new NodeEvent.MetricsRead(-5, List.of(0L, Long.MAX_VALUE)))) {
+      assertThat(NodeProtocol.decodeEvent(NodeProtocol.encodeEvent(event))).isEqualTo(event);
+    }
+  }
+}
