@@ -71,13 +71,15 @@ public final class Explainer {
 
   /** Returns the busiest resource of each overloaded tier, the busiest of all first. */
   private List<Resource> findBottlenecks(Interval last) {
+    // Behind a node that is out of CPU, work is late even where nothing queues.
+    boolean isOutOfCpu = resources.stream().anyMatch(resource -> resource.isOutOfCpu(last));
     return Arrays.stream(RunDescription.Tier.values())
         .flatMap(
             tier ->
                 Resource.findBusiest(
                     resources.stream().filter(resource -> resource.tier() == tier).toList(), last)
                     .stream())
-        .filter(resource -> resource.isOverloaded(last))
+        .filter(resource -> isOutOfCpu ? resource.isSaturated(last) : resource.isOverloaded(last))
         .sorted(Comparator.comparingDouble(resource -> -resource.getUtilization(last)))
         .toList();
   }

@@ -41,7 +41,7 @@ public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
 
   /** Bounds the share of an iteration that new connections take. */
-  static final int MAX_ACCEPTS_PER_POLL = 32;
+  public static final int MAX_ACCEPTS_PER_POLL = 32;
 
   /** Linux's timeout, in seconds, for a closed socket whose remote end has not closed its side. */
   private static final ChannelOption<Integer> TCP_LINGER2 =

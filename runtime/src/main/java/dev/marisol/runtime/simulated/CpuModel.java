@@ -1,5 +1,6 @@
 package dev.marisol.runtime.simulated;
 
+import dev.marisol.runtime.Message;
 import dev.marisol.runtime.netty.PollSchedule;
 import java.util.function.ToLongFunction;
 
@@ -10,6 +11,11 @@ import java.util.function.ToLongFunction;
  * @param overheadNanos is called once for each occurrence, and returns its CPU time
  */
 public record CpuModel(PollSchedule schedule, ToLongFunction<Overhead> overheadNanos) {
+  /** A message that may stand for a new connection, of which a poll accepts only a few. */
+  public interface ConnectingMessage extends Message {
+    boolean opensConnection();
+  }
+
   /** What a process pays for besides its messages. */
   public enum Overhead {
     WAKE_UP,

@@ -7,9 +7,16 @@ abstract class Event {
   /** The next event in this one's slot of the {@link EventQueue}. */
   Event next = this;
 
+  /** When it is due, while it waits outside the wheel of the {@link EventQueue}. */
+  long tick;
+
   Event(SimulatedLoop loop) {
     this.loop = loop;
   }
 
   abstract void run();
+
+  boolean isCancelled() {
+    return false;
+  }
 }

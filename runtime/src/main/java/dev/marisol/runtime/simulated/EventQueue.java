@@ -1,34 +1,36 @@
 package dev.marisol.runtime.simulated;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pending events, in order of tick and then of submission. Those of the next few thousand ticks,
- * which include nearly every frame, are in a timing wheel with one slot per tick, so adding and
- * removing them compares nothing. Later ones are in a heap. See journal/simulation-speed.md.
+ * Pending events, in order of tick and then of submission. Those of the current block of ticks and
+ * the next, which include nearly every frame, are in a timing wheel with one slot per tick, so
+ * adding and removing them compares nothing. Later ones, mostly timers that will be cancelled, wait
+ * in one list per block. See journal/simulation-speed.md.
  */
 final class EventQueue {
-  private static final int SLOT_COUNT = 1 << 13;
+  private static final int BLOCK_BITS = 12;
+  private static final int SLOT_COUNT = 2 << BLOCK_BITS;
   private static final int SLOT_MASK = SLOT_COUNT - 1;
 
   /** The last event of each slot's circular list. */
   private final @Nullable Event[] tails = new Event[SLOT_COUNT];
 
   private final long[] occupiedSlots = new long[SLOT_COUNT / Long.SIZE];
-  private final PriorityQueue<DistantEvent> distantEvents = new PriorityQueue<>();
+  private final Map<Long, List<Event>> distantEventsByBlock = new HashMap<>();
+  private final Queue<Long> distantBlocks = new PriorityQueue<>();
   private long currentTick;
-  private long distantCount;
 
-  private record DistantEvent(long tick, long sequence, Event event)
-      implements Comparable<DistantEvent> {
-    @Override
-    public int compareTo(DistantEvent other) {
-      return tick != other.tick
-          ? Long.compare(tick, other.tick)
-          : Long.compare(sequence, other.sequence);
-    }
-  }
+  /** The first tick whose events are not in the wheel. */
+  private long wheelEndTick = SLOT_COUNT;
 
   long getCurrentTick() {
     return currentTick;
@@ -36,10 +38,22 @@ final class EventQueue {
 
   /** Adds {@code event} at {@code tick}, which must not precede the current tick. */
   void add(long tick, Event event) {
-    if (tick - currentTick >= SLOT_COUNT) {
-      distantEvents.add(new DistantEvent(tick, distantCount++, event));
+    if (tick < wheelEndTick) {
+      addToWheel(tick, event);
       return;
     }
+    long block = tick >> BLOCK_BITS;
+    List<Event> events = distantEventsByBlock.get(block);
+    if (events == null) {
+      events = new ArrayList<>();
+      distantEventsByBlock.put(block, events);
+      distantBlocks.add(block);
+    }
+    event.tick = tick;
+    events.add(event);
+  }
+
+  private void addToWheel(long tick, Event event) {
     int slot = (int) tick & SLOT_MASK;
     Event tail = tails[slot];
     if (tail == null) {
@@ -56,13 +70,12 @@ final class EventQueue {
    * Advances to the next event and removes it, or advances to {@code limitTick} if that is first.
    */
   @Nullable Event removeNext(long limitTick) {
-    DistantEvent distant = distantEvents.peek();
-    long distantTick = distant == null ? Long.MAX_VALUE : distant.tick();
-    currentTick = findOccupiedTick(Math.min(limitTick, distantTick));
-    // Of two events at one tick, the distant one was submitted first.
-    if (currentTick == distantTick) {
-      return distantEvents.remove().event();
-    }
+    long distantTick;
+    do {
+      distantTick =
+          distantBlocks.isEmpty() ? Long.MAX_VALUE : distantBlocks.element() << BLOCK_BITS;
+      advanceTo(findOccupiedTick(Math.min(limitTick, distantTick)));
+    } while (currentTick == distantTick);
     int slot = (int) currentTick & SLOT_MASK;
     Event tail = tails[slot];
     if (tail == null) {
@@ -78,11 +91,23 @@ final class EventQueue {
     return head;
   }
 
+  private void advanceTo(long tick) {
+    currentTick = tick;
+    wheelEndTick = (tick >> BLOCK_BITS << BLOCK_BITS) + SLOT_COUNT;
+    while (!distantBlocks.isEmpty() && distantBlocks.element() << BLOCK_BITS < wheelEndTick) {
+      for (Event event : requireNonNull(distantEventsByBlock.remove(distantBlocks.remove()))) {
+        if (!event.isCancelled()) {
+          addToWheel(event.tick, event);
+        }
+      }
+    }
+  }
+
   /**
    * Returns the first tick that has an event in the wheel, or {@code limitTick} if that is first.
    */
   private long findOccupiedTick(long limitTick) {
-    long endTick = Math.min(limitTick, currentTick + SLOT_COUNT);
+    long endTick = Math.min(limitTick, wheelEndTick);
     for (long tick = currentTick; tick < endTick; tick = (tick | (Long.SIZE - 1)) + 1) {
       int slot = (int) tick & SLOT_MASK;
       long slots = occupiedSlots[slot / Long.SIZE] >>> slot;

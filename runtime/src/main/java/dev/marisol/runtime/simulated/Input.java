@@ -11,4 +11,8 @@ abstract class Input extends Event {
     super(loop);
     this.socketBuffer = socketBuffer;
   }
+
+  boolean opensConnection() {
+    return false;
+  }
 }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  */
 final class InstantLoop extends SimulatedLoop {
   private final ArrayDeque<Event> backlog = new ArrayDeque<>();
-  private final Task wakeUp = new Task(this, null);
+  private final Task wakeUp = new Task(this, () -> {});
   private boolean paused;
   private boolean blocked;
   private long suspendedAtNanos;

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.marisol.runtime.netty.LoopPacer;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
+import dev.marisol.runtime.netty.Sockets;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class PollingLoop extends SimulatedLoop {
   /** One read of 64 KiB, in frames of 64 bytes. */
   private static final int MAX_FRAMES_PER_READ = 1024;
+
+  /** Linux's default {@code somaxconn}. It drops further connection attempts. */
+  private static final int MAX_ACCEPT_QUEUE_LENGTH = 4096;
 
   /** How far the loop's clock may run ahead of the world's before other loops get their turn. */
   private static final long MAX_CLOCK_LEAD_NANOS = MICROSECONDS.toNanos(200);
@@ -47,8 +51,8 @@ final class PollingLoop extends SimulatedLoop {
   /** The sockets, timers or tasks that the current phase has still to take. */
   private int remainingCount;
 
-  /** The event that continues the loop. Any earlier one that is still queued is void. */
-  private @Nullable Event continuation;
+  /** The event that continues the loop. */
+  private @Nullable Task continuation;
 
   private long continuationNanos;
   private long waitStartNanos;
@@ -132,11 +136,14 @@ final class PollingLoop extends SimulatedLoop {
     }
     boolean isBlocked = phase == Phase.WAIT && wait == LoopPacer.Wait.BLOCK;
     if (event instanceof Input input) {
+      if (input.opensConnection() && input.socketBuffer.size() >= MAX_ACCEPT_QUEUE_LENGTH) {
+        return;
+      }
       if (input.socketBuffer.isEmpty()) {
         readableSockets.add(input.socketBuffer);
       }
       input.socketBuffer.add(input);
-    } else if (((Task) event).isCancelled()) {
+    } else if (event.isCancelled()) {
       return;
     } else {
       dueTimers.add(event);
@@ -219,7 +226,11 @@ final class PollingLoop extends SimulatedLoop {
   private void readSocket(Queue<Input> socketBuffer) {
     cpu.chargeOverhead(CpuModel.Overhead.SOCKET_CALL);
     pacer.detectStall(scheduler.nanoTime());
-    while (!socketBuffer.isEmpty() && readInput.size() < MAX_FRAMES_PER_READ) {
+    int maxCount =
+        socketBuffer.element().opensConnection()
+            ? Sockets.MAX_ACCEPTS_PER_POLL
+            : MAX_FRAMES_PER_READ;
+    while (!socketBuffer.isEmpty() && readInput.size() < maxCount) {
       readInput.add(socketBuffer.remove());
     }
     pacer.recordEvents(readInput.size());
@@ -284,8 +295,11 @@ final class PollingLoop extends SimulatedLoop {
   }
 
   private void continueAt(long timeNanos) {
+    if (continuation != null) {
+      continuation.cancel();
+    }
     continuationNanos = Math.max(timeNanos, scheduler.nanoTime());
-    continuation = new Task(this, null);
+    continuation = new Task(this, () -> {});
     scheduler.add(continuationNanos, continuation);
   }
 }

@@ -32,6 +32,12 @@ final class SimulatedConnection implements Connection {
     }
 
     @Override
+    boolean opensConnection() {
+      return frame.message() instanceof CpuModel.ConnectingMessage message
+          && message.opensConnection();
+    }
+
+    @Override
     void run() {
       // A sender that was killed inside a blocking call never got to send what followed the call.
       if (remote.handler != null && !remote.closed && transport.loop.wasRunningAt(sentAtNanos)) {

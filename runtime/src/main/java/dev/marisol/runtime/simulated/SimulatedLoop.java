@@ -21,7 +21,7 @@ abstract sealed class SimulatedLoop implements EventLoop permits InstantLoop, Po
   static final class Task extends Event implements Timer {
     private @Nullable Runnable action;
 
-    Task(SimulatedLoop loop, @Nullable Runnable action) {
+    Task(SimulatedLoop loop, Runnable action) {
       super(loop);
       this.action = action;
     }
@@ -38,6 +38,7 @@ abstract sealed class SimulatedLoop implements EventLoop permits InstantLoop, Po
       action = null;
     }
 
+    @Override
     boolean isCancelled() {
       return action == null;
     }

@@ -11,10 +11,20 @@ import java.util.Arrays;
 /** Charges the processes of one simulated node for their {@link Work}. */
 @SuppressWarnings("EnumOrdinal") // The ordinals index arrays that never leave this class.
 final class CpuMeter {
-  /** What a restarted node spends on compiling after it listens; see journal/cpu-limits.md. */
-  private static final long C1_COMPILATION_NANOS = MILLISECONDS.toNanos(300);
+  /** When a real node compiles, and the CPU that it takes; see journal/cpu-limits.md. */
+  enum Compilation {
+    RESTART(300, 3500),
+    /** Timeouts, retries and backlogs run code that a healthy chain does not. */
+    FIRST_OVERLOAD(80, 650);
 
-  private static final long C2_COMPILATION_NANOS = MILLISECONDS.toNanos(3500);
+    private final long c1Millis;
+    private final long c2Millis;
+
+    Compilation(long c1Millis, long c2Millis) {
+      this.c1Millis = c1Millis;
+      this.c2Millis = c2Millis;
+    }
+  }
 
   private final SimulatedNode host;
   private final int nodeIndex;
@@ -38,9 +48,10 @@ final class CpuMeter {
     host.setCpuModel(new CpuModel(PollSchedules.DEFAULT.getSchedule(tier), this::countOverhead));
   }
 
-  /** Doubles every charge until a new process has paid for its compiler. */
-  void beginCompilation() {
-    remainingCompilationNanos = isOptimized ? C2_COMPILATION_NANOS : C1_COMPILATION_NANOS;
+  /** Doubles every charge until the process has paid for {@code compilation}. */
+  void beginCompilation(Compilation compilation) {
+    remainingCompilationNanos +=
+        MILLISECONDS.toNanos(isOptimized ? compilation.c2Millis : compilation.c1Millis);
   }
 
   void chargeWork(Work work) {

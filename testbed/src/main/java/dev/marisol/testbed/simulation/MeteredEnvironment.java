@@ -71,7 +71,12 @@ final class MeteredEnvironment {
   }
 
   private void chargePing(Message message) {
-    meter.chargeWork(isReplicaMessage(message) ? Work.REPLICATION_MESSAGE : Work.PING);
+    boolean isPoll =
+        message instanceof RelayMessage
+            || message instanceof StoreMessage.PollChanges
+            || message instanceof StoreMessage.Changes;
+    Work work = isPoll ? Work.FEED_POLL : Work.PING;
+    meter.chargeWork(isReplicaMessage(message) ? Work.REPLICATION_MESSAGE : work);
     if (message instanceof StoreMessage.Changes changes) {
       meter.chargeWork(Work.FEED_SALE, changes.sales().size());
     } else if (message instanceof RelayMessage.RelayedChanges relayed) {

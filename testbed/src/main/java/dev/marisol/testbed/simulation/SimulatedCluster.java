@@ -93,7 +93,8 @@ final class SimulatedCluster implements ClusterControl {
             RESTART_NANOS,
             () -> {
               startProcess(node);
-              Optional.ofNullable(meters.get(node)).ifPresent(CpuMeter::beginCompilation);
+              Optional.ofNullable(meters.get(node))
+                  .ifPresent(meter -> meter.beginCompilation(CpuMeter.Compilation.RESTART));
               setConditions(node, conditions, onReady);
             });
   }

@@ -26,14 +26,16 @@ record SimulatedFrontEnd(RunningNode node, CpuMeter meter) implements RequestHan
       }
       return;
     }
+    if (context.deadline().getRemainingNanos() <= 0
+        && context.deadline().getElapsedNanos() > MIN_ABANDONED_AGE_NANOS) {
+      meter.chargeWork(Work.ABANDONED_CONNECTION);
+      return;
+    }
     if (request.opensConnection()) {
       meter.chargeWork(Work.CONNECTION);
     }
-    if (context.deadline().getRemainingNanos() > 0
-        || context.deadline().getElapsedNanos() <= MIN_ABANDONED_AGE_NANOS) {
-      meter.chargeWork(Work.HTTP1_REQUEST);
-      decodeRequest(node::handleWithoutQueue, request.message(), context, responder);
-    }
+    meter.chargeWork(Work.HTTP1_REQUEST);
+    decodeRequest(node::handleWithoutQueue, request.message(), context, responder);
   }
 
   private void decodeRequest(

@@ -40,8 +40,13 @@ final class SimulatedLoad implements LoadControl {
         scenario.hasCpuLimit() && scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1;
     List<Caller> gateways =
         IntStream.range(0, scenario.topology().gateways())
-            .mapToObj(gateway -> new RpcClient(environment, gateway))
-            .<Caller>map(client -> isHttp1 ? new SimulatedHttp1Client(client) : client)
+            .<Caller>mapToObj(
+                gateway ->
+                    isHttp1
+                        ? new SimulatedHttp1Client(
+                            new RpcClient(environment, gateway),
+                            new RpcClient(environment, gateway))
+                        : new RpcClient(environment, gateway))
             .toList();
     generator =
         new LoadGenerator(riderLoop, gateways, scenario, controls, KeyPartition.ALL_KEYS, history);

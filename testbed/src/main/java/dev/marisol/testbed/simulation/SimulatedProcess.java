@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedProcess {
   private static final long STORE_SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MIN_OVERLOAD_LAG_NANOS = MILLISECONDS.toNanos(50);
 
   private final EventLoop runnerLoop;
   private final EventLoop nodeLoop;
@@ -36,6 +37,7 @@ final class SimulatedProcess {
   private final @Nullable CpuMeter meter;
   private final RunningNode node;
   private final Queue<Runnable> pendingConfirmations = new ArrayDeque<>();
+  private boolean hasLagged;
 
   SimulatedProcess(
       ChainSettings settings,
@@ -91,6 +93,10 @@ final class SimulatedProcess {
   private void reportSample() {
     if (meter != null) {
       meter.chargeWork(Work.SAMPLE);
+      if (!hasLagged && nodeLoop.getLagNanos() > MIN_OVERLOAD_LAG_NANOS) {
+        hasLagged = true;
+        meter.beginCompilation(CpuMeter.Compilation.FIRST_OVERLOAD);
+      }
     }
     Sample sample =
         new Sample(nodeIndex, incarnation, runnerLoop.nanoTime(), node.getMetrics().takeSnapshot());

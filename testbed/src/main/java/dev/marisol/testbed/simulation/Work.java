@@ -22,6 +22,8 @@ public enum Work {
   HTTP1_REQUEST(false),
   /** Accepting and closing a rider's connection. */
   CONNECTION(false),
+  /** The same if the rider has closed it by then, so that the request is not read. */
+  ABANDONED_CONNECTION(false),
   /** Sending a read or a booking to the next tier, or receiving its reply. */
   CALL(true),
   /** Decoding a read or a booking in an inner tier, and refusing it. */
@@ -32,8 +34,10 @@ public enum Work {
   STORE_READ(true),
   /** The same for a booking at the store. */
   STORE_BOOKING(true),
-  /** Sending or receiving a ping, a poll of the change feed, or the like, or its reply. */
+  /** Sending or receiving a ping or another status request, or its reply. */
   PING(false),
+  /** The same for a poll of the change feed, whose code runs too rarely to be compiled. */
+  FEED_POLL(false),
   /** Sending or receiving one sale of the change feed. */
   FEED_SALE(true),
   /** Sending or receiving a Raft message, a ReadIndex round or a probe between replicas. */

@@ -1,4 +1,4 @@
-# The workloads of marisol calibrate. Each variant keeps one mix of work steady from 1 s to 15 s,
+# The workloads of marisol calibrate. Each variant keeps one mix of work steady from 4 s to 14 s,
 # and none saturates a node. A surge raises the rate without changing a node's compiler.
 duration: 15s
 recovery_window: 1s
@@ -49,8 +49,50 @@ variants:
         - {at: 1s, type: error, target: booking, duration: 14s}
   - {name: http1, controls: "on", set: {rider.protocol: http1}}
   - {name: busy http1, controls: "on", set: {rider.protocol: http1, workload.rate: 12000}}
-  - name: http1 connections
+  # A node at its limit works in large batches. Pauses make them without saturating it.
+  - name: reads in batches
+    controls: "off"
+    set:
+      faults:
+        - {at: 1s, type: surge, factor: 4, duration: 14s}
+        - {at: 4s, type: pause, target: gateway, duration: 700ms}
+        - {at: 5s, type: pause, target: gateway, duration: 700ms}
+        - {at: 6s, type: pause, target: gateway, duration: 700ms}
+        - {at: 7s, type: pause, target: gateway, duration: 700ms}
+        - {at: 8s, type: pause, target: gateway, duration: 700ms}
+        - {at: 9s, type: pause, target: gateway, duration: 700ms}
+        - {at: 10s, type: pause, target: gateway, duration: 700ms}
+        - {at: 11s, type: pause, target: gateway, duration: 700ms}
+        - {at: 12s, type: pause, target: gateway, duration: 700ms}
+        - {at: 13s, type: pause, target: gateway, duration: 700ms}
+  - name: connections in batches
+    controls: "off"
+    set:
+      rider.protocol: http1
+      faults:
+        - {at: 1s, type: delay, target: gateway, latency: 1500ms, duration: 14s}
+        - {at: 4s, type: pause, target: gateway, duration: 700ms}
+        - {at: 5s, type: pause, target: gateway, duration: 700ms}
+        - {at: 6s, type: pause, target: gateway, duration: 700ms}
+        - {at: 7s, type: pause, target: gateway, duration: 700ms}
+        - {at: 8s, type: pause, target: gateway, duration: 700ms}
+        - {at: 9s, type: pause, target: gateway, duration: 700ms}
+        - {at: 10s, type: pause, target: gateway, duration: 700ms}
+        - {at: 11s, type: pause, target: gateway, duration: 700ms}
+        - {at: 12s, type: pause, target: gateway, duration: 700ms}
+        - {at: 13s, type: pause, target: gateway, duration: 700ms}
+  - name: abandoned connections
     controls: "off"
     set:
       rider: {protocol: http1, timeout: 50ms}
-      faults: [{at: 1s, type: delay, target: gateway, latency: 100ms, duration: 14s}]
+      faults:
+        - {at: 4s, type: pause, target: gateway, duration: 700ms}
+        - {at: 5s, type: pause, target: gateway, duration: 700ms}
+        - {at: 6s, type: pause, target: gateway, duration: 700ms}
+        - {at: 7s, type: pause, target: gateway, duration: 700ms}
+        - {at: 8s, type: pause, target: gateway, duration: 700ms}
+        - {at: 9s, type: pause, target: gateway, duration: 700ms}
+        - {at: 10s, type: pause, target: gateway, duration: 700ms}
+        - {at: 11s, type: pause, target: gateway, duration: 700ms}
+        - {at: 12s, type: pause, target: gateway, duration: 700ms}
+        - {at: 13s, type: pause, target: gateway, duration: 700ms}
