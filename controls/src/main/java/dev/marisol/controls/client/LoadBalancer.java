@@ -1,6 +1,5 @@
 package dev.marisol.controls.client;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.controls.routing.Health;
@@ -54,21 +53,15 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
         selector.selectEndpoint(
             affinity.getHomeIndex(call.request()),
             affinity.getSubstituteHash(call.request()),
-            call.context(),
             call.route());
-    // A suspect replica is chosen only if all are silent, which is then why the call is a retry.
-    if (index == EndpointSelector.NO_ENDPOINT
-        || (Ab.on("suspectRetry")
-            && call.context().isRetry()
-            && replicas.get(index).getHealth() == Health.SUSPECT)) {
+    if (index == EndpointSelector.NO_ENDPOINT) {
       scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.NOT_FORWARDED)));
       return;
     }
     replicas
         .get(index)
         .sendCall(
-            call,
-            listener.interceptReply(reply -> listener.onReply(recordReply(index, call, reply))));
+            call, listener.interceptReply(reply -> listener.onReply(recordReply(index, reply))));
   }
 
   @Override
@@ -106,13 +99,13 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
    * Returns the reply to pass on. A shed becomes a failure if another replica has room for the
    * retry.
    */
-  private R recordReply(int index, Call<Q> call, R reply) {
+  private R recordReply(int index, R reply) {
     Outcome outcome = protocol.classifyReply(reply);
     if (outcome == Outcome.ANSWERED) {
-      selector.recordAnswer(index, call.route());
+      selector.recordAnswer(index);
     } else if (outcome != Outcome.SHED) {
       selector.recordFailure(index);
-    } else if (Ab.on("reroute") && selector.hasShorterQueue(index)) {
+    } else if (selector.hasShorterQueue(index)) {
       return protocol.createRefusal(Outcome.FAILED);
     }
     return reply;

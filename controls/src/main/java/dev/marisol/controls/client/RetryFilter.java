@@ -2,13 +2,11 @@ package dev.marisol.controls.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.retry.AttemptStatus;
 import dev.marisol.controls.retry.CallAttempt;
 import dev.marisol.controls.retry.RetryExecutor;
 import dev.marisol.controls.retry.RetryableCall;
 import dev.marisol.controls.routing.Health;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a call on a {@link RetryExecutor}, and reduces its attempts to one reply: an answer, or a
@@ -22,8 +20,10 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
   /**
    * From this delay on, a link or a queue explains a slow call, and a hedge would only add load.
    */
-  private static final long MAX_HEDGED_DELAY_NANOS =
-      MILLISECONDS.toNanos(Integer.getInteger("hd", 30));
+  private static final long MAX_HEDGED_DELAY_NANOS = MILLISECONDS.toNanos(30);
+
+  /** Of the bound on refusals. The rest is for one more attempt, and for the way back. */
+  private static final double LATE_SHARE = 0.4;
 
   /** Creates a filter with the default {@link RetryPolicy}. */
   public RetryFilter(RetryExecutor executor, Protocol<R> protocol) {
@@ -39,9 +39,6 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
     private final Call<Q> call;
     private final ReplyListener<R> listener;
     private final Client<Q, R> next;
-
-    /** The latest attempt whose server has gone silent or lost messages. */
-    private volatile @Nullable AttemptListener silentAttempt;
 
     private volatile boolean mayBeLost;
     private volatile boolean wasRefused;
@@ -82,7 +79,6 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
       return policy.hasTimeLeft(call, next.getRoundTripNanos())
           && next.getHealth() == Health.HEALTHY
           && (mayBeLost
-              || !Ab.on("hedgeDelay")
               || next.getRoundTripNanos() + next.getBacklogNanos() < MAX_HEDGED_DELAY_NANOS);
     }
 
@@ -102,7 +98,6 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
       private final CallAttempt<R> attempt;
       private final long startAgeNanos;
       private final boolean followsRefusal = wasRefused;
-      private boolean hasEnded;
 
       AttemptListener(CallAttempt<R> attempt) {
         this.attempt = attempt;
@@ -113,79 +108,46 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
       @Override
       public void onReply(R reply) {
         Outcome outcome = protocol.classifyReply(reply);
-        if (!tryEnd()) {
-          return;
-        }
         if (outcome == Outcome.ANSWERED) {
           attempt.complete(reply, AttemptStatus.SUCCEEDED);
           return;
         }
-        // Waiting for an attempt that is probably lost would make the refusal of its hedge late.
-        AttemptListener silent = silentAttempt;
-        if (Ab.on("abandon")
-            && silent != null
-            && silent.attempt.getIndex() < attempt.getIndex()
-            && (policy.isReadOnly(call.request())
-                || (Ab.on("abandonWrite") && silent.followsRefusal))) {
-          silent.abandon();
-        }
-        boolean isRetryable = policy.isRetryable(call, outcome) && !wouldRefuseLate(outcome);
         wasRefused = true;
-        fail(reply, outcome, isRetryable);
-      }
-
-      @Override
-      public void onSilence() {
-        silentAttempt = this;
-        mayBeLost = true;
-        attempt.requestHedge();
-        listener.onSilence();
-        if (Ab.on("noHedge") && mayBeLost && followsRefusal && next.getHealth() == Health.HEALTHY) {
-          abandon(); // No hedge was granted, and a refusal is still in time.
-        }
-      }
-
-      private void abandon() {
-        if (tryEnd()) {
-          Outcome outcome = policy.isReadOnly(call.request()) ? Outcome.FAILED : Outcome.UNKNOWN;
-          fail(protocol.createRefusal(outcome), outcome, true);
-        }
-      }
-
-      /** Returns whether another attempt would probably be refused too, and past the bound. */
-      private boolean wouldRefuseLate(Outcome outcome) {
-        long boundNanos = policy.getRefusalBoundNanos();
-        if (outcome == Outcome.UNKNOWN) {
-          return false;
-        }
-        long ageNanos = call.context().deadline().getElapsedNanos();
-        long durationNanos = ageNanos - startAgeNanos;
-        return (Ab.on("lateLink") && next.getRoundTripNanos() > 0.4 * boundNanos)
-            || (Ab.on("lateRepeat")
-                && (followsRefusal
-                    || (Ab.on("lateFirst")
-                        && ageNanos < boundNanos
-                        && policy.isReadOnly(call.request())))
-                && ageNanos > 0.4 * boundNanos
-                && durationNanos > 0.1 * boundNanos);
-      }
-
-      private void fail(R reply, Outcome outcome, boolean isRetryable) {
         if (outcome == Outcome.UNKNOWN) {
           mayHaveExecuted = true;
         }
         if (outcome != Outcome.NOT_FORWARDED) {
           wasForwarded = true;
         }
-        AttemptStatus retryableStatus =
-            outcome == Outcome.NOT_FORWARDED ? AttemptStatus.NOT_FORWARDED : AttemptStatus.FAILED;
-        attempt.complete(reply, isRetryable ? retryableStatus : AttemptStatus.REJECTED);
+        attempt.complete(reply, classifyFailure(outcome));
       }
 
-      private synchronized boolean tryEnd() {
-        boolean wasOpen = !hasEnded;
-        hasEnded = true;
-        return wasOpen;
+      @Override
+      public void onSilence() {
+        mayBeLost = true;
+        attempt.requestHedge();
+        listener.onSilence();
+      }
+
+      private AttemptStatus classifyFailure(Outcome outcome) {
+        if (!policy.isRetryable(call, outcome)
+            || (outcome != Outcome.UNKNOWN && wouldRefuseLate())) {
+          return AttemptStatus.REJECTED;
+        }
+        return outcome == Outcome.NOT_FORWARDED
+            ? AttemptStatus.NOT_FORWARDED
+            : AttemptStatus.FAILED;
+      }
+
+      /**
+       * Returns whether another refusal would miss the bound: behind a slow link, or behind the
+       * queue that has delayed this one, the second in a row.
+       */
+      private boolean wouldRefuseLate() {
+        double lateNanos = LATE_SHARE * (double) policy.getRefusalBoundNanos();
+        long ageNanos = call.context().deadline().getElapsedNanos();
+        return next.getRoundTripNanos() > lateNanos
+            || (followsRefusal && ageNanos > lateNanos && ageNanos - startAgeNanos > lateNanos / 4);
       }
     }
   }

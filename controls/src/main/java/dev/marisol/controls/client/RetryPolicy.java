@@ -20,14 +20,6 @@ public interface RetryPolicy<Q> {
   }
 
   /**
-   * Returns whether {@code request} changes nothing, so that an attempt's outcome need not be
-   * known.
-   */
-  default boolean isReadOnly(Q request) {
-    return false;
-  }
-
-  /**
    * Returns the time within which callers expect a refusal, or {@link Deadline#NEVER}. Such a
    * refusal is not exchanged for a retry that would probably be refused later.
    */

@@ -8,7 +8,6 @@ final class Execution<R> extends HedgeTimer.Entry {
   private final RetryableCall<R> call;
   private RequestContext context;
   private int newestIndex;
-  private int winnerIndex;
   private int openCount = 1;
   private boolean isDone;
 
@@ -30,14 +29,10 @@ final class Execution<R> extends HedgeTimer.Entry {
       if (status != AttemptStatus.SUCCEEDED && status != AttemptStatus.NOT_FORWARDED) {
         context = context.asRetry();
       }
-      if (isDone && status == AttemptStatus.SUCCEEDED && attempt.getIndex() < winnerIndex) {
-        executor.revokeRefund();
-      }
       if (isDone || (--openCount > 0 && status != AttemptStatus.SUCCEEDED)) {
         return;
       }
       isDone = status == AttemptStatus.SUCCEEDED;
-      winnerIndex = attempt.getIndex();
       retryCount = newestIndex;
     }
     executor.recordAttemptEnd(this, attempt, status);

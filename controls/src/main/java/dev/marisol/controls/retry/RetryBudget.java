@@ -1,6 +1,5 @@
 package dev.marisol.controls.retry;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.NanoClock;
 import java.time.Duration;
@@ -30,7 +29,6 @@ public final class RetryBudget {
   private final int[] requestCounts = new int[BUCKET_COUNT];
   private final int[] retryCounts = new int[BUCKET_COUNT];
   private int newestIndex;
-  private int previousRequestCount = Integer.MAX_VALUE;
   private long newestStartNanos;
   private long grantedCount;
   private long deniedCount;
@@ -177,28 +175,12 @@ public final class RetryBudget {
     return (newestIndex + BUCKET_COUNT - age) % BUCKET_COUNT;
   }
 
-  /**
-   * Drops the credit of a surge that has ended, which would be far more than the ratio of the
-   * requests that follow. An empty bucket is taken for a stall, after which the credit is needed.
-   */
-  private void limitCreditToCurrentRate() {
-    int requestCount = requestCounts[newestIndex];
-    if (requestCount > 0 && Ab.on("limitCredit")) {
-      int recentCount = Math.max(requestCount, previousRequestCount);
-      double maxCredit =
-          retryRatio * LIFETIME_BUCKET_COUNT * (recentCount + 2 * Math.sqrt(recentCount));
-      spendCredit(Math.max(0, sumCredit(LIFETIME_BUCKET_COUNT) - maxCredit), LIFETIME_BUCKET_COUNT);
-      previousRequestCount = requestCount;
-    }
-  }
-
   private void expireCredit() {
     long elapsedNanos = clock.nanoTime() - newestStartNanos;
     if (elapsedNanos < bucketNanos) {
       return;
     }
     long elapsedBuckets = elapsedNanos / bucketNanos;
-    limitCreditToCurrentRate();
     newestStartNanos += elapsedBuckets * bucketNanos;
     for (long step = Math.min(elapsedBuckets, BUCKET_COUNT); step > 0; step--) {
       newestIndex = (newestIndex + 1) % BUCKET_COUNT;

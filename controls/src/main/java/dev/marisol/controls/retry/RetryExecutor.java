@@ -1,6 +1,5 @@
 package dev.marisol.controls.retry;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import java.time.Duration;
@@ -100,13 +99,6 @@ public final class RetryExecutor {
       hedgeTimer.recordSuccess(execution, attempt.sentNanos);
     } else {
       hedgeTimer.removeEntry(execution);
-    }
-  }
-
-  /** Charges again for a hedge that won against an attempt which then succeeded too. */
-  void revokeRefund() {
-    if (Ab.on("revoke") && refundsOnSuccess && budget.getCredit() >= 1) {
-      budget.tryAcquireRetry();
     }
   }
 

@@ -1,8 +1,6 @@
 package dev.marisol.controls.routing;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.NanoClock;
-import dev.marisol.controls.RequestContext;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -15,14 +13,13 @@ import java.util.random.RandomGenerator;
  *
  * <p>An endpoint has one cost, its expected time to an answer: {@code backlog + round trip + scale
  * * (expected failures + 2 * attempts that this call has made there)}. A call leaves its home for a
- * cheaper endpoint with a probability that grows with the difference, from 0 at a fifth of the
- * scale to 1 a whole scale later. Reports are one round trip old, so the scale grows by a round
- * trip for each endpoint that may send its calls to the same substitute. Traffic therefore moves in
- * proportion, and a partly failing endpoint keeps what the others have no room for.
+ * cheaper endpoint with the probability {@code (difference - scale / 5) / (scale + 4 round trips)}.
+ * So traffic moves in proportion, the more gently the older the reports are, and a partly failing
+ * endpoint keeps what the others have no room for.
  *
- * <p>The home belongs to a cell of eight neighbours, and a call leaves it only if none there is
- * healthy. An endpoint without headroom, and after it a suspect one, is the last resort. One that
- * is down is never chosen. See journal/client-stack.md.
+ * <p>The home belongs to a cell of eight neighbours, and a call leaves that only if none there is
+ * healthy. A suspect endpoint is the last resort, and one that is down is never chosen. See
+ * journal/client-stack.md.
  */
 public final class EndpointSelector {
   /** The result of {@link #selectEndpoint} when every endpoint is down. */
@@ -31,9 +28,9 @@ public final class EndpointSelector {
   /** The number of neighbours that share their calls. */
   public static final int MAX_CELL_SIZE = 8;
 
-  private static final double IGNORED_SHARE = Integer.getInteger("dead", 20) / 100.0;
+  private static final double IGNORED_SHARE = 0.2;
+  private static final double ROUND_TRIP_COUNT = 4;
   private static final double ATTEMPT_COST = 2;
-  private static final double NO_HEADROOM_NANOS = 1e13;
   private static final double SUSPECT_NANOS = 1e14;
 
   /** What the selector knows of one endpoint. */
@@ -51,11 +48,6 @@ public final class EndpointSelector {
     default long getBacklogNanos() {
       return 0;
     }
-
-    /** Returns false if the endpoint would shed a call with {@code context}. */
-    default boolean hasHeadroom(RequestContext context) {
-      return true;
-    }
   }
 
   /** Which endpoint a call prefers among equally good ones. */
@@ -67,7 +59,7 @@ public final class EndpointSelector {
   }
 
   private final Candidate[] candidates;
-  private final FailureRate[] failureRates;
+  private final FailureOdds[] failureOdds;
   private final Balancing balancing;
   private final double scaleNanos;
   private final RandomGenerator random;
@@ -100,8 +92,8 @@ public final class EndpointSelector {
       throw new IllegalArgumentException("scale must be positive, got " + scale);
     }
     this.candidates = candidates.toArray(Candidate[]::new);
-    this.failureRates = new FailureRate[candidates.size()];
-    Arrays.setAll(failureRates, index -> new FailureRate(clock));
+    this.failureOdds = new FailureOdds[candidates.size()];
+    Arrays.setAll(failureOdds, index -> new FailureOdds(clock));
     this.balancing = balancing;
     this.scaleNanos = (double) scale.toNanos();
     this.random = random;
@@ -121,20 +113,20 @@ public final class EndpointSelector {
    * @param substituteHash a second, independent hash of the key. A key keeps one substitute, and a
    *     failed endpoint's keys spread evenly
    */
-  public int selectEndpoint(
-      int homeIndex, int substituteHash, RequestContext context, Route route) {
+  public int selectEndpoint(int homeIndex, int substituteHash, Route route) {
     int cellStart = getCellStart(homeIndex);
     int firstIndex =
         balancing == Balancing.AFFINITY
             ? homeIndex
             : cellStart + (int) (selectionCount.getAndIncrement() % cellSize);
     int bestIndex = firstIndex;
-    double bestCost = getCostNanos(firstIndex, context, route);
-    double threshold = bestCost > IGNORED_SHARE * scaleNanos ? drawThreshold() : IGNORED_SHARE;
+    double bestCost = getCostNanos(firstIndex, route);
+    double ignoredNanos = IGNORED_SHARE * scaleNanos;
+    double draw = bestCost > ignoredNanos ? drawShare() : 0;
     int neighbourCount = cellSize - 1;
     for (int step = 0;
         step < candidates.length - 1
-            && bestCost > (step < neighbourCount ? threshold * scaleNanos : SUSPECT_NANOS / 2);
+            && bestCost > (step < neighbourCount ? ignoredNanos : SUSPECT_NANOS / 2);
         step++) {
       long offset = (long) substituteHash + step;
       int index =
@@ -143,11 +135,9 @@ public final class EndpointSelector {
                   + (firstIndex - cellStart + 1 + Math.floorMod(offset, neighbourCount)) % cellSize
               : (cellStart + cellSize + Math.floorMod(offset, candidates.length - cellSize))
                   % candidates.length;
-      double cost = getCostNanos(index, context, route);
-      double reportAgeNanos =
-          Ab.on("rttScale") ? (double) cellSize * candidates[index].getRoundTripNanos() : 0;
-      boolean wasTried = route.countAttempts(bestIndex) > route.countAttempts(index);
-      if (bestCost - cost > threshold * (scaleNanos + (wasTried ? 0 : reportAgeNanos))) {
+      double cost = getCostNanos(index, route);
+      double spanNanos = scaleNanos + ROUND_TRIP_COUNT * candidates[index].getRoundTripNanos();
+      if (bestCost - cost > ignoredNanos + draw * spanNanos) {
         bestIndex = index;
         bestCost = cost;
       }
@@ -159,24 +149,16 @@ public final class EndpointSelector {
     return bestIndex;
   }
 
-  /**
-   * Notes that the endpoint at {@code index} answered the call with {@code route}. An answer that
-   * another endpoint has already given counts as a failure.
-   */
-  public void recordAnswer(int index, Route route) {
-    if (route.isAnswered && Ab.on("lateAnswer")) {
-      recordFailure(index);
-    } else {
-      route.isAnswered = true;
-      failureRates[index].recordSuccess();
-    }
+  /** Notes that the endpoint at {@code index} answered a call. */
+  public void recordAnswer(int index) {
+    failureOdds[index].recordAnswer();
   }
 
   /** Notes that the endpoint at {@code index} failed a call. A shed is no failure. */
   public void recordFailure(int index) {
     // A silent endpoint is avoided already, and must be usable as soon as it answers again.
-    if (countsFailures && Ab.on("failures") && candidates[index].getHealth() == Health.HEALTHY) {
-      failureRates[index].recordFailure();
+    if (countsFailures && candidates[index].getHealth() == Health.HEALTHY) {
+      failureOdds[index].recordFailure();
     }
   }
 
@@ -200,21 +182,19 @@ public final class EndpointSelector {
     return Math.min(index - index % cellSize, candidates.length - cellSize);
   }
 
-  private synchronized double drawThreshold() {
-    return IGNORED_SHARE + (Ab.on("proportion") ? random.nextDouble() : 0);
+  private synchronized double drawShare() {
+    return random.nextDouble();
   }
 
-  private double getCostNanos(int index, RequestContext context, Route route) {
+  private double getCostNanos(int index, Route route) {
     Candidate candidate = candidates[index];
     Health health = candidate.getHealth();
     if (health == Health.DOWN) {
       return Double.POSITIVE_INFINITY;
     }
-    double failureRate = Math.min(0.99, failureRates[index].getRate());
     return candidate.getBacklogNanos()
         + candidate.getRoundTripNanos()
-        + scaleNanos * (failureRate / (1 - failureRate) + ATTEMPT_COST * route.countAttempts(index))
-        + (health == Health.SUSPECT ? SUSPECT_NANOS : 0)
-        + (candidate.hasHeadroom(context) ? 0 : NO_HEADROOM_NANOS);
+        + scaleNanos * (failureOdds[index].getOdds() + ATTEMPT_COST * route.countAttempts(index))
+        + (health == Health.SUSPECT ? SUSPECT_NANOS : 0);
   }
 }

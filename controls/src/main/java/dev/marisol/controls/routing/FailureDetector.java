@@ -2,7 +2,6 @@ package dev.marisol.controls.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * it down. Any answered probe restores it: latency is not failure, and is left to {@link
  * EndpointSelector}.
  *
- * <p>For 2 s after a late reply, a probe may be twice as late, up to a quarter of the hold time.
+ * <p>For 2 s after a late reply, a probe may be twice as late, up to a quarter of the hold time,
+ * and is sent later too. Further probes back off, to at most 50 ms.
  *
  * <p>The hold time is for a silence that has just begun. An endpoint that was not heard recently,
  * as after a restart of this process, gets none.
@@ -51,11 +51,6 @@ public final class FailureDetector {
 
     /** Called with the new estimate after each answered probe. */
     default void onRoundTripMeasured(long roundTripNanos) {}
-
-    /**
-     * Called when a probe is answered and an earlier one was not, so pending calls may be lost too.
-     */
-    default void onProbeLost() {}
   }
 
   private final Scheduler scheduler;
@@ -266,6 +261,9 @@ public final class FailureDetector {
       }
     }
     if (!isSilent) {
+      if (nowNanos - heardNanos < getPauseAllowanceNanos(nowNanos) / 2) {
+        return false;
+      }
       beginSilence(nowNanos);
       return true;
     }
@@ -278,14 +276,13 @@ public final class FailureDetector {
     boolean isHoldOver =
         silenceNanos > holdNanos || nowNanos - heardNanos > holdNanos + KEEP_ALIVE_NANOS;
     health = isHoldOver || health == Health.DOWN ? Health.DOWN : Health.SUSPECT;
-    return true;
+    // Probes back off, since an endpoint that is out of CPU has to answer every one.
+    return nowNanos - probedNanos >= Math.min(silenceNanos / 2, DOWN_CHECK_NANOS);
   }
 
   /** A busy host pauses again and again, and hedging each time would make it busier. */
   private long getPauseAllowanceNanos(long nowNanos) {
-    return Ab.on("pauseAllowance") && nowNanos - pauseEndNanos < PAUSE_MEMORY_NANOS
-        ? pauseAllowanceNanos
-        : 0;
+    return nowNanos - pauseEndNanos < PAUSE_MEMORY_NANOS ? pauseAllowanceNanos : 0;
   }
 
   private void beginSilence(long nowNanos) {
@@ -307,12 +304,11 @@ public final class FailureDetector {
 
   private void recordProbeReply(long probeNumber, long sentNanos) {
     Health previous;
-    boolean isProbeLost;
     synchronized (this) {
       heardNanos = scheduler.nanoTime();
       roundTripNanos = Math.min(heardNanos - sentNanos, lastSampleNanos);
       lastSampleNanos = heardNanos - sentNanos;
-      isProbeLost = probeNumber > answeredProbeNumber + 1;
+      boolean isProbeLost = probeNumber > answeredProbeNumber + 1;
       if (!isProbeLost
           && lastSampleNanos > CHECK_NANOS
           && 2 * lastSampleNanos >= getPauseAllowanceNanos(heardNanos)) {
@@ -327,9 +323,6 @@ public final class FailureDetector {
     }
     target.onRoundTripMeasured(roundTripNanos);
     reportHealth(previous, Health.HEALTHY);
-    if (isProbeLost) {
-      target.onProbeLost();
-    }
   }
 
   private void reportHealth(Health previous, Health current) {

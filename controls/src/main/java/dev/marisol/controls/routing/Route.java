@@ -7,7 +7,6 @@ public final class Route {
   private static final int[] NO_INDEXES = {};
 
   private volatile int[] indexes = NO_INDEXES;
-  volatile boolean isAnswered;
 
   /** Creates the route of a call that has made no attempt. */
   public Route() {}

@@ -63,16 +63,6 @@ class RetryFilterTest {
   }
 
   @Test
-  void refusesReadAtOnceAfterTheHedgeOfItsSilentAttemptIsShed() {
-    startCall(READ, Mode.OFF);
-    attempts.element().onSilence();
-    attempts.removeLast().onReply(Outcome.SHED);
-    assertThat(replies).containsExactly(Outcome.SHED);
-    attempts.remove().onReply(Outcome.FAILED);
-    assertThat(replies).hasSize(1);
-  }
-
-  @Test
   void doesNotRetryShed() {
     budget.recordRequest();
     startCall(WRITE, Mode.ENFORCE);
@@ -118,15 +108,8 @@ class RetryFilterTest {
     budget.setMode(budgetMode);
     RetryExecutor executor =
         RetryExecutor.builder(budget, clock).maxRetries(1).backoff(Backoff.NONE).build();
-    RetryPolicy<String> policy =
-        new RetryPolicy<>() {
-          @Override
-          public boolean isReadOnly(String candidate) {
-            return candidate.equals(READ);
-          }
-        };
     new ClientStack<String, Outcome>()
-        .add(new RetryFilter<>(executor, PROTOCOL, policy))
+        .add(new RetryFilter<>(executor, PROTOCOL))
         .build(
             (call, listener) -> {
               contexts.add(call.context());

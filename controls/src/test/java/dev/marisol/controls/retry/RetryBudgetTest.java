@@ -101,16 +101,6 @@ class RetryBudgetTest {
   }
 
   @Test
-  void dropsTheCreditOfSurgeThatHasEnded() {
-    for (int count = 0; count < 10_700; count++) {
-      clock.advance(Duration.ofNanos(count < 10_000 ? 200_000 : 1_000_000));
-      budget.recordRequest();
-    }
-
-    assertThat(budget.getCredit()).isBetween(0.125 * 2000, 0.125 * 2500);
-  }
-
-  @Test
   void threadsSpendEachCreditOnce() throws Exception {
     Threads.runConcurrently(
         8,

@@ -120,19 +120,6 @@ class RetryExecutorTest {
   }
 
   @Test
-  void doesNotRefundHedgeWhoseOriginalAlsoSucceeds() {
-    addCredit(2);
-    CompletableFuture<String> result =
-        startCall(builder.hedgeAfter(Duration.ofMillis(50)).refundOnSuccess().build());
-    assertNextAttemptAfter(50);
-    attempts.get(1).complete("hedge");
-    attempts.get(0).complete("original");
-
-    assertThat(result).isCompletedWithValue("hedge");
-    assertThat(budget.getCredit()).isEqualTo(1);
-  }
-
-  @Test
   void completesEveryCallWhileTimersAndRepliesRace() throws Exception {
     budget.setMode(Mode.OFF);
     RetryExecutor executor =

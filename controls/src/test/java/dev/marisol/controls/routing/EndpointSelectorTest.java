@@ -3,7 +3,6 @@ package dev.marisol.controls.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.ManualClock;
-import dev.marisol.controls.RequestContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
 class EndpointSelectorTest {
   private static final class FakeEndpoint implements EndpointSelector.Candidate {
     Health health = Health.HEALTHY;
-    boolean isFull;
     long backlogNanos;
 
     @Override
@@ -25,11 +23,6 @@ class EndpointSelectorTest {
     @Override
     public long getBacklogNanos() {
       return backlogNanos;
-    }
-
-    @Override
-    public boolean hasHeadroom(RequestContext context) {
-      return !isFull;
     }
   }
 
@@ -75,15 +68,15 @@ class EndpointSelectorTest {
     IntStream.range(0, 20).forEach(count -> selector.recordFailure(3));
     assertThat(selectForEachHash()).doesNotContain(3);
 
-    endpoints.forEach(endpoint -> endpoint.isFull = true);
-    endpoints.get(3).isFull = false;
+    endpoints.forEach(endpoint -> endpoint.backlogNanos = Duration.ofSeconds(1).toNanos());
+    endpoints.get(3).backlogNanos = 0;
     assertThat(selectForEachHash()).containsExactly(3);
   }
 
   @Test
   void returnsToEndpointWhoseFailuresAreOld() {
     IntStream.range(0, 20).forEach(count -> selector.recordFailure(3));
-    clock.advance(Duration.ofSeconds(4));
+    clock.advance(Duration.ofSeconds(10));
     assertThat(selectForEachHash()).containsExactly(3);
   }
 
@@ -104,7 +97,7 @@ class EndpointSelectorTest {
   }
 
   private int selectEndpoint(int hash, Route route) {
-    return selector.selectEndpoint(3, hash, RequestContext.DEFAULT, route);
+    return selector.selectEndpoint(3, hash, route);
   }
 
   private List<Integer> selectForEachHash() {

@@ -18,7 +18,6 @@ class FailureDetectorTest implements FailureDetector.Target {
   private long latencyMillis = 1;
   private boolean isDropping;
   private int probeCount;
-  private int lossCount;
 
   @Override
   public void sendProbe(long timeoutNanos, Runnable onReply) {
@@ -38,13 +37,8 @@ class FailureDetectorTest implements FailureDetector.Target {
     changes.add(current);
   }
 
-  @Override
-  public void onProbeLost() {
-    lossCount++;
-  }
-
   @Test
-  void suspectsSilenceHoldsAndThenReportsTheLostProbes() {
+  void suspectsSilenceHoldsAndBacksOffItsProbes() {
     detector.keepAlive();
     clock.advance(Duration.ofMillis(100));
     isDropping = true;
@@ -59,7 +53,7 @@ class FailureDetectorTest implements FailureDetector.Target {
     clock.advance(Duration.ofMillis(60));
 
     assertThat(changes).containsExactly(Health.SUSPECT, Health.DOWN, Health.HEALTHY);
-    assertThat(lossCount).isEqualTo(1);
+    assertThat(probeCount).isLessThan(25);
   }
 
   @Test
@@ -71,7 +65,6 @@ class FailureDetectorTest implements FailureDetector.Target {
 
     assertThat(changes).containsExactly(Health.SUSPECT, Health.HEALTHY);
     assertThat(detector.getRoundTripNanos()).isEqualTo(MILLISECONDS.toNanos(400));
-    assertThat(lossCount).isZero();
     RequestContext context =
         RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)));
     assertThat(detector.reserveRoundTrip(context, 0).deadline().getRemainingNanos())

@@ -135,12 +135,7 @@ public final class NodeAssembly {
             ? EndpointSelector.Balancing.AFFINITY
             : EndpointSelector.Balancing.ROUND_ROBIN,
         controls.has(Control.PRIORITY) ? Priority.CRITICAL : Priority.NORMAL,
-        controls.has(Control.ADMISSION) && !hasWorkers(Tier.BOOKING),
         pool);
-  }
-
-  private boolean hasWorkers(Tier stageTier) {
-    return settings.getStage(stageTier).capacity() > 0;
   }
 
   private BookingControls createBookingControls() {

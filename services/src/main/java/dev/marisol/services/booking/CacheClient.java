@@ -1,6 +1,5 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.Health;
@@ -20,8 +19,7 @@ final class CacheClient implements Destination {
     FailoverTimes failover = calls.getEndpoints().failover();
     this.endpoint = calls.getEndpoints().createEndpoint(nodeIndex, new Endpoint.Observer() {});
     this.filtered = calls.wrapCache(endpoint);
-    this.maxRoundTripNanos =
-        failover == null || !Ab.on("slowCache") ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
+    this.maxRoundTripNanos = failover == null ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
     // An idle connection must not count as healthy throughout a partition.
     endpoint.keepAlive();
   }

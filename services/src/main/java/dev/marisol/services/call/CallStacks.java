@@ -1,17 +1,13 @@
 package dev.marisol.services.call;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.client.AmplificationFilter;
-import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.CallFilter;
 import dev.marisol.controls.client.Client;
 import dev.marisol.controls.client.ClientStack;
 import dev.marisol.controls.client.DeadlineFilter;
 import dev.marisol.controls.client.HoldFilter;
-import dev.marisol.controls.client.Outcome;
 import dev.marisol.controls.client.RetryFilter;
-import dev.marisol.controls.client.RetryPolicy;
 import dev.marisol.controls.retry.AmplificationLimiter;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.retry.RetryExecutor;
@@ -29,25 +25,21 @@ import dev.marisol.services.tier.DeadlinePolicy;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link ClientStack} of each client in one gateway or booking node. Each client has one retry
+ * The {@link ClientStack} of each client in one gateway or booking node. Each node has one retry
  * budget, and a booking node's {@link AmplificationFilter} keeps the bound on store attempts.
  */
 public final class CallStacks {
-  /**
-   * The retries and hedges without an answer that a client above the store may make per request.
-   */
-  private static final double RETRY_RATIO = 0.1;
+  /** The retries and hedges without an answer that a gateway may make per request. */
+  private static final double GATEWAY_RETRY_RATIO = 0.1;
 
   /** A store with more spare capacity than this drains its queue even if every query times out. */
   private static final double STORE_RETRY_RATIO = 0.05;
 
   /** The promised 10%, less a margin for the queries that are in transit as a window begins. */
-  private static final double AMPLIFICATION_RATIO = Integer.getInteger("amp", 9) / 100.0;
+  private static final double AMPLIFICATION_RATIO = 0.09;
 
   private static final Duration AMPLIFICATION_WINDOW = Duration.ofSeconds(10);
   private static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
@@ -58,10 +50,9 @@ public final class CallStacks {
   private final boolean hasBudget;
   private final EndpointFactory endpoints;
   private final ChainSettings.Calls calls;
-  private final List<RetryBudget> budgets = new ArrayList<>();
+  private final RetryBudget budget;
   private final CallFilter<Message, Message> timeout;
   private final CallFilter<Message, Message> retries;
-  private final @Nullable CallFilter<Message, Message> cacheHedges;
   private final @Nullable AmplificationFilter<Message, Message> amplification;
 
   /**
@@ -90,21 +81,14 @@ public final class CallStacks {
                     call.withTimeout(Math.min(call.timeoutNanos(), calls.timeoutNanos())),
                     listener);
     boolean isGateway = tier == Tier.GATEWAY;
+    this.budget =
+        new RetryBudget(isGateway ? GATEWAY_RETRY_RATIO : STORE_RETRY_RATIO, CREDIT_LIFETIME, loop);
+    budget.setMode(hasBudget ? Mode.ENFORCE : Mode.OFF);
     this.retries =
-        createRetries(
-            isGateway ? Tier.BOOKING : Tier.STORE,
+        new RetryFilter<>(
+            createExecutor(isGateway),
+            ChainProtocol.INSTANCE,
             new ChainRetryPolicy(hasBudget, deadlines, retryPool, loop));
-    this.cacheHedges =
-        isGateway || endpoints.failover() == null || !Ab.on("cacheHedges")
-            ? null
-            : createRetries(
-                Tier.CACHE,
-                new RetryPolicy<>() {
-                  @Override
-                  public boolean isRetryable(Call<Message> call, Outcome outcome) {
-                    return false; // The store answers instead.
-                  }
-                });
     this.amplification = isGateway || !hasBudget ? null : createAmplificationFilter();
   }
 
@@ -116,7 +100,7 @@ public final class CallStacks {
     AmplificationFilter<Message, Message> bound = amplification;
     return (request, context, responder) -> {
       if (!context.isRetry()) {
-        budgets.forEach(RetryBudget::recordRequest);
+        budget.recordRequest();
       }
       if (context.isRetry() || bound == null) {
         handler.handle(request, context, responder);
@@ -144,7 +128,6 @@ public final class CallStacks {
   public Destination wrapCache(Endpoint cache) {
     return Destination.of(
         new ClientStack<Message, Message>()
-            .add(cacheHedges)
             .add(timeout)
             .add(new HoldFilter<>(new HoldQueue(cache::getHealth, loop), ChainProtocol.INSTANCE))
             .build(cache));
@@ -161,8 +144,9 @@ public final class CallStacks {
             .add(isRetried ? retries : null)
             .add(timeout)
             .add(limiter == AdmissionPolicy.UNLIMITED ? null : new LimiterFilter(limiter, loop))
+            .add(shard.getHoldFilter())
             .add(amplification)
-            .build(shard));
+            .build(shard.getLeaderClient()));
   }
 
   public boolean hasRetries() {
@@ -173,29 +157,25 @@ public final class CallStacks {
     return endpoints;
   }
 
-  private CallFilter<Message, Message> createRetries(Tier calledTier, RetryPolicy<Message> policy) {
-    RetryBudget budget =
-        new RetryBudget(
-            calledTier == Tier.STORE ? STORE_RETRY_RATIO : RETRY_RATIO, CREDIT_LIFETIME, loop);
-    budget.setMode(hasBudget ? Mode.ENFORCE : Mode.OFF);
-    budgets.add(budget);
+  private RetryExecutor createExecutor(boolean isGateway) {
     RetryExecutor.Builder builder =
-        RetryExecutor.builder(budget, loop).random(environment.random());
-    if (calledTier != Tier.CACHE) {
-      builder.maxRetries(calls.retries()).backoff(calls.backoff());
-    }
-    if (calledTier != Tier.STORE && Ab.on("refund")) {
+        RetryExecutor.builder(budget, loop)
+            .random(environment.random())
+            .maxRetries(calls.retries())
+            .backoff(calls.backoff());
+    FailoverTimes failover = endpoints.failover();
+    // A gateway's attempts go to different nodes, so they also cover what is lost further down.
+    if (isGateway) {
       builder.refundOnSuccess();
     }
-    FailoverTimes failover = endpoints.failover();
-    if (failover != null && Ab.on("timer" + calledTier)) {
-      builder.hedgeAfter(failover.getMinHedgeDelay(calledTier));
+    if (isGateway && failover != null) {
+      builder.hedgeAfter(failover.getHedgeDelay());
     }
     RetryExecutor executor = builder.build();
     metrics.addSource(Metric.RETRIES, () -> executor.getRetryCount() + executor.getHedgeCount());
     metrics.addSource(Metric.HEDGES, executor::getHedgeCount);
     metrics.addSource(Metric.RETRIES_DENIED, budget::getDeniedCount);
-    return new RetryFilter<>(executor, ChainProtocol.INSTANCE, policy);
+    return executor;
   }
 
   private AmplificationFilter<Message, Message> createAmplificationFilter() {

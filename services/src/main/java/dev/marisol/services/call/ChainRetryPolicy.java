@@ -2,14 +2,12 @@ package dev.marisol.services.call;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.Outcome;
 import dev.marisol.controls.client.RetryPolicy;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.DeadlinePolicy;
 
@@ -27,20 +25,12 @@ record ChainRetryPolicy(
 
   @Override
   public boolean isRetryable(Call<Message> call, Outcome outcome) {
-    // A shed that waited through a stall of this node is too late to pass on.
-    return outcome != Outcome.SHED
-        || !hasBudget
-        || (Ab.on("stallShed") && loop.getLagNanos() > 0.4 * REFUSAL_BOUND_NANOS);
+    return outcome != Outcome.SHED || !hasBudget;
   }
 
   @Override
   public boolean hasTimeLeft(Call<Message> call, long delayNanos) {
     return !deadlines.isExpired(call.context(), loop.nanoTime() + delayNanos);
-  }
-
-  @Override
-  public boolean isReadOnly(Message request) {
-    return !(request instanceof BookSeat);
   }
 
   @Override

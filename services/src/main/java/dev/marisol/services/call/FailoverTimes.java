@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.FailureDetector;
-import dev.marisol.services.settings.Tier;
 import java.time.Duration;
 
 /**
@@ -40,20 +39,12 @@ public record FailoverTimes(long riderTimeoutNanos) {
    * Returns the difference in expected time to an answer at which all calls leave a booking node.
    */
   public Duration getBalancingScale() {
-    return getLatencyShare(Integer.getInteger("scale", 5) / 100.0);
+    return getLatencyShare(0.05);
   }
 
-  /**
-   * Returns the least time after which a call to {@code calledTier} is hedged. Lower layers hedge
-   * first, since their hedge repeats the least work.
-   */
-  public Duration getMinHedgeDelay(Tier calledTier) {
-    return getLatencyShare(
-        switch (calledTier) {
-          case CACHE -> 0.05;
-          case STORE -> 0.15;
-          case BOOKING, GATEWAY -> 0.2;
-        });
+  /** Returns the least time after which a gateway hedges a call. It is before a rider does. */
+  public Duration getHedgeDelay() {
+    return getLatencyShare(0.2);
   }
 
   /** Returns {@code share} of the time that a request may take. */

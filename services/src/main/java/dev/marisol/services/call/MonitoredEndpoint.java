@@ -2,7 +2,6 @@ package dev.marisol.services.call;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.Health;
@@ -13,7 +12,6 @@ import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
-import java.util.Set;
 
 /** Connects an endpoint to the {@link FailureDetector} of the {@code failover} control. */
 final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target {
@@ -21,19 +19,16 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   private static final long REFUSAL_MARGIN_NANOS = MILLISECONDS.toNanos(10);
 
   private final Metrics metrics;
-  private final long holdNanos;
   private final Observer observer;
   private final FailureDetector detector;
   private boolean isKeptAlive;
   private long transitNanos;
-  private long sentProbeCount;
-  private long answeredProbeNumber;
+  private int openProbeCount;
 
   MonitoredEndpoint(
       EndpointFactory factory, FailoverTimes times, int nodeIndex, Observer observer) {
     super(factory.environment(), nodeIndex, factory.limit());
     this.metrics = factory.metrics();
-    this.holdNanos = times.getHoldTime().toNanos();
     this.observer = observer;
     this.detector = times.createFailureDetector(loop, this);
   }
@@ -69,18 +64,14 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    boolean isSlow = Ab.on("margin") && getRoundTripNanos() > REFUSAL_MARGIN_NANOS;
+    boolean isSlow = getRoundTripNanos() > REFUSAL_MARGIN_NANOS;
     long allowedNanos = isSlow ? timeoutNanos - REFUSAL_MARGIN_NANOS : timeoutNanos;
     if (isSlow && getRoundTripNanos() > allowedNanos) {
       handler.failLater(loop, CallFailure.NOT_SENT);
       keepAlive();
       return;
     }
-    super.call(
-        request,
-        Ab.on("reserve") ? detector.reserveRoundTrip(context, transitNanos) : context,
-        allowedNanos,
-        handler);
+    super.call(request, detector.reserveRoundTrip(context, transitNanos), allowedNanos, handler);
     detector.recordCall();
   }
 
@@ -102,12 +93,13 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
 
   @Override
   public void sendProbe(long timeoutNanos, Runnable onReply) {
+    openProbeCount++;
     client.call(new Ping(), RequestContext.DEFAULT, timeoutNanos, new Probe(onReply));
   }
 
   @Override
   public boolean hasPendingCalls() {
-    return client.getPendingCalls().size() > 0;
+    return client.getPendingCalls().size() > openProbeCount;
   }
 
   @Override
@@ -135,25 +127,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
     observer.onRoundTripMeasured(roundTripNanos);
   }
 
-  @Override
-  public void onProbeLost() {
-    if (!Ab.on("probeLost")) {
-      return;
-    }
-    client
-        .getPendingCalls()
-        .failMatching(
-            handler -> handler instanceof Probe probe && probe.number < answeredProbeNumber,
-            CallFailure.TIMEOUT);
-    Set<ReplyHandler> suspects = Set.copyOf(client.getPendingCalls().listHandlers());
-    loop.schedule(
-        holdNanos + 2 * getRoundTripNanos(),
-        () -> client.getPendingCalls().failMatching(suspects::contains, CallFailure.TIMEOUT));
-    warnPendingCalls();
-  }
-
   private final class Probe implements ReplyHandler {
-    private final long number = ++sentProbeCount;
     private final Runnable onReply;
 
     Probe(Runnable onReply) {
@@ -162,12 +136,14 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
 
     @Override
     public void onReply(Message reply) {
-      answeredProbeNumber = number;
+      openProbeCount--;
       transitNanos = reply instanceof Pong pong ? pong.transitNanos() : 0;
       onReply.run();
     }
 
     @Override
-    public void onFailure(CallFailure failure) {}
+    public void onFailure(CallFailure failure) {
+      openProbeCount--;
+    }
   }
 }

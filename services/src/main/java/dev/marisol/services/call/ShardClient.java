@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.marisol.controls.Ab;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.client.Call;
+import dev.marisol.controls.client.CallFilter;
+import dev.marisol.controls.client.Client;
+import dev.marisol.controls.client.HoldFilter;
 import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.Health;
@@ -15,8 +17,6 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
-import dev.marisol.services.protocol.RiderRequest;
-import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.FailedCall;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardClient implements Destination {
   private static final long MIN_SEARCH_NANOS = MILLISECONDS.toNanos(15);
+
+  private static final long MAX_SEARCH_NANOS = MILLISECONDS.toNanos(250);
 
   /** Bounds the searches of a whole tier to 5,000 a second for each replica. */
   private static final long SEARCH_NANOS_PER_CLIENT = MICROSECONDS.toNanos(200);
@@ -60,20 +62,21 @@ public final class ShardClient implements Destination {
   private final boolean hasFailover;
   private final long holdNanos;
   private final long searchNanos;
-  private final HoldQueue heldCalls;
+  private final HoldFilter<Message, Message> hold;
+  private final LeaderClient leaderClient = new LeaderClient();
   private int leaderReplica = StoreMessage.NO_LEADER;
   private int leaderTerm;
-  private long commitNanos;
-  private long readNanos;
   private long confirmedNanos;
   private long discoveryEndNanos;
+  private long firstSearchNanos;
+  private long searchEndNanos;
   private boolean isSearching;
   private boolean hasComplained;
 
   private ShardClient(int shard, Topology topology, Tier clientTier, EndpointFactory endpoints) {
     this.loop = endpoints.environment().loop();
     this.shard = shard;
-    this.heldCalls = new HoldQueue(this::getHealth, loop);
+    this.hold = new HoldFilter<>(new HoldQueue(this::getHealth, loop), ChainProtocol.INSTANCE);
     this.replicas = new Endpoint[topology.replicas()];
     Endpoint.Observer observer =
         new Endpoint.Observer() {
@@ -102,6 +105,8 @@ public final class ShardClient implements Destination {
     this.searchNanos =
         Math.max(MIN_SEARCH_NANOS, SEARCH_NANOS_PER_CLIENT * topology.countNodes(clientTier));
     this.confirmedNanos = loop.nanoTime() - (hasFailover ? holdNanos : 0);
+    this.firstSearchNanos = loop.nanoTime();
+    this.searchEndNanos = firstSearchNanos;
     this.discoveryEndNanos = loop.nanoTime() + DISCOVERY_NANOS;
   }
 
@@ -137,18 +142,6 @@ public final class ShardClient implements Destination {
         : Health.DOWN;
   }
 
-  @Override
-  public long getRoundTripNanos() {
-    Endpoint leader = findLeader();
-    return leader == null ? 0 : leader.getRoundTripNanos();
-  }
-
-  @Override
-  public long getBacklogNanos() {
-    Endpoint leader = findLeader();
-    return leader == null ? 0 : leader.getBacklogNanos();
-  }
-
   /**
    * Confirms the leader regularly from now on, so that a loss is known before a request needs it.
    */
@@ -180,8 +173,16 @@ public final class ShardClient implements Destination {
         probeReplica(replica);
       }
     }
+    long nowNanos = loop.nanoTime();
+    if (nowNanos - searchEndNanos > KEEP_ALIVE_NANOS) {
+      firstSearchNanos = nowNanos;
+    }
+    // Searches back off, since replicas that are out of CPU have to answer every one.
+    long intervalNanos =
+        Math.max(searchNanos, Math.min((nowNanos - firstSearchNanos) / 4, MAX_SEARCH_NANOS));
+    searchEndNanos = nowNanos + intervalNanos;
     loop.schedule(
-        searchNanos,
+        intervalNanos,
         () -> {
           isSearching = false;
           if (hasComplained || findLeader() == null) {
@@ -192,28 +193,25 @@ public final class ShardClient implements Destination {
 
   @Override
   public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
-    if (findLeader() != null) {
-      sendToLeader(call, listener);
-      return;
-    }
-    searchLeader();
-    heldCalls.holdCall(
-        call.timeoutNanos(),
-        timeoutNanos -> sendToLeader(call.withTimeout(timeoutNanos), listener),
-        () -> listener.onReply(Refusal.NOT_FORWARDED));
+    holdCall(call, listener, leaderClient);
   }
 
-  private void sendToLeader(Call<Message> call, ReplyListener<Message> listener) {
-    int replica = leaderReplica;
-    if (Ab.on("wouldBeLate") && call.request() instanceof RiderRequest && wouldBeLate(call)) {
-      loop.execute(() -> listener.onReply(Refusal.SHED));
-      return;
-    }
-    long sentNanos = loop.nanoTime();
-    replicas[replica].sendCall(
-        call,
-        listener.interceptReply(
-            reply -> listener.onReply(recordReply(replica, call, sentNanos, reply))));
+  /**
+   * Returns the filter that must precede {@link #getLeaderClient}: it holds calls until there is a
+   * leader.
+   */
+  CallFilter<Message, Message> getHoldFilter() {
+    return this::holdCall;
+  }
+
+  Client<Message, Message> getLeaderClient() {
+    return leaderClient;
+  }
+
+  private void holdCall(
+      Call<Message> call, ReplyListener<Message> listener, Client<Message, Message> next) {
+    searchIfLeaderless();
+    hold.filterCall(call, listener, next);
   }
 
   /** Returns the reply to pass on. */
@@ -234,18 +232,6 @@ public final class ShardClient implements Destination {
     return reply;
   }
 
-  /**
-   * Over a slow link the leader's own refusal would be late too. Searches then renew its estimate.
-   */
-  private boolean wouldBeLate(Call<Message> call) {
-    long roundTripNanos = getRoundTripNanos(leaderReplica);
-    long replicationNanos =
-        call.request() instanceof BookSeat ? Math.max(commitNanos, readNanos) : readNanos;
-    return replicationNanos > 0
-        && roundTripNanos > SLOW_LEADER_MARGIN_NANOS
-        && roundTripNanos + replicationNanos > call.context().deadline().getRemainingNanos();
-  }
-
   private long getRoundTripNanos(int replica) {
     return Math.min(replicas[replica].getRoundTripNanos(), statusRoundTripNanos[replica]);
   }
@@ -257,7 +243,6 @@ public final class ShardClient implements Destination {
       downCount += replica.getHealth() == Health.DOWN ? 1 : 0;
     }
     return hasFailover
-        && Ab.on("minority")
         && leaderReplica == StoreMessage.NO_LEADER
         && downCount > replicas.length / 2
         && downCount < replicas.length;
@@ -272,8 +257,8 @@ public final class ShardClient implements Destination {
   private void forgetLeader(int replica) {
     if (leaderReplica == replica) {
       leaderReplica = StoreMessage.NO_LEADER;
-      discoveryEndNanos = loop.nanoTime() + searchNanos + DISCOVERY_NANOS;
       searchLeader();
+      discoveryEndNanos = searchEndNanos + searchNanos + DISCOVERY_NANOS;
     }
   }
 
@@ -311,11 +296,9 @@ public final class ShardClient implements Destination {
                 status.term(), getExcessNanos(status.leaderReplica(), roundTripNanos)));
       }
     } else if (status.term() >= leaderTerm) {
-      commitNanos = status.commitNanos();
-      readNanos = status.readNanos();
       // A leader whose round is overdue may have lost its quorum, which must not renew the hold
       // time.
-      if (readNanos < KEEP_ALIVE_NANOS) {
+      if (status.readNanos() < KEEP_ALIVE_NANOS) {
         recordConfirmation(roundTripNanos);
       }
       setLeader(replica, status.term());
@@ -356,6 +339,29 @@ public final class ShardClient implements Destination {
       if (other != replica) {
         replicas[other].warnPendingCalls();
       }
+    }
+  }
+
+  private final class LeaderClient implements Client<Message, Message> {
+    @Override
+    public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
+      int replica = leaderReplica;
+      long sentNanos = loop.nanoTime();
+      replicas[replica].sendCall(
+          call,
+          listener.interceptReply(
+              reply -> listener.onReply(recordReply(replica, call, sentNanos, reply))));
+    }
+
+    @Override
+    public Health getHealth() {
+      return ShardClient.this.getHealth();
+    }
+
+    @Override
+    public long getRoundTripNanos() {
+      Endpoint leader = findLeader();
+      return leader == null ? 0 : leader.getRoundTripNanos();
     }
   }
 }

@@ -1,8 +1,5 @@
 package dev.marisol.services.gateway;
 
-import dev.marisol.controls.Ab;
-import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.admission.SendWindow;
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.Client;
 import dev.marisol.controls.client.LoadBalancer;
@@ -15,16 +12,13 @@ import dev.marisol.services.call.ChainProtocol;
 import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.services.call.FailoverTimes;
-import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
-import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A gateway's {@link LoadBalancer} over the booking nodes. */
 final class BookingTierClient {
@@ -40,8 +34,7 @@ final class BookingTierClient {
     loop = endpoints.environment().loop();
     hasRetries = controls.calls().hasRetries();
     for (int index = 0; index < topology.bookingNodes(); index++) {
-      nodes.add(
-          new BookingNode(topology.getFirstIndex(Tier.BOOKING) + index, controls.hasSendWindows()));
+      nodes.add(new BookingNode(topology.getFirstIndex(Tier.BOOKING) + index));
     }
     EndpointSelector selector =
         new EndpointSelector(
@@ -76,16 +69,12 @@ final class BookingTierClient {
     }
   }
 
-  /** Sheds a call that its node would shed, since that is cheapest here. */
   private final class BookingNode
       implements Client<Message, Message>, EndpointSelector.Candidate, Endpoint.Observer {
     private final Endpoint endpoint;
-    private final @Nullable SendWindow window;
 
-    BookingNode(int nodeIndex, boolean hasWindow) {
+    BookingNode(int nodeIndex) {
       endpoint = endpoints.createEndpoint(nodeIndex, this);
-      window =
-          hasWindow && Ab.on("window") ? new SendWindow(loop, endpoint::getBacklogNanos) : null;
     }
 
     @Override
@@ -104,33 +93,8 @@ final class BookingTierClient {
     }
 
     @Override
-    public boolean hasHeadroom(RequestContext context) {
-      long backlogNanos = getBacklogNanos();
-      return (backlogNanos == 0
-              || !Ab.on("headroom")
-              || backlogNanos
-                  <= endpoints.limit().getMaxWaitNanos(context.priority(), context.deadline()))
-          && (window == null || !window.isFull() || context.priority().isCritical());
-    }
-
-    @Override
     public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
-      SendWindow sendWindow = window;
-      if (!hasHeadroom(call.context())) {
-        endpoints.metrics().increment(Metric.SHED);
-        loop.execute(() -> listener.onReply(Refusal.SHED));
-      } else if (sendWindow == null) {
-        endpoint.sendCall(call, listener);
-      } else {
-        long callNumber = sendWindow.recordCall();
-        endpoint.sendCall(
-            call,
-            listener.interceptReply(
-                reply -> {
-                  sendWindow.recordReply(callNumber);
-                  listener.onReply(reply);
-                }));
-      }
+      endpoint.sendCall(call, listener);
     }
 
     /**
@@ -140,10 +104,10 @@ final class BookingTierClient {
     @Override
     public void onUnhealthy() {
       FailoverTimes failover = endpoints.failover();
-      if (failover == null || !hasRetries || !Ab.on("limitSilence")) {
+      if (failover == null || !hasRetries) {
         return;
       }
-      long delayNanos = failover.getMinHedgeDelay(Tier.BOOKING).toNanos();
+      long delayNanos = failover.getHedgeDelay().toNanos();
       if (nodes.stream().anyMatch(node -> node.endpoint.isResponsive())) {
         loop.schedule(
             delayNanos,

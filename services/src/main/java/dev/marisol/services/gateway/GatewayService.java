@@ -34,7 +34,6 @@ public final class GatewayService implements Service, CacheHolder {
       CallStacks calls,
       EndpointSelector.Balancing balancing,
       Priority bookingPriority,
-      boolean hasSendWindows,
       ConcurrencyPool pool) {}
 
   private final ChainSettings settings;
