@@ -3,7 +3,6 @@ package dev.marisol.services.availability;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
-import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import java.util.ArrayList;
@@ -29,24 +28,6 @@ public final class ChangeFeeds {
 
   void addListener(Consumer<Sale> listener) {
     listeners.add(listener);
-  }
-
-  /**
-   * Returns {@code value} with the sales since its version, if the feed proves that to be fresher.
-   */
-  public SeatSnapshot updateValue(int shard, int key, SeatSnapshot value) {
-    ChangeFeed feed = feeds[shard];
-    if (feed.getCurrentAtNanos() < value.currentAtNanos()) {
-      return value;
-    }
-    CacheRow row = new CacheRow(value, feed);
-    return feed.tryTrack(key, row)
-        ? new SeatSnapshot(
-            row.sold,
-            Math.max(value.version(), feed.getVersion()),
-            feed.getCurrentAtNanos(),
-            value.expiresAtNanos())
-        : value;
   }
 
   PollRelay createPoll() {

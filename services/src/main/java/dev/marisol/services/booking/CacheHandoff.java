@@ -27,14 +27,23 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final int BATCH_SIZE = 256;
 
+  /** A healthy node that gives no token to this many lookups has the keys, or is failing. */
+  private static final int MAX_PROBE_COUNT = 50;
+
+  /** The keys to send to one cache node. */
+  private static final class Transfer {
+    private final IntLinkedOpenHashSet keys = new IntLinkedOpenHashSet();
+    private int probeCount;
+  }
+
   private final Topology topology;
   private final EventLoop loop;
-  private final CacheStore<Integer, SeatSnapshot> cacheTier;
+  private final RemoteCacheStore cacheTier;
   private final AvailabilityTable near;
   private final AvailabilityTable fallback;
 
-  /** By cache node, the keys to send. Only nodes with such keys have a set, and a timer. */
-  private final Map<Integer, IntLinkedOpenHashSet> pendingKeys = new HashMap<>();
+  /** By cache node. Only a node with keys to send has one, and a timer. */
+  private final Map<Integer, Transfer> transfers = new HashMap<>();
 
   /** By cache node, when all its keys were last added. */
   private final long[] restoredAtNanos;
@@ -42,7 +51,7 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
   CacheHandoff(
       Topology topology,
       EventLoop loop,
-      CacheStore<Integer, SeatSnapshot> cacheTier,
+      RemoteCacheStore cacheTier,
       AvailabilityTable near,
       AvailabilityTable fallback) {
     this.topology = topology;
@@ -82,56 +91,49 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
 
   /** Forgets the pending keys, and takes every cache node to be complete. */
   void reset() {
-    pendingKeys.values().forEach(IntLinkedOpenHashSet::clear);
+    transfers.values().forEach(transfer -> transfer.keys.clear());
     Arrays.fill(restoredAtNanos, loop.nanoTime());
   }
 
   private void addKey(int key) {
     int cacheIndex = Placement.getCacheNode(key, topology);
-    IntLinkedOpenHashSet keys = pendingKeys.get(cacheIndex);
-    if (keys == null) {
-      keys = new IntLinkedOpenHashSet();
-      pendingKeys.put(cacheIndex, keys);
-      scheduleBatch(cacheIndex, keys);
+    Transfer transfer = transfers.get(cacheIndex);
+    if (transfer == null) {
+      transfer = new Transfer();
+      transfers.put(cacheIndex, transfer);
+      scheduleBatch(cacheIndex, transfer);
     }
-    keys.addAndMoveToLast(key);
-    if (keys.size() > near.countRows() + fallback.countRows()) {
-      keys.removeFirstInt();
+    transfer.keys.addAndMoveToLast(key);
+    transfer.probeCount = 0;
+    if (transfer.keys.size() > near.countRows() + fallback.countRows()) {
+      transfer.keys.removeFirstInt();
     }
   }
 
-  private void scheduleBatch(int cacheIndex, IntLinkedOpenHashSet keys) {
+  private void scheduleBatch(int cacheIndex, Transfer transfer) {
     loop.schedule(
         INTERVAL_NANOS,
         () -> {
-          sendBatch(keys);
-          if (keys.isEmpty()) {
-            pendingKeys.remove(cacheIndex);
+          sendBatch(transfer);
+          if (transfer.keys.isEmpty() || transfer.probeCount >= MAX_PROBE_COUNT) {
+            transfers.remove(cacheIndex);
           } else {
-            scheduleBatch(cacheIndex, keys);
+            scheduleBatch(cacheIndex, transfer);
           }
         });
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A lookup of the cache tier does not fail.
-  private void sendBatch(IntLinkedOpenHashSet keys) {
-    for (int count = 0; count < BATCH_SIZE && !keys.isEmpty(); count++) {
-      int key = keys.firstInt();
-      if (!cacheTier.isAvailable(key)) {
-        // Only a miss shows that the node takes fills, and this node may have no reads for it.
-        keys.addAndMoveToLast(key);
-        cacheTier
-            .get(key, RequestContext.DEFAULT)
-            .thenAccept(
-                lookup -> {
-                  CacheEntry<SeatSnapshot> entry = lookup.entry();
-                  if (entry != null && entry.ttlNanos() > 0) {
-                    keys.remove(key);
-                  }
-                });
+  private void sendBatch(Transfer transfer) {
+    for (int count = 0; count < BATCH_SIZE && !transfer.keys.isEmpty(); count++) {
+      int key = transfer.keys.firstInt();
+      if (!cacheTier.acceptsFills(key)) {
+        if (cacheTier.tryRequestToken(key)) {
+          transfer.probeCount++;
+          transfer.keys.addAndMoveToLast(key);
+        }
         return;
       }
-      keys.removeFirstInt();
+      transfer.keys.removeFirstInt();
       SeatSnapshot value = near.peekValue(key);
       value = value == null ? fallback.peekValue(key) : value;
       if (value != null) {

@@ -74,10 +74,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     }
     CacheClient cache = downstream.getCache(key);
     return switch (cache.getHealth()) {
-      case HEALTHY ->
-          cache.getEndpoint().hasHeadroom(context)
-              ? new PendingGet(key, context).send().promptResult
-              : completedFuture(new CacheLookup.Unavailable<>());
+      case HEALTHY -> new PendingGet(key, context).send().promptResult;
       case SUSPECT -> completedFuture(new PendingGet(key, context).describeSilence());
       case DOWN -> completedFuture(new CacheLookup.Unavailable<>());
     };
@@ -113,6 +110,11 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
 
   @Override
   public boolean isAvailable(Integer key) {
+    return acceptsFills(key) && !staleFeeds.get(getFeedIndex(key));
+  }
+
+  /** Returns whether the node of {@code key} has room for a fill, and would store it. */
+  boolean acceptsFills(int key) {
     int cacheIndex = Placement.getCacheNode(key, topology);
     if (readings[cacheIndex] == null) {
       return false;
@@ -123,7 +125,20 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
       readings[cacheIndex] = null;
       return false;
     }
-    return !cache.getEndpoint().hasBacklog() && !staleFeeds.get(getFeedIndex(key));
+    return !cache.getEndpoint().hasBacklog();
+  }
+
+  /** Looks {@code key} up if its node is healthy and has given no token, as only a miss does. */
+  boolean tryRequestToken(int key) {
+    int cacheIndex = Placement.getCacheNode(key, topology);
+    boolean isNeeded =
+        readings[cacheIndex] == null
+            && mayConnect.test(cacheIndex)
+            && downstream.getCache(key).getHealth() == Health.HEALTHY;
+    if (isNeeded) {
+      new PendingGet(key, RequestContext.DEFAULT).send();
+    }
+    return isNeeded;
   }
 
   private int getFeedIndex(int key) {

@@ -4,22 +4,17 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheLoader;
 import dev.marisol.controls.routing.Health;
-import dev.marisol.runtime.Message;
-import dev.marisol.services.availability.ChangeFeeds;
 import dev.marisol.services.availability.RefusalException;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.SeatSnapshot;
-import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
-/**
- * Loads a key with one query to its shard. The feed keeps a slow reply within the staleness bound.
- */
-record ShardLoader(Topology topology, Downstream downstream, ChangeFeeds feeds)
+/** Loads a key with one query to its shard. */
+record ShardLoader(Topology topology, Downstream downstream)
     implements CacheLoader<Integer, SeatSnapshot> {
   @Override
   public CompletionStage<SeatSnapshot> load(Integer key, RequestContext context) {
@@ -30,16 +25,8 @@ record ShardLoader(Topology topology, Downstream downstream, ChangeFeeds feeds)
       RefusalException.completeLoad(load, Refusal.NOT_FORWARDED);
     } else {
       shard.call(
-          new ReadAvailability(key),
-          context,
-          reply -> RefusalException.completeLoad(load, updateReply(key, reply)));
+          new ReadAvailability(key), context, reply -> RefusalException.completeLoad(load, reply));
     }
     return load;
-  }
-
-  private Message updateReply(int key, Message reply) {
-    return reply instanceof SeatSnapshot value
-        ? feeds.updateValue(Placement.getShard(key, topology), key, value)
-        : reply;
   }
 }

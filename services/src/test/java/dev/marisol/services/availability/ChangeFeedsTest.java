@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
-import dev.marisol.services.protocol.SeatMap;
-import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.Sale;
@@ -66,18 +64,6 @@ class ChangeFeedsTest {
     assertThat(relay.answerPoll(new PollRelay(List.of(99L))).shards()).isEmpty();
     assertThat(relay.answerPoll(new PollRelay(List.of(101L))).shards())
         .containsExactly(new ShardChanges(0, 0, new Changes(100, List.of())));
-  }
-
-  @Test
-  void slowReplyGetsTheAgeOfTheFeedOnlyWithEverySaleSinceItsVersion() {
-    SeatMap empty = SeatMap.createEmpty(8);
-    ChangeFeeds feeds = new ChangeFeeds(1, false);
-    feeds.getFeed(0).applyChanges(new Changes(5, List.of(new Sale(7, 3))), 90);
-
-    assertThat(feeds.updateValue(0, 7, new SeatSnapshot(empty, 5, 50, 50)))
-        .isEqualTo(new SeatSnapshot(empty.withSold(3), 6, 90, 50));
-    assertThat(feeds.updateValue(0, 7, new SeatSnapshot(empty, 4, 50, 50)))
-        .isEqualTo(new SeatSnapshot(empty, 4, 50, 50));
   }
 
   private static ChangeFeeds createCheckedFeeds(List<Sale> ledger) {
