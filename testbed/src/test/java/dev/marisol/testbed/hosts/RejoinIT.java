@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(900)
 class RejoinIT {
   private static final int HOST_COUNT = 3;
-  private static final int NODE_COUNT = 7;
+  private static final int CHAIN_PROCESS_COUNT = 7;
 
   /** Host 2 has cache-0 and store-0-1. */
   private static final String SCENARIO =
@@ -71,7 +71,7 @@ class RejoinIT {
 
   private List<Path> runWithRejoin(Path output) throws Exception {
     try (PortLease ports = new PortLease()) {
-      int basePort = ports.acquirePorts(HOST_COUNT + 3 * NODE_COUNT);
+      int basePort = ports.acquirePorts(HOST_COUNT + 3 * CHAIN_PROCESS_COUNT);
       MarisolProcess first = startHost(output, 0, basePort);
       MarisolProcess second = startHost(output, 1, basePort);
       try (MarisolProcess killed = startHost(output, 2, basePort)) {
