@@ -21,6 +21,9 @@ Both sides of a partition lose each other, so the checker takes the view of the 
 which has a generator. The runners agree on the last outage 2 s before the planned end and go on if its recovery window is not
 over. Otherwise an undeclared outage late in a run would leave too short a period, and no verdict.
 
+A host that returned empty had also lost its log, and with it its replicas' query counts, so `amplification` was `unknown`. Host 0 now
+records a copy of each replica's samples about twice a second, and the checker uses those that the originals lack.
+
 ## A live chain
 
 `up` uses no barriers. Every host receives every node's samples, so the code for one machine finds leaders and prints the status unchanged,

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.ActionStarted.class, name = "action_started"),
   @JsonSubTypes.Type(value = Event.ActionEnded.class, name = "action_ended"),
   @JsonSubTypes.Type(value = Event.NodeSample.class, name = "node_sample"),
+  @JsonSubTypes.Type(value = Event.SampleCopied.class, name = "sample_copied"),
   @JsonSubTypes.Type(value = Event.ProcessSample.class, name = "process_sample"),
   @JsonSubTypes.Type(value = Event.HostSample.class, name = "host_sample"),
   @JsonSubTypes.Type(value = Event.HostStall.class, name = "host_stall"),
@@ -101,6 +102,13 @@ public sealed interface Event {
   record NodeSample(long timeNanos, int node, long incarnation, long[] values) implements Event {
     public NodeSample {
       requireNonNull(values, "values");
+    }
+  }
+
+  /** Host 0's copy of a replica's sample on {@code host}, in case that host's log is lost. */
+  record SampleCopied(long timeNanos, int host, NodeSample sample) implements Event {
+    public SampleCopied {
+      requireNonNull(sample, "sample");
     }
   }
 

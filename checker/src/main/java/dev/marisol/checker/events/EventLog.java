@@ -111,6 +111,8 @@ public record EventLog(
       RunDescription.checkRange("latency_nanos", fault.latencyNanos(), 0, maxNanos);
       fault.nodes().forEach(this::checkNode);
       fault.fromNodes().forEach(this::checkNode);
+    } else if (event instanceof Event.SampleCopied copy) {
+      validateEvent(copy.sample());
     } else if (event instanceof Event.HostLost lost) {
       RunDescription.checkRange("host", lost.host(), 0, run.hostCount() - 1);
       lost.nodes().forEach(this::checkNode);

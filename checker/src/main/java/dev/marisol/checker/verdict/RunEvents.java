@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,12 @@ public record RunEvents(
     List<Host> recordedHosts = new ArrayList<>();
     long[] lastEventNanos = {0};
     for (EventLog log : logs) {
+      if (log.startNanos() > 0) {
+        addCopies(
+            logs.get(0),
+            samples,
+            copy -> copy.host() == log.hostIndex() && copy.sample().timeNanos() < log.startNanos());
+      }
       recordedHosts.add(
           readHost(
               log,
@@ -66,6 +73,9 @@ public record RunEvents(
               }));
     }
     HostOutages outages = new HostOutages(recordedHosts);
+    if (!findEvents(recordedHosts, Event.HostLost.class).isEmpty()) {
+      addCopies(logs.get(0), samples, copy -> true);
+    }
     List<Host> hosts = recordedHosts.stream().map(outages::filterEvents).toList();
     long endNanos =
         findEvents(hosts, Event.RunEnded.class).stream()
@@ -92,6 +102,19 @@ public record RunEvents(
         outages.findLogProblems(run.hostCount()));
   }
 
+  /** A series takes only those of the {@code selected} copies that follow its last sample. */
+  private static void addCopies(
+      EventLog log, ClusterSamples samples, Predicate<Event.SampleCopied> selected)
+      throws IOException {
+    readHost(
+        log,
+        event -> {
+          if (event instanceof Event.SampleCopied copy && selected.test(copy)) {
+            samples.addEvent(copy.sample());
+          }
+        });
+  }
+
   private static Host readHost(EventLog log, Consumer<Event> listener) throws IOException {
     List<Event> events = new ArrayList<>();
     String problem = null;
@@ -99,7 +122,9 @@ public record RunEvents(
       log.readEvents(
           listener.andThen(
               event -> {
-                if (!(event instanceof Event.NodeSample || event instanceof Event.ProcessSample)) {
+                if (!(event instanceof Event.NodeSample
+                    || event instanceof Event.SampleCopied
+                    || event instanceof Event.ProcessSample)) {
                   events.add(event);
                 }
               }));

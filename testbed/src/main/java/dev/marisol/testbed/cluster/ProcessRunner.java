@@ -6,6 +6,7 @@ import dev.marisol.checker.events.EventLogWriter;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.node.process.PortLease;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.hosts.HostSession;
@@ -131,12 +132,15 @@ public final class ProcessRunner implements ChainRunner {
             hosts
                 .monitorHosts(SILENCE_TIMEOUT.plus(longestDeclaredFault), emptyDisks)
                 .whenComplete((never, loss) -> group.fail(loss));
+        group
+            .getLoop()
+            .execute(() -> hosts.copySamples(scenario.topology().getFirstIndex(Tier.STORE)));
         runChain(hosts);
       }
       session.finishRun();
     }
 
-    /** Runs until it is interrupted. The checker needs the samples up to a power loss. */
+    /** Runs until it is interrupted. A power loss must leave a log that can be read. */
     private static void syncLog(EventLogWriter log) throws IOException, InterruptedException {
       while (true) {
         log.syncEvents();

@@ -6,7 +6,9 @@ import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.phase.RunRecorder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -14,6 +16,8 @@ import java.util.stream.IntStream;
 
 /** The hosts of one run of a {@link HostSession}. Confined to the runner's event loop. */
 public final class NetworkHostGroup implements HostGroup, AutoCloseable {
+  private static final long COPY_INTERVAL_NANOS = 400_000_000L;
+
   private final HostSession session;
   private final EventLoop loop;
   private final RunRecorder recorder;
@@ -39,7 +43,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
    * @return fails if a host is lost before the run has a time zero
    */
   public CompletableFuture<Void> monitorHosts(Duration silenceTimeout, boolean emptyDisks) {
-    OutageRecorder outages = new OutageRecorder();
+    EventRecorder outages = new EventRecorder();
     session.updateProtocol(protocol -> protocol.monitorHosts(silenceTimeout, emptyDisks, outages));
     recorder.runAtStart(
         () -> {
@@ -47,6 +51,22 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
           session.updateProtocol(protocol -> protocol.startMeasuring(timeZeroNanos));
         });
     return outages.earlyLoss;
+  }
+
+  /** Sends host 0 enough samples of the nodes from {@code firstNode} on to count their queries. */
+  public void copySamples(int firstNode) {
+    Map<Integer, Long> nextCopyNanosByNode = new HashMap<>();
+    recorder.addListener(
+        event -> {
+          if (event instanceof Event.NodeSample sample
+              && sample.node() >= firstNode
+              && !isOnHost(sample.node(), 0)
+              && sample.timeNanos()
+                  >= nextCopyNanosByNode.getOrDefault(sample.node(), Long.MIN_VALUE)) {
+            nextCopyNanosByNode.put(sample.node(), sample.timeNanos() + COPY_INTERVAL_NANOS);
+            session.updateProtocol(protocol -> protocol.copySample(sample));
+          }
+        });
   }
 
   @Override
@@ -88,7 +108,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
         .whenCompleteAsync((value, failure) -> {}, this::executeOnLoop);
   }
 
-  private final class OutageRecorder implements RemoteRunners.Listener {
+  private final class EventRecorder implements RemoteRunners.Listener {
     private final CompletableFuture<Void> earlyLoss = new CompletableFuture<>();
 
     @Override
@@ -109,6 +129,11 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
             }
             recorder.recordEventAt(lastMessageNanos, time -> new Event.HostLost(time, host, nodes));
           });
+    }
+
+    @Override
+    public void onSample(int host, Event.NodeSample sample) {
+      executeOnLoop(() -> recorder.recordEvent(time -> new Event.SampleCopied(time, host, sample)));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.marisol.testbed.hosts;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.testbed.hosts.RunnerState.Phase;
 import java.time.Duration;
 import java.util.List;
@@ -21,11 +22,13 @@ final class RemoteRunners {
   /** A host without a message for this long is silent. */
   private static final long MAX_MESSAGE_GAP_NANOS = 1_000_000_000L;
 
-  /** Receives the outages of one run. Times are on {@link System#nanoTime}. */
+  /** Receives the news of one run. Times are on {@link System#nanoTime}. */
   interface Listener {
     void onHostLost(int host, long lastMessageNanos, String reason);
 
     void onHostReturned(int host, long nowNanos, boolean restarted, boolean emptyDisks);
+
+    void onSample(int host, Event.NodeSample sample);
   }
 
   private static final class Remote {
@@ -69,6 +72,10 @@ final class RemoteRunners {
 
   void addState(RunnerState state, long nowNanos) {
     Remote remote = requireNonNull(remotesByHost.get(state.host()));
+    if (state.runIndex() == runIndex) {
+      listener.ifPresent(
+          target -> state.samples().forEach(sample -> target.onSample(state.host(), sample)));
+    }
     RunnerState previous = remote.state;
     if (previous != null && previous.incarnation() != state.incarnation()) {
       markLost(state.host(), remote, "its command was started again");

@@ -2,11 +2,13 @@ package dev.marisol.testbed.hosts;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.hosts.RunnerState.Phase;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +39,7 @@ final class RunnerProtocol {
   private final Map<String, Proposal> proposalsByKey = new LinkedHashMap<>();
   private final Map<String, Long> decisionsByKey = new HashMap<>();
   private final CompletableFuture<Integer> firstRunIndex = new CompletableFuture<>();
+  private final List<Event.NodeSample> unsentSamples = new ArrayList<>();
   private Phase phase = Phase.STARTING;
   private int runIndex;
   private long originNanos;
@@ -93,7 +96,12 @@ final class RunnerProtocol {
     scheduleBroadcast();
   }
 
+  void copySample(Event.NodeSample sample) {
+    unsentSamples.add(sample);
+  }
+
   void finishRun(boolean isLast) {
+    unsentSamples.clear();
     remotes.stopMonitoring();
     runIndex++;
     phase = isLast ? Phase.FINISHED : Phase.JOINING;
@@ -154,6 +162,10 @@ final class RunnerProtocol {
         remotes.findState(receiver).map(RunnerState::proposals).orElse(Map.of()).keySet()) {
       decisions.compute(key, (sameKey, absent) -> decisionsByKey.get(key));
     }
+    List<Event.NodeSample> samples = receiver == 0 ? List.copyOf(unsentSamples) : List.of();
+    if (receiver == 0) {
+      unsentSamples.clear();
+    }
     return new RunnerState(
         localHost,
         incarnation,
@@ -163,7 +175,8 @@ final class RunnerProtocol {
         loop.nanoTime() - originNanos,
         emptyDisks,
         proposals,
-        decisions);
+        decisions,
+        samples);
   }
 
   private void receiveState(RunnerState state) {

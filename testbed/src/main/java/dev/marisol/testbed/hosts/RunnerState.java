@@ -1,9 +1,11 @@
 package dev.marisol.testbed.hosts;
 
+import dev.marisol.checker.events.Event;
+import java.util.List;
 import java.util.Map;
 
 /**
- * The only message between the runners of {@code marisol run}. Each one replaces the last.
+ * The only message between the runners of {@code marisol run}.
  *
  * @param incarnation differs for each start of the command
  * @param sequence rises with each message of one incarnation
@@ -12,6 +14,7 @@ import java.util.Map;
  * @param proposals the sender's value for each key that it waits for
  * @param decisions the results, as far as the sender has them, of the keys that the receiver waits
  *     for
+ * @param samples new samples of the sender's replicas, for host 0 only
  */
 record RunnerState(
     int host,
@@ -22,7 +25,8 @@ record RunnerState(
     long elapsedNanos,
     boolean emptyDisks,
     Map<String, Long> proposals,
-    Map<String, Long> decisions) {
+    Map<String, Long> decisions,
+    List<Event.NodeSample> samples) {
   enum Phase {
     /** The runner does not yet know which run the others are in. */
     STARTING,

@@ -67,6 +67,10 @@ class RejoinIT {
         .extracting(Fault::getLabel)
         .containsExactlyInAnyOrder("external host-2", "restart host-2");
     assertThat(result.faults()).noneMatch(Fault::damagedDisk);
+    // Host 0 has copies of the lost replica's counts.
+    Files.delete(shares.get(2).resolve("events-2.jsonl"));
+    assertThat(RunChecker.checkRun(shares).getPromise(Promise.AMPLIFICATION).status())
+        .isEqualTo(PromiseStatus.PASS);
   }
 
   private List<Path> runWithRejoin(Path output) throws Exception {
