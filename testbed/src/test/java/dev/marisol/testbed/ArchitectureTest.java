@@ -9,6 +9,8 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.marisol.services.settings.Control;
+import dev.marisol.services.settings.ControlSet;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -80,6 +82,19 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage(toPattern("services")).and(not(resideInAnyPackage(allowed))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void servicesLeaveTheControlSetToTheAssembly() {
+    noClasses()
+        .that()
+        .resideInAPackage(toPattern("services"))
+        .and()
+        .resideOutsideOfPackage(toPattern("services.settings"))
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Control.class, ControlSet.class)
         .check(CLASSES);
   }
 

@@ -42,6 +42,7 @@ public final class NodeAssembly {
   private final Environment environment;
   private final EventLoop loop;
   private final ControlSet controls;
+  private final CacheLayout caches;
   private final @Nullable PeerPreset peer;
   private final QueueDelayLimit limit;
   private final DeadlinePolicy deadlines;
@@ -64,6 +65,7 @@ public final class NodeAssembly {
     this.environment = environment;
     this.loop = environment.loop();
     this.controls = settings.controls();
+    this.caches = ServiceControls.createCacheLayout(settings);
     this.peer =
         controls.peer() == null
             ? null
@@ -116,8 +118,15 @@ public final class NodeAssembly {
       case BOOKING ->
           new BookingService(
               settings, nodeIndex, environment, stage, metrics, createBookingControls());
-      case CACHE -> new CacheService(settings, nodeIndex, environment, stage, metrics);
-      case STORE -> new StoreService(settings, nodeIndex, environment, stage, metrics);
+      case CACHE -> new CacheService(caches, nodeIndex, environment, stage, metrics);
+      case STORE ->
+          new StoreService(
+              settings,
+              ServiceControls.createStoreControls(settings),
+              nodeIndex,
+              environment,
+              stage,
+              metrics);
     };
   }
 
@@ -131,7 +140,8 @@ public final class NodeAssembly {
   private GatewayService.Controls createGatewayControls() {
     return new GatewayService.Controls(
         createCallStacks(),
-        new CacheLayout(settings).hasKeyAffinity()
+        caches,
+        caches.controls().hasKeyAffinity()
             ? EndpointSelector.Balancing.AFFINITY
             : EndpointSelector.Balancing.ROUND_ROBIN,
         controls.has(Control.PRIORITY) ? Priority.CRITICAL : Priority.NORMAL,
@@ -141,6 +151,7 @@ public final class NodeAssembly {
   private BookingControls createBookingControls() {
     return new BookingControls(
         createCallStacks(),
+        caches,
         pool,
         limit,
         shard ->

@@ -104,7 +104,7 @@ public final class RunningNode implements RiderHandler {
     } else {
       applyControls(createAssembly(environment));
       if (handler instanceof StoreService store) {
-        store.setControls(newSettings);
+        store.setControls(ServiceControls.createStoreControls(newSettings));
       }
     }
   }

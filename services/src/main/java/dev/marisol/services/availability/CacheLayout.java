@@ -1,13 +1,11 @@
 package dev.marisol.services.availability;
 
-import dev.marisol.controls.cache.Expiry;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.Tier;
 import java.util.Map;
 
 /** What the settings imply for the caches and popularity estimators of each tier. */
-public record CacheLayout(ChainSettings settings) {
+public record CacheLayout(ChainSettings settings, CacheControls controls) {
   /**
    * The share of the near cache that is in the gateways, where a hit saves a further hop. It is 0
    * by default, since each gateway needs its own copy of a key, so that fewer keys survive the loss
@@ -46,12 +44,6 @@ public record CacheLayout(ChainSettings settings) {
     return Double.parseDouble(value);
   }
 
-  /** Returns whether all reads of a key go to one booking node. */
-  public boolean hasKeyAffinity() {
-    return settings.controls().has(Control.COALESCING)
-        || settings.controls().has(Control.NEAR_CACHE);
-  }
-
   /** Returns the key count that a popularity estimator in a node of {@code tier} is sized for. */
   public int countTrackedKeys(Tier tier) {
     long keyCount =
@@ -64,10 +56,7 @@ public record CacheLayout(ChainSettings settings) {
 
   /** Returns the size of each gateway's near cache. */
   public int countGatewayEntries() {
-    double share =
-        settings.controls().has(Control.NEAR_CACHE)
-            ? parseGatewayShare(settings.controlParameters())
-            : 0;
+    double share = controls.hasNearCache() ? parseGatewayShare(settings.controlParameters()) : 0;
     long entryCount = Math.min(settings.inventory().countKeys(), getTierCapacity());
     return (int) (share * NEAR_SHARE * (double) entryCount / settings.topology().gateways());
   }
@@ -82,13 +71,6 @@ public record CacheLayout(ChainSettings settings) {
   /** Returns whether a cache node may fill up, allowing for an uneven hash. */
   public boolean mayEvict() {
     return settings.inventory().countKeys() > getTierCapacity() * 4 / 5;
-  }
-
-  public Expiry getExpiry() {
-    if (settings.controls().has(Control.STALE_WHILE_REVALIDATE)) {
-      return Expiry.STALE_WHILE_REVALIDATE;
-    }
-    return settings.controls().has(Control.DEFERRED_EXPIRY) ? Expiry.DEFERRED : Expiry.STRICT;
   }
 
   public long getTierCapacity() {

@@ -1,6 +1,5 @@
 package dev.marisol.services.availability;
 
-import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
@@ -18,13 +17,11 @@ public final class NearCacheQuota {
   private double rangeEntryCount;
   private int minEntryCount;
 
-  public NearCacheQuota(ChainSettings settings, int nodeIndex) {
-    topology = settings.topology();
+  public NearCacheQuota(CacheLayout layout, int nodeIndex) {
+    topology = layout.settings().topology();
     bookingIndex = topology.getTierIndex(nodeIndex);
     gatewayEntryCount =
-        (double) new CacheLayout(settings).countGatewayEntries()
-            * topology.gateways()
-            / topology.bookingNodes();
+        (double) layout.countGatewayEntries() * topology.gateways() / topology.bookingNodes();
     entryCounts = new int[topology.cacheNodes()];
   }
 

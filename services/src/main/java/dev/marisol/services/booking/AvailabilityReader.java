@@ -11,6 +11,7 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.availability.CacheControls;
 import dev.marisol.services.availability.CacheHandler;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.ChangeFeeds;
@@ -19,8 +20,6 @@ import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Control;
-import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
@@ -35,17 +34,18 @@ final class AvailabilityReader implements RequestHandler {
   private final CacheHandler handler;
 
   AvailabilityReader(
-      ChainSettings settings,
+      CacheLayout layout,
       int nodeIndex,
       Environment environment,
       Downstream downstream,
       ChangeFeeds feeds,
       QueueDelayLimit limit,
       Metrics metrics) {
-    ControlSet controls = settings.controls();
+    ChainSettings settings = layout.settings();
+    CacheControls controls = layout.controls();
     Topology topology = settings.topology();
     EventLoop loop = environment.loop();
-    local = new LocalCaches(settings, nodeIndex, loop, downstream, feeds, metrics);
+    local = new LocalCaches(layout, nodeIndex, loop, downstream, feeds, metrics);
     List<BacklogSource> backlogs =
         downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
     LookAsideCacheBuilder<Integer, SeatSnapshot> builder =
@@ -61,10 +61,10 @@ final class AvailabilityReader implements RequestHandler {
             .loadTimeout(Duration.ofNanos(settings.riderTimeoutNanos()))
             .queueDelayLimit(limit)
             .backlog(key -> backlogs.get(Placement.getShard(key, topology)))
-            .coalescing(controls.has(Control.COALESCING))
-            .pacing(controls.has(Control.REFILL_PACING))
-            .expiry(new CacheLayout(settings).getExpiry());
-    if (!controls.has(Control.REFILL_PACING) && !controls.has(Control.STALE_WHILE_REVALIDATE)) {
+            .coalescing(controls.coalescesLoads())
+            .pacing(controls.pacesLoads())
+            .expiry(controls.expiry());
+    if (!controls.variesTtls()) {
       builder.ttlJitter(0);
     }
 

@@ -1,6 +1,7 @@
 package dev.marisol.services.booking;
 
 import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.tier.AdmissionPolicy;
@@ -14,6 +15,7 @@ import java.util.function.Function;
  */
 public record BookingControls(
     CallStacks calls,
+    CacheLayout caches,
     ConcurrencyPool pool,
     QueueDelayLimit limit,
     Function<ShardClient, AdmissionPolicy> shardPolicy) {}

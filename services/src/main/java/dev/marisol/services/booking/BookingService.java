@@ -41,7 +41,7 @@ public final class BookingService implements Service, CacheHolder {
         new FeedPoller(settings, nodeIndex, environment, downstream.getShardClients(), metrics);
     this.reader =
         new AvailabilityReader(
-            settings,
+            controls.caches(),
             nodeIndex,
             environment,
             downstream,

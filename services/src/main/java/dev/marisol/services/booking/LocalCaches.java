@@ -8,6 +8,7 @@ import dev.marisol.controls.cache.PopularityEstimator;
 import dev.marisol.controls.routing.ConnectionPacer;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.availability.AvailabilityTable;
+import dev.marisol.services.availability.CacheControls;
 import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.ChangeFeeds;
@@ -19,8 +20,6 @@ import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Control;
-import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
@@ -30,7 +29,7 @@ import java.util.function.IntPredicate;
 
 /** The tables inside a booking node, and its counts of reads. */
 final class LocalCaches implements CacheHolder {
-  private final ControlSet controls;
+  private final CacheControls controls;
   private final CacheLayout layout;
   private final NearCacheQuota quota;
   private final PopularityEstimator popularity;
@@ -40,17 +39,18 @@ final class LocalCaches implements CacheHolder {
   private final CacheHandoff handoff;
 
   LocalCaches(
-      ChainSettings settings,
+      CacheLayout layout,
       int nodeIndex,
       EventLoop loop,
       Downstream downstream,
       ChangeFeeds feeds,
       Metrics metrics) {
-    controls = settings.controls();
-    layout = new CacheLayout(settings);
-    quota = new NearCacheQuota(settings, nodeIndex);
-    boolean countsReads = controls.has(Control.PRIORITY) || controls.has(Control.NEAR_CACHE);
-    popularity = new PopularityEstimator(countsReads ? layout.countTrackedKeys(Tier.BOOKING) : 1);
+    ChainSettings settings = layout.settings();
+    this.layout = layout;
+    controls = layout.controls();
+    quota = new NearCacheQuota(layout, nodeIndex);
+    popularity =
+        new PopularityEstimator(controls.countsReads() ? layout.countTrackedKeys(Tier.BOOKING) : 1);
     near =
         new AvailabilityTable(
             settings, loop, feeds, new FrequencyEviction(quota::getMaxEntries, popularity));
@@ -63,7 +63,7 @@ final class LocalCaches implements CacheHolder {
             settings.topology(),
             downstream,
             this::recordMiss,
-            createConnectionFilter(settings, nodeIndex, loop),
+            createConnectionFilter(layout, nodeIndex, loop),
             loop);
     handoff = new CacheHandoff(settings.topology(), loop, cacheTier, near, fallback);
     metrics.bind(Metric.NEAR_CACHE_ENTRIES, near::countRows);
@@ -75,11 +75,11 @@ final class LocalCaches implements CacheHolder {
       CacheLoader<Integer, SeatSnapshot> loader) {
     LookAsideCacheBuilder<Integer, SeatSnapshot> builder =
         LookAsideCache.builder(cacheTier, loader)
-            .popularity(controls.has(Control.PRIORITY) ? popularity : null);
-    if (controls.has(Control.FAILOVER)) {
+            .popularity(controls.ranksLoads() ? popularity : null);
+    if (controls.hasFallback()) {
       builder.fallback(handoff);
     }
-    if (controls.has(Control.NEAR_CACHE)) {
+    if (controls.hasNearCache()) {
       // In front of a tier that evicts, it would change the store's load before any fault.
       builder
           .nearCache(near)
@@ -90,14 +90,14 @@ final class LocalCaches implements CacheHolder {
 
   /** Counts a read for the near cache, unless the builder's cache does so to rank its loads. */
   void recordRead(int key) {
-    if (controls.has(Control.NEAR_CACHE) && !controls.has(Control.PRIORITY)) {
+    if (controls.hasNearCache() && !controls.ranksLoads()) {
       popularity.recordRequest(key);
     }
   }
 
   /** Without key affinity the nodes would count the same keys, so none reports any. */
   PopularityReport reportPopularity() {
-    boolean ranksLoads = layout.hasKeyAffinity() && controls.has(Control.PRIORITY);
+    boolean ranksLoads = controls.hasKeyAffinity() && controls.ranksLoads();
     return new PopularityReport(
         near.countRows(), ranksLoads ? popularity.listKeyGroups() : List.of());
   }
@@ -113,15 +113,16 @@ final class LocalCaches implements CacheHolder {
 
   private void recordMiss(Miss miss, int cacheIndex) {
     quota.recordEntryCount(cacheIndex, miss.entryCount());
-    if (controls.has(Control.FAILOVER)) {
+    if (controls.hasFallback()) {
       handoff.recordEmptying(cacheIndex, miss.emptiedAtNanos());
     }
   }
 
   /** Paces the connections to the cache nodes of other booking nodes' keys. */
   private static IntPredicate createConnectionFilter(
-      ChainSettings settings, int nodeIndex, EventLoop loop) {
-    if (!settings.controls().has(Control.FAILOVER) || !new CacheLayout(settings).hasKeyAffinity()) {
+      CacheLayout layout, int nodeIndex, EventLoop loop) {
+    ChainSettings settings = layout.settings();
+    if (!layout.controls().hasFallback() || !layout.controls().hasKeyAffinity()) {
       return cacheIndex -> true;
     }
     int bookingIndex = settings.topology().getTierIndex(nodeIndex);

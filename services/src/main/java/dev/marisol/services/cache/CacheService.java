@@ -36,17 +36,16 @@ public final class CacheService implements Service, CacheHolder {
   private final RequestHandler lookupHandler;
 
   public CacheService(
-      ChainSettings settings,
+      CacheLayout layout,
       int nodeIndex,
       Environment environment,
       ServiceStage stage,
       Metrics metrics) {
+    ChainSettings settings = layout.settings();
     poller = new FeedPoller(settings, nodeIndex, environment, metrics);
     int maxEntries = settings.cache().maxEntries();
     boolean countsReads = settings.cache().eviction() == Eviction.FREQUENCY;
-    popularity =
-        new PopularityEstimator(
-            countsReads ? new CacheLayout(settings).countTrackedKeys(Tier.CACHE) : 1);
+    popularity = new PopularityEstimator(countsReads ? layout.countTrackedKeys(Tier.CACHE) : 1);
     EvictionPolicy eviction =
         countsReads
             ? new FrequencyEviction(() -> maxEntries, popularity)

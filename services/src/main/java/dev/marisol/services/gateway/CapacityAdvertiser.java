@@ -6,6 +6,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcClient;
+import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
@@ -43,10 +44,11 @@ final class CapacityAdvertiser {
   private double bookingShare;
   private int bookingSampleCount;
 
-  CapacityAdvertiser(ChainSettings settings, Environment environment) {
+  CapacityAdvertiser(CacheLayout caches, Environment environment) {
+    ChainSettings settings = caches.settings();
     this.topology = settings.topology();
     this.loop = environment.loop();
-    this.refillBound = new RefillBound(settings);
+    this.refillBound = new RefillBound(caches);
     this.intervalNanos =
         Math.max(MIN_INTERVAL_NANOS, INTERVAL_NANOS_PER_NODE * topology.countNodes());
     this.clients = new RpcClient[topology.countNodes()];

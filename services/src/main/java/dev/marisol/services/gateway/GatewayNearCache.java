@@ -39,12 +39,12 @@ final class GatewayNearCache implements RequestHandler, CacheHolder {
   private final CacheHandler handler;
 
   GatewayNearCache(
-      ChainSettings settings,
+      CacheLayout layout,
       int nodeIndex,
       Environment environment,
       Destination bookingTier,
       Metrics metrics) {
-    CacheLayout layout = new CacheLayout(settings);
+    ChainSettings settings = layout.settings();
     EventLoop loop = environment.loop();
     int maxEntries = layout.countGatewayEntries();
     poller = new FeedPoller(settings, nodeIndex, environment, metrics);

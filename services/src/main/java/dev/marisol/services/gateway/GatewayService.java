@@ -32,6 +32,7 @@ public final class GatewayService implements Service, CacheHolder {
   /** The policies that differ between controls off and on. */
   public record Controls(
       CallStacks calls,
+      CacheLayout caches,
       EndpointSelector.Balancing balancing,
       Priority bookingPriority,
       ConcurrencyPool pool) {}
@@ -61,12 +62,13 @@ public final class GatewayService implements Service, CacheHolder {
 
     this.bookingTier = new BookingTierClient(settings, controls);
 
-    this.advertiser = new CapacityAdvertiser(settings, environment);
+    this.advertiser = new CapacityAdvertiser(controls.caches(), environment);
     this.filteredBookingTier = controls.calls().wrapBookingTier(bookingTier.getBalancer());
     this.nearCache =
-        new CacheLayout(settings).countGatewayEntries() == 0
+        controls.caches().countGatewayEntries() == 0
             ? null
-            : new GatewayNearCache(settings, nodeIndex, environment, filteredBookingTier, metrics);
+            : new GatewayNearCache(
+                controls.caches(), nodeIndex, environment, filteredBookingTier, metrics);
 
     this.riderHandler =
         controls

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Lowers a capacity until 80% of it recovers from an empty cache, as the recovery promise says. */
-record RefillBound(ChainSettings settings) {
+record RefillBound(CacheLayout caches) {
   private static final double PROMISED_LOAD_SHARE = 0.8;
 
   private static final double PROMISED_GOODPUT = 0.9;
@@ -37,7 +37,7 @@ record RefillBound(ChainSettings settings) {
     if (totalRate == 0 || storeCapacity == 0) {
       return capacity;
     }
-    double nodesPerReport = (double) settings.topology().bookingNodes() / reports.size();
+    double nodesPerReport = (double) caches.settings().topology().bookingNodes() / reports.size();
     List<KeyGroup> groups = new ArrayList<>();
     double nearEntryCount = 0;
     for (RatedReport rated : reports) {
@@ -54,9 +54,9 @@ record RefillBound(ChainSettings settings) {
             groups,
             storeCapacity,
             bookingShare,
-            (double) new CacheLayout(settings).getTierCapacity(),
+            (double) caches.getTierCapacity(),
             getLifetimeSeconds());
-    double windowSeconds = settings.cache().recoveryWindowNanos() / 1e9;
+    double windowSeconds = caches.settings().cache().recoveryWindowNanos() / 1e9;
     double rate = PROMISED_LOAD_SHARE * capacity / MODEL_MARGIN;
     double goodput =
         Math.min(
@@ -71,10 +71,10 @@ record RefillBound(ChainSettings settings) {
   }
 
   private double getLifetimeSeconds() {
-    ChainSettings.Cache cache = settings.cache();
+    ChainSettings.Cache cache = caches.settings().cache();
     double freshSeconds =
         cache.changeFeed() ? Double.POSITIVE_INFINITY : cache.maxStalenessNanos() / 1e9;
-    return new CacheLayout(settings).getExpiry() == Expiry.STRICT
+    return caches.controls().expiry() == Expiry.STRICT
         ? Math.min(freshSeconds, cache.ttlNanos() / 1e9)
         : freshSeconds;
   }

@@ -2,8 +2,6 @@ package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Control;
 import dev.marisol.services.store.replication.ReplicaTiming;
 
 /**
@@ -13,7 +11,7 @@ import dev.marisol.services.store.replication.ReplicaTiming;
  * @param listsSoldOutBookings whether a conflict on a sold-out train carries its booking ids
  * @param refusesLateQueries whether a query that replication would make late is shed
  */
-record StoreControls(
+public record StoreControls(
     boolean transfersLeadership,
     boolean listsSoldOutBookings,
     boolean refusesLateQueries,
@@ -34,15 +32,17 @@ record StoreControls(
    */
   private static final int SUSPENSION_DELAY_TICKS = 23;
 
-  static StoreControls of(ChainSettings settings) {
-    boolean hasFailover = settings.controls().has(Control.FAILOVER);
-    long tickNanos =
-        Math.max(MIN_TICK_NANOS, settings.riderTimeoutNanos() / TICKS_PER_RIDER_TIMEOUT);
+  public static StoreControls create(
+      boolean hasFailover,
+      boolean listsSoldOutBookings,
+      boolean refusesLateQueries,
+      long riderTimeoutNanos) {
+    long tickNanos = Math.max(MIN_TICK_NANOS, riderTimeoutNanos / TICKS_PER_RIDER_TIMEOUT);
     return new StoreControls(
         hasFailover,
-        settings.controls().has(Control.COALESCING),
-        settings.controls().has(Control.ADMISSION),
-        settings.riderTimeoutNanos(),
+        listsSoldOutBookings,
+        refusesLateQueries,
+        riderTimeoutNanos,
         hasFailover
             ? new ReplicaTiming(Math.min(tickNanos, MAX_TICK_NANOS), SUSPENSION_DELAY_TICKS)
             : new ReplicaTiming(MAX_TICK_NANOS, 0));

@@ -87,15 +87,17 @@ public final class StoreService implements Service {
    */
   public StoreService(
       ChainSettings settings,
+      StoreControls controls,
       int nodeIndex,
       Environment environment,
       ServiceStage stage,
       Metrics metrics) {
-    this(settings, nodeIndex, environment, stage, metrics, SNAPSHOT_INTERVAL);
+    this(settings, controls, nodeIndex, environment, stage, metrics, SNAPSHOT_INTERVAL);
   }
 
   StoreService(
       ChainSettings settings,
+      StoreControls controls,
       int nodeIndex,
       Environment environment,
       ServiceStage stage,
@@ -112,7 +114,7 @@ public final class StoreService implements Service {
     this.lastRelayNanos = queryLoop.nanoTime();
     this.stage = stage;
     this.metrics = metrics;
-    this.controls = StoreControls.of(settings);
+    this.controls = controls;
     this.otherReplicas = new ReplicaClients(topology, nodeIndex, environment);
     this.transferBackoff = new TransferBackoff(topology.replicas(), queryLoop);
     try {
@@ -150,9 +152,8 @@ public final class StoreService implements Service {
     otherReplicas.openConnections();
   }
 
-  /** Adopts the control set and the rider timeout of {@code settings}. */
-  public void setControls(ChainSettings settings) {
-    controls = StoreControls.of(settings);
+  public void setControls(StoreControls controls) {
+    this.controls = controls;
   }
 
   @Override

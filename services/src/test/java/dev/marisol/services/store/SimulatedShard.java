@@ -56,7 +56,7 @@ final class SimulatedShard {
   private final Metrics[] metrics;
   private final List<RpcClient> clients = new ArrayList<>();
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
-  private ControlSet controls = ControlSet.OFF;
+  private boolean hasControls;
   private long riderTimeoutNanos;
   private long serviceTimeNanos = MILLISECONDS.toNanos(1);
 
@@ -112,6 +112,7 @@ final class SimulatedShard {
     StoreService service =
         new StoreService(
             createSettings(),
+            createControls(),
             getNodeIndex(replica),
             environment,
             new DelayStage(process.loop(), () -> serviceTimeNanos),
@@ -144,9 +145,9 @@ final class SimulatedShard {
   }
 
   void enableFailover(long riderTimeoutMillis) {
-    controls = ControlSet.parse("off-with-failover+admission");
+    hasControls = true;
     riderTimeoutNanos = MILLISECONDS.toNanos(riderTimeoutMillis);
-    Arrays.stream(services).forEach(service -> service.setControls(createSettings()));
+    Arrays.stream(services).forEach(service -> service.setControls(createControls()));
   }
 
   void transferLeadership(int leader, int successor) {
@@ -295,6 +296,11 @@ final class SimulatedShard {
     return new BookSeat(rider / INVENTORY.seats(), "id-" + rider, rider, BookSeat.ANY_SEAT);
   }
 
+  private StoreControls createControls() {
+    return StoreControls.create(
+        hasControls, false, hasControls, createSettings().riderTimeoutNanos());
+  }
+
   private ChainSettings createSettings() {
     return new ChainSettings(
         0,
@@ -308,7 +314,7 @@ final class SimulatedShard {
         null,
         null,
         null,
-        controls,
+        ControlSet.OFF,
         Map.of());
   }
 

@@ -1,11 +1,11 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.controls.routing.EndpointSelector;
+import dev.marisol.node.assembly.ServiceControls;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.NearCacheQuota;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
@@ -44,19 +44,19 @@ public final class CachePreload {
   public CachePreload(Scenario scenario, ControlSet controls) {
     settings = scenario.toChainSettings(controls);
     topology = scenario.topology();
-    layout = new CacheLayout(settings);
+    layout = ServiceControls.createCacheLayout(settings);
     distribution = scenario.createKeyDistribution();
     readRate =
         scenario.workload().rateProfile().getRate(0) * (1 - scenario.workload().bookingShare());
     random = new SplittableRandom(LoadSeeds.getPreloadSeed(scenario));
     sampleCacheTier(scenario.cache());
-    if (controls.has(Control.NEAR_CACHE)) {
+    if (layout.controls().hasNearCache()) {
       statesByNode.values().forEach(this::indexEntries);
     }
     if (layout.countGatewayEntries() > 0) {
       sampleGateways();
     }
-    if (controls.has(Control.NEAR_CACHE) || controls.has(Control.PRIORITY)) {
+    if (layout.controls().countsReads()) {
       sampleBookingTier(scenario.cache());
     }
   }
@@ -100,13 +100,13 @@ public final class CachePreload {
     IntToDoubleFunction weight =
         key ->
             Math.min(distribution.getProbability(key), gatewayKeys.contains(key) ? refillShare : 1);
-    int groupSize = layout.hasKeyAffinity() ? 1 : EndpointSelector.MAX_CELL_SIZE;
+    int groupSize = layout.controls().hasKeyAffinity() ? 1 : EndpointSelector.MAX_CELL_SIZE;
     List<IntArrayList> keysByGroup =
         partitionKeys(
             topology.bookingNodes(), key -> Placement.getBookingNode(key, topology) / groupSize);
     for (int index = 0; index < topology.bookingNodes(); index++) {
       int nodeIndex = topology.getFirstIndex(Tier.BOOKING) + index;
-      NearCacheQuota quota = new NearCacheQuota(settings, nodeIndex);
+      NearCacheQuota quota = new NearCacheQuota(layout, nodeIndex);
       for (int cacheIndex = 0; cacheIndex < topology.cacheNodes(); cacheIndex++) {
         quota.recordEntryCount(
             cacheIndex, getState(topology.getFirstIndex(Tier.CACHE) + cacheIndex).keys().size());

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.checker.history.RiderHistoryWriter;
+import dev.marisol.node.assembly.ServiceControls;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
-import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
@@ -74,7 +74,9 @@ public final class LoadGenerator {
             clients,
             scenario,
             policy,
-            new CacheLayout(scenario.toChainSettings(controls)).hasKeyAffinity(),
+            ServiceControls.createCacheLayout(scenario.toChainSettings(controls))
+                .controls()
+                .hasKeyAffinity(),
             partition,
             share);
   }
