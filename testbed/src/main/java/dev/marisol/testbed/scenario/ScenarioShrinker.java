@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.math.BigDecimal;
@@ -59,7 +60,9 @@ public final class ScenarioShrinker {
       result = resizeTier(result, tier, countGroups(before, tier), countGroups(after, tier));
     }
     for (Field fault : document.getRootField().get("faults").readList()) {
-      result = remapTargets(result, fault.get("target"), after);
+      if (fault.get("type").readEnum(FaultType.class) != FaultType.EXTERNAL) {
+        result = remapTargets(result, fault.get("target"), after);
+      }
       result = remapTargets(result, fault.get("from"), after);
     }
     for (Field action : document.getRootField().get("actions").readList()) {

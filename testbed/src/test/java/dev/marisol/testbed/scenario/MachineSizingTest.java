@@ -120,4 +120,18 @@ class MachineSizingTest {
         .hasMessageContaining("give --simulate or --scale")
         .hasMessageNotContaining("ttl");
   }
+
+  @Test
+  void keepsTheHostsOfAnExternalFault() {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            "faults: [{at: 9s, type: external, target: [host-0, host-16], duration: 1s}]", "test");
+
+    Scenario shrunk =
+        MachineSizing.shrinkToFit(document, new Machine(4, 16 * GIBIBYTE)).orElseThrow().resolve();
+
+    assertThat(shrunk.faults().get(0).getLabel()).isEqualTo("external host-0,host-16");
+    assertThatThrownBy(() -> Fault.External.checkHosts(shrunk.faults(), 16))
+        .hasMessageContaining("from host-0 to host-15");
+  }
 }
