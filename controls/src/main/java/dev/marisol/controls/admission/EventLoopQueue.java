@@ -2,9 +2,7 @@ package dev.marisol.controls.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
-import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -110,7 +108,7 @@ public final class EventLoopQueue {
     long waitNanos = isCritical ? (long) (nanosPerTask * criticalTasks.size()) : getBacklogNanos();
     Queue<Runnable> tasks = isCritical ? criticalTasks : otherTasks;
     if (tasks.size() == MAX_LENGTH
-        || waitNanos > getMaxWaitNanos(context.priority(), context.deadline(), context.isRetry())) {
+        || waitNanos > getMaxWaitNanos(context)) {
       return false;
     }
     tasks.add(task);
@@ -123,11 +121,9 @@ public final class EventLoopQueue {
     return true;
   }
 
-  /** A retry never joins a burst's queue, since it is often the hedge of a request in it. */
-  private long getMaxWaitNanos(Priority priority, Deadline deadline, boolean isRetry) {
-    return isRetry
-        ? (long) limit.getLimitNanos(priority, deadline, 0)
-        : limit.getMaxWaitNanos(priority, deadline);
+  private long getMaxWaitNanos(RequestContext context) {
+    long maxWaitNanos = limit.getMaxWaitNanos(context.priority(), context.deadline());
+    return (long) Math.min((double) maxWaitNanos, limit.getMaxRetryWaitNanos(context));
   }
 
   private void endIteration() {
@@ -171,13 +167,13 @@ public final class EventLoopQueue {
     nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount));
     unreadNanos = isBehind ? unreadNanos + elapsedNanos : 0;
     reservedCount = 0;
-    slotCount = countSlots(false);
-    retrySlotCount = countSlots(true);
+    slotCount = countSlots(RequestContext.DEFAULT);
+    retrySlotCount = countSlots(RequestContext.DEFAULT.asRetry());
   }
 
   /** Unread input waits too. Counting it keeps expired requests from being decoded for ever. */
-  private long countSlots(boolean isRetry) {
-    long maxWaitNanos = getMaxWaitNanos(Priority.NORMAL, Deadline.NONE, isRetry);
+  private long countSlots(RequestContext context) {
+    long maxWaitNanos = getMaxWaitNanos(context);
     double count = (double) (maxWaitNanos - getBacklogNanos() - unreadNanos) / nanosPerTask;
     return Math.min((long) count, MAX_LENGTH - otherTasks.size());
   }
