@@ -36,11 +36,11 @@ start_haproxy() {
   printf "$common"'frontend backend\n bind 127.0.0.1:18481 proto h2
     http-request return status 200 content-type application/json string %0220d\n' 0 \
     >"$work_directory/backend.cfg"
-  printf 'global\n nbthread 1\n tune.h2.fe.max-concurrent-streams 10000\n'"$common"'listen proxy
+  printf 'global\n nbthread 1\n tune.h2.max-concurrent-streams 10000\n'"$common"'listen proxy
     bind 127.0.0.1:18480\n http-reuse always\n server backend 127.0.0.1:18481 proto h2\n' \
     >"$work_directory/proxy.cfg"
-  taskset -c "$chain_cpus" haproxy -q -db -f "$work_directory/backend.cfg" &
-  haproxy -q -db -f "$work_directory/proxy.cfg" &
+  taskset -c "$chain_cpus" haproxy -db -f "$work_directory/backend.cfg" &
+  haproxy -db -f "$work_directory/proxy.cfg" &
   server_pid=$! url=http://127.0.0.1:18480
   sleep 1
 }

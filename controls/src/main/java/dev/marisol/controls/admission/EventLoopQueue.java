@@ -107,8 +107,7 @@ public final class EventLoopQueue {
     boolean isCritical = context.priority().isCritical();
     long waitNanos = isCritical ? (long) (nanosPerTask * criticalTasks.size()) : getBacklogNanos();
     Queue<Runnable> tasks = isCritical ? criticalTasks : otherTasks;
-    if (tasks.size() == MAX_LENGTH
-        || waitNanos > getMaxWaitNanos(context)) {
+    if (tasks.size() == MAX_LENGTH || waitNanos > getMaxWaitNanos(context)) {
       return false;
     }
     tasks.add(task);

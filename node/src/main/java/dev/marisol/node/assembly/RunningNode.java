@@ -70,6 +70,11 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
+  public long getMaxAcceptWaitNanos() {
+    return admission == null ? Long.MAX_VALUE : admission.getMaxAcceptWaitNanos();
+  }
+
+  @Override
   public boolean tryShedRead(boolean isRetry) {
     return admission != null && admission.tryShedRead(isRetry);
   }

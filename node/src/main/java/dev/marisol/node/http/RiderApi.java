@@ -51,6 +51,11 @@ public final class RiderApi implements HttpHandler {
   }
 
   @Override
+  public long getMaxAcceptWaitNanos() {
+    return gateway.getMaxAcceptWaitNanos();
+  }
+
+  @Override
   public boolean tryShedRead(boolean isRetry) {
     return gateway.tryShedRead(isRetry);
   }

@@ -67,7 +67,10 @@ final class SimulatedProcess {
                 settings,
                 nodeIndex,
                 MeteredEnvironment.decorate(environment, tier, meter),
-                running -> tier == Tier.GATEWAY ? new SimulatedFrontEnd(running, meter) : running);
+                running ->
+                    tier == Tier.GATEWAY
+                        ? new SimulatedFrontEnd(running, environment.loop(), meter)
+                        : running);
     nodeLoop.execute(this::reportSample);
   }
 
