@@ -34,6 +34,9 @@ public final class EventLoopQueue {
    */
   static final int MAX_LENGTH = 1 << 15;
 
+  /** A request has aged when it is decoded. At the whole limit, it would often be refused then. */
+  private static final double SLOT_SHARE = 0.9;
+
   /** The time constant of the drain rate, and the most that a pause counts as. */
   private static final long RATE_WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
@@ -172,8 +175,8 @@ public final class EventLoopQueue {
 
   /** Unread input waits too. Counting it keeps expired requests from being decoded for ever. */
   private long countSlots(RequestContext context) {
-    long maxWaitNanos = getMaxWaitNanos(context);
-    double count = (double) (maxWaitNanos - getBacklogNanos() - unreadNanos) / nanosPerTask;
+    double maxWaitNanos = SLOT_SHARE * (double) getMaxWaitNanos(context);
+    double count = (maxWaitNanos - (double) (getBacklogNanos() + unreadNanos)) / nanosPerTask;
     return Math.min((long) count, MAX_LENGTH - otherTasks.size());
   }
 
