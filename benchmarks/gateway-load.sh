@@ -51,7 +51,7 @@ read_cpu_ticks() {
 
 measure_load() {
   case $1 in
-    h2c) options=(-c "$client_count" -m 400) ;;
+    h2c) options=(-c "$client_count" -m $((3200 / client_count))) ;;
     http1) options=(--h1 -c 400) ;;
     *) options=(-c "$client_count" -m 100000 --rps $(($1 / client_count))) ;;
   esac

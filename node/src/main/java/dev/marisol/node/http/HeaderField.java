@@ -8,9 +8,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** A header of an HTTP/2 request. Of its name, only the length and the meaning are kept. */
+/**
+ * A header of an HTTP/2 request. Of its name, only the length and the meaning are kept.
+ *
+ * @param isHuffmanCoded whether {@code value} has yet to be decoded, which only a path may be
+ */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record HeaderField(Name name, int nameLength, byte[] value) {
+record HeaderField(Name name, int nameLength, byte[] value, boolean isHuffmanCoded) {
+  HeaderField(Name name, int nameLength, byte[] value) {
+    this(name, nameLength, value, false);
+  }
+
   /** The names that the server tells apart. */
   enum Name {
     METHOD(true),

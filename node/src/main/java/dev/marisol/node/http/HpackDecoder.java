@@ -21,9 +21,11 @@ final class HpackDecoder {
   private static final int REUSED_BLOCK_BYTES = 256;
 
   private static final int MAX_INTEGER_SHIFT = 21;
+  private static final int PATH_INDEX = 4;
 
   private final byte[] reusedBlock = new byte[REUSED_BLOCK_BYTES];
-  private final byte[] reusedText = new byte[getMaxDecodedLength(REUSED_BLOCK_BYTES)];
+  private final byte[] reusedText =
+      new byte[HuffmanDecoder.getMaxDecodedLength(REUSED_BLOCK_BYTES)];
 
   /** A ring, whose entry at {@code newestSlot} has the lowest index. */
   private final HeaderField[] entries = new HeaderField[MAX_ENTRY_COUNT];
@@ -68,7 +70,31 @@ final class HpackDecoder {
     } else if ((first & 0x20) != 0) {
       throw connectionError(COMPRESSION_ERROR, "a table size update must precede every field");
     }
-    return readLiteral(readInteger(4));
+    int nameIndex = readInteger(4);
+    return nameIndex == PATH_INDEX && isShortHuffmanString()
+        ? readCodedPath()
+        : readLiteral(nameIndex);
+  }
+
+  private boolean isShortHuffmanString() {
+    return position < blockLength && block[position] < -1;
+  }
+
+  /** Decoding the path would be half of the cost of a refusal. */
+  private HeaderField readCodedPath() throws Http2Exception {
+    int length = skipString();
+    byte[] code = Arrays.copyOfRange(block, position - length, position);
+    return new HeaderField(HeaderField.Name.PATH, ":path".length(), code, true);
+  }
+
+  /** Advances to the end of a string, and returns its encoded length. */
+  private int skipString() throws Http2Exception {
+    int length = readInteger(7);
+    if (length > blockLength - position) {
+      throw connectionError(COMPRESSION_ERROR, "a string of %d bytes exceeds its block", length);
+    }
+    position += length;
+    return length;
   }
 
   private HeaderField readLiteral(int nameIndex) throws Http2Exception {
@@ -82,15 +108,14 @@ final class HpackDecoder {
 
   private byte[] readString() throws Http2Exception {
     int start = position;
-    int length = readInteger(7);
-    if (length > blockLength - position) {
-      throw connectionError(COMPRESSION_ERROR, "a string of %d bytes exceeds its block", length);
-    }
-    position += length;
+    int length = skipString();
     if ((block[start] & 0x80) == 0) {
       return Arrays.copyOfRange(block, position - length, position);
     }
-    byte[] text = length <= REUSED_BLOCK_BYTES ? reusedText : new byte[getMaxDecodedLength(length)];
+    byte[] text =
+        length <= REUSED_BLOCK_BYTES
+            ? reusedText
+            : new byte[HuffmanDecoder.getMaxDecodedLength(length)];
     return Arrays.copyOf(
         text, HuffmanDecoder.decodeString(block, position - length, position, text));
   }
@@ -158,9 +183,5 @@ final class HpackDecoder {
 
   private int getSlot(int age) {
     return (newestSlot + age) & (MAX_ENTRY_COUNT - 1);
-  }
-
-  private static int getMaxDecodedLength(int encodedLength) {
-    return encodedLength * Byte.SIZE / HuffmanDecoder.MIN_CODE_BITS;
   }
 }

@@ -224,7 +224,9 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
   private static Request convertRequest(HttpRequest request) {
     return new Request(
         request.method().name(),
-        ABSOLUTE_FORM_PREFIX.matcher(request.uri()).replaceFirst(""),
+        request.uri().startsWith("/")
+            ? request.uri()
+            : ABSOLUTE_FORM_PREFIX.matcher(request.uri()).replaceFirst(""),
         request.headers().get(RequestCodec.TIMEOUT_HEADER),
         request.headers().get(RequestCodec.SENT_HEADER),
         request.headers().get(RequestCodec.RETRY_HEADER),

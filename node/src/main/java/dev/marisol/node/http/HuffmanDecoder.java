@@ -3,11 +3,12 @@ package dev.marisol.node.http;
 import static io.netty.handler.codec.http2.Http2Error.COMPRESSION_ERROR;
 
 import io.netty.handler.codec.http2.Http2Exception;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Decodes the Huffman code of HPACK (RFC 7541, appendix B), which its code lengths determine. */
 final class HuffmanDecoder {
-  static final int MIN_CODE_BITS = 5;
+  private static final int MIN_CODE_BITS = 5;
 
   /** For each symbol in order, its code length as a digit in base 32. */
   private static final String CODE_LENGTHS =
@@ -18,6 +19,7 @@ final class HuffmanDecoder {
 
   private static final int END_OF_STRING = 256;
   private static final int MAX_CODE_BITS = 30;
+  private static final long SUFFIX_MASK = -1L >>> Byte.SIZE;
 
   /** Covers the letters, the digits and the punctuation of a path. */
   private static final int TABLE_BITS = 8;
@@ -79,6 +81,33 @@ final class HuffmanDecoder {
           COMPRESSION_ERROR, "a Huffman string must end with at most 7 bits that are all 1");
     }
     return outputLength;
+  }
+
+  static int getMaxDecodedLength(int encodedLength) {
+    return encodedLength * Byte.SIZE / MIN_CODE_BITS;
+  }
+
+  /** Returns the last 56 bits of the code of {@code text}, whose last code must end with a 0. */
+  static long encodeSuffix(byte[] text) {
+    long bits = 0;
+    for (byte symbol : text) {
+      int index = 0;
+      while (SORTED_ENTRIES[index] >> Byte.SIZE != symbol) {
+        index++;
+      }
+      int length = SORTED_ENTRIES[index] & 0xff;
+      bits = bits << length | SORTED_CODES[index] >> (MAX_CODE_BITS - length);
+    }
+    return bits & SUFFIX_MASK;
+  }
+
+  /** Returns whether {@code code}, without its padding of ones, ends with {@code suffixBits}. */
+  static boolean endsWith(byte[] code, long suffixBits) {
+    if (code.length < Long.BYTES) {
+      return false;
+    }
+    long bits = ByteBuffer.wrap(code).getLong(code.length - Long.BYTES);
+    return (bits >>> Long.numberOfTrailingZeros(~bits) & SUFFIX_MASK) == suffixBits;
   }
 
   private static int findEntry(int bits) {

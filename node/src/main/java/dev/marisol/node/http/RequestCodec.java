@@ -32,8 +32,7 @@ final class RequestCodec {
   private static final String TRAINS_PREFIX = "/v1/trains/";
   private static final String DAYS_PREFIX = "/days/";
   private static final String BOOKINGS_PREFIX = "/bookings/";
-  private static final String AVAILABILITY_SUFFIX = "/availability";
-  static final byte[] AVAILABILITY_SUFFIX_BYTES = AsciiString.of(AVAILABILITY_SUFFIX).toByteArray();
+  static final String AVAILABILITY_SUFFIX = "/availability";
   private static final Pattern BOOKING_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
   private static final Set<String> BOOKING_MEMBERS = Set.of("rider", "seat");
   private static final ContextHeaders CONTEXT_HEADERS = new ContextHeaders(Duration.ofDays(1));

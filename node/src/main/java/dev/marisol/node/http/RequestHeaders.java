@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("EnumOrdinal") // An EnumMap would be cleared for each request.
 final class RequestHeaders {
   private static final byte[] GET = "GET".getBytes(ISO_8859_1);
+  private static final byte[] READ_SUFFIX = RequestCodec.AVAILABILITY_SUFFIX.getBytes(ISO_8859_1);
+  private static final long CODED_READ_SUFFIX = HuffmanDecoder.encodeSuffix(READ_SUFFIX);
   private static final int REQUIRED_NAMES =
       getBit(Name.METHOD) | getBit(Name.SCHEME) | getBit(Name.PATH);
   private static final int PSEUDO_HEADER_NAMES = REQUIRED_NAMES | getBit(Name.AUTHORITY);
@@ -22,11 +24,13 @@ final class RequestHeaders {
   private int presentNames;
   private int byteCount;
   private boolean isMalformed;
+  private boolean isPathCoded;
 
   void clear() {
     presentNames = 0;
     byteCount = 0;
     isMalformed = false;
+    isPathCoded = false;
   }
 
   void addField(HeaderField field) {
@@ -43,6 +47,7 @@ final class RequestHeaders {
     if (!isRepeated) {
       presentNames |= getBit(name);
       values[name.ordinal()] = field.value();
+      isPathCoded |= field.isHuffmanCoded();
     }
   }
 
@@ -62,14 +67,15 @@ final class RequestHeaders {
   }
 
   /** Returns whether this valid request is a GET whose path ends as that of an availability. */
-  boolean isAvailabilityRead() {
-    byte[] pathSuffix = RequestCodec.AVAILABILITY_SUFFIX_BYTES;
-    byte[] path = values[Name.PATH.ordinal()];
-    int end = path.length;
-    if (!endsWith(path, end, pathSuffix)) {
-      end = new AsciiString(path, false).indexOf('?', 0);
+  boolean isAvailabilityRead() throws Http2Exception {
+    if (!Arrays.equals(values[Name.METHOD.ordinal()], GET)) {
+      return false;
     }
-    return Arrays.equals(values[Name.METHOD.ordinal()], GET) && endsWith(path, end, pathSuffix);
+    byte[] path = values[Name.PATH.ordinal()];
+    return (isPathCoded
+            ? HuffmanDecoder.endsWith(path, CODED_READ_SUFFIX)
+            : endsWithReadSuffix(path))
+        || decodePath().contains(RequestCodec.AVAILABILITY_SUFFIX + "?");
   }
 
   /** Returns whether {@code Retry-Attempt} is present and does not begin with 0. */
@@ -93,15 +99,24 @@ final class RequestHeaders {
   }
 
   /** Returns this valid request, without its body. */
-  Request createRequest() {
+  Request createRequest() throws Http2Exception {
     byte[] method = values[Name.METHOD.ordinal()];
     return new Request(
         Arrays.equals(method, GET) ? "GET" : new String(method, ISO_8859_1),
-        new String(values[Name.PATH.ordinal()], ISO_8859_1),
+        decodePath(),
         findValue(Name.TIMEOUT),
         findValue(Name.SENT),
         findValue(Name.RETRY),
         Request.NO_BODY);
+  }
+
+  private String decodePath() throws Http2Exception {
+    byte[] path = values[Name.PATH.ordinal()];
+    if (!isPathCoded) {
+      return new String(path, ISO_8859_1);
+    }
+    byte[] text = new byte[HuffmanDecoder.getMaxDecodedLength(path.length)];
+    return new String(text, 0, HuffmanDecoder.decodeString(path, 0, path.length, text), ISO_8859_1);
   }
 
   private @Nullable CharSequence findValue(Name name) {
@@ -112,9 +127,10 @@ final class RequestHeaders {
     return (presentNames & getBit(name)) != 0;
   }
 
-  private static boolean endsWith(byte[] text, int end, byte[] suffix) {
-    return end >= suffix.length
-        && Arrays.equals(text, end - suffix.length, end, suffix, 0, suffix.length);
+  private static boolean endsWithReadSuffix(byte[] path) {
+    int start = path.length - READ_SUFFIX.length;
+    return start >= 0
+        && Arrays.equals(path, start, path.length, READ_SUFFIX, 0, READ_SUFFIX.length);
   }
 
   private static int getBit(Name name) {
