@@ -80,11 +80,6 @@ final class LoopAdmission implements RequestHandler {
     return true;
   }
 
-  /** The rest of the timeout is for the wait in the socket, and for the answer. */
-  long getMaxAcceptWaitNanos() {
-    return riderTimeoutNanos / 4;
-  }
-
   long getBacklogNanos() {
     return queue.getBacklogNanos();
   }

@@ -13,11 +13,6 @@ public interface RiderHandler extends RequestHandler {
     return false;
   }
 
-  /** Returns how long a new connection may wait to be accepted. */
-  default long getMaxAcceptWaitNanos() {
-    return Long.MAX_VALUE;
-  }
-
   /**
    * Handles a request whose refusal would cost as much CPU as its answer, as over HTTP/1.1. Lack of
    * CPU does not shed it: the excess waits in the sockets.

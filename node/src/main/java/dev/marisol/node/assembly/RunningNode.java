@@ -70,11 +70,6 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
-  public long getMaxAcceptWaitNanos() {
-    return admission == null ? Long.MAX_VALUE : admission.getMaxAcceptWaitNanos();
-  }
-
-  @Override
   public boolean tryShedRead(boolean isRetry) {
     return admission != null && admission.tryShedRead(isRetry);
   }

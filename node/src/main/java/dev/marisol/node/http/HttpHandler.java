@@ -17,11 +17,6 @@ public interface HttpHandler {
     handle(request, startNanos, responder);
   }
 
-  /** Returns how long a new connection may wait to be accepted. */
-  default long getMaxAcceptWaitNanos() {
-    return Long.MAX_VALUE;
-  }
-
   /** Returns true if the server must refuse the next availability read as shed, undecoded. */
   default boolean tryShedRead(boolean isRetry) {
     return false;

@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpServerUpgradeHandler;
 import io.netty.handler.codec.http2.CleartextHttp2ServerUpgradeHandler;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.util.AsciiString;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,7 +23,6 @@ public final class HttpServer {
   private final HttpHandler handler;
   private final long requestTimeoutNanos;
   private final ConnectionTable connections;
-  private final AcceptQueueLimit acceptLimit = new AcceptQueueLimit();
   private long acceptedCount;
 
   /** Creates a server whose responses are subject to the delay of {@code faults}. */
@@ -61,38 +59,10 @@ public final class HttpServer {
     return acceptedCount;
   }
 
-  private void updateAcceptQueue(Channel server, long waitNanos) {
-    if (server.config().isAutoRead()) {
-      updateAutoRead(server);
-    }
-    int previousLength = acceptLimit.getLength();
-    acceptLimit.recordAccept(loop.nanoTime(), waitNanos, handler.getMaxAcceptWaitNanos());
-    if (acceptLimit.getLength() != previousLength) {
-      try {
-        Sockets.limitAcceptQueue(server, acceptLimit.getLength());
-      } catch (IOException exception) {
-        loop.fail(exception);
-      }
-    }
-  }
-
-  private void updateAutoRead(Channel server) {
-    boolean mayAccept =
-        AcceptQueueLimit.mayAccept(loop.getLagNanos(), handler.getMaxAcceptWaitNanos());
-    server.config().setAutoRead(mayAccept);
-    if (!mayAccept) {
-      loop.schedule(AcceptQueueLimit.RESUME_CHECK_NANOS, () -> updateAutoRead(server));
-    }
-  }
-
   private void buildPipeline(Channel channel) {
     acceptedCount++;
-    InputState state =
-        loop.getLagNanos() > ServerConnection.MAX_NORMAL_LAG_NANOS
-            ? InputState.readFrom(channel)
-            : InputState.FRESH;
-    updateAcceptQueue(channel.parent(), state.ageNanos());
-    if (ServerConnection.isAbandoned(state)) {
+    if (loop.getLagNanos() > ServerConnection.MAX_NORMAL_LAG_NANOS
+        && ServerConnection.isAbandoned(InputState.readFrom(channel))) {
       Sockets.close(channel);
       return;
     }

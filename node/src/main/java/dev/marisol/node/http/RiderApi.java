@@ -51,11 +51,6 @@ public final class RiderApi implements HttpHandler {
   }
 
   @Override
-  public long getMaxAcceptWaitNanos() {
-    return gateway.getMaxAcceptWaitNanos();
-  }
-
-  @Override
   public boolean tryShedRead(boolean isRetry) {
     return gateway.tryShedRead(isRetry);
   }

@@ -26,8 +26,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -201,15 +199,6 @@ public final class Sockets {
         socket.config().setSoLinger(0);
         close(socket);
       }
-    }
-  }
-
-  /**
-   * Sets the length of the accept queue of the listening {@code server}. No effect without epoll.
-   */
-  public static void limitAcceptQueue(Channel server, int length) throws IOException {
-    if (server instanceof UnixChannel channel && channel.fd() instanceof Socket socket) {
-      socket.listen(length);
     }
   }
 

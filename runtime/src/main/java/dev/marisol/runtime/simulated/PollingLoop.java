@@ -21,6 +21,9 @@ final class PollingLoop extends SimulatedLoop {
   /** One read of 64 KiB, in frames of 64 bytes. */
   private static final int MAX_FRAMES_PER_READ = 1024;
 
+  /** Linux's default {@code somaxconn}. It drops further connection attempts. */
+  private static final int MAX_ACCEPT_QUEUE_LENGTH = 4096;
+
   /** How far the loop's clock may run ahead of the world's before other loops get their turn. */
   private static final long MAX_CLOCK_LEAD_NANOS = MICROSECONDS.toNanos(200);
 
@@ -42,7 +45,6 @@ final class PollingLoop extends SimulatedLoop {
   private final Queue<Event> tasksAfterPoll = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private final Queue<Input> readInput = new ArrayDeque<>();
-  private AcceptPolicy acceptPolicy = AcceptPolicy.DEFAULT;
   private Phase phase = Phase.FLUSH;
   private LoopPacer.Wait wait = LoopPacer.Wait.NONE;
 
@@ -103,10 +105,6 @@ final class PollingLoop extends SimulatedLoop {
     return isExecuting;
   }
 
-  void setAcceptPolicy(AcceptPolicy policy) {
-    acceptPolicy = policy;
-  }
-
   void addFlush(Runnable flush) {
     flushes.add(flush);
   }
@@ -138,7 +136,7 @@ final class PollingLoop extends SimulatedLoop {
     }
     boolean isBlocked = phase == Phase.WAIT && wait == LoopPacer.Wait.BLOCK;
     if (event instanceof Input input) {
-      if (input.opensConnection() && input.socketBuffer.size() >= acceptPolicy.getQueueLength()) {
+      if (input.opensConnection() && input.socketBuffer.size() >= MAX_ACCEPT_QUEUE_LENGTH) {
         return;
       }
       if (input.socketBuffer.isEmpty()) {
@@ -226,11 +224,6 @@ final class PollingLoop extends SimulatedLoop {
   }
 
   private void readSocket(Queue<Input> socketBuffer) {
-    long pauseNanos = socketBuffer.element().opensConnection() ? acceptPolicy.getPauseNanos() : 0;
-    if (pauseNanos > 0) {
-      schedule(pauseNanos, () -> readableSockets.add(socketBuffer));
-      return;
-    }
     cpu.chargeOverhead(CpuModel.Overhead.SOCKET_CALL);
     pacer.detectStall(scheduler.nanoTime());
     int maxCount =

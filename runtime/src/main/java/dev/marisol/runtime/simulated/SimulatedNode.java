@@ -116,11 +116,6 @@ public final class SimulatedNode {
     ports.forEach(port -> ((PollingLoop) port.loop).retrySuspendedWork());
   }
 
-  /** Applies {@code policy} to the current process, which must have a CPU model. */
-  public void setAcceptPolicy(AcceptPolicy policy) {
-    ((PollingLoop) requireNonNull(queryPort).loop).setAcceptPolicy(policy);
-  }
-
   /** Makes the running task of the current process use {@code durationNanos} of CPU. */
   public void chargeCpu(long durationNanos) {
     requireNonNull(cpu).chargeTime(durationNanos);

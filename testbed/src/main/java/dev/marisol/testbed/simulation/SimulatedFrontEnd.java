@@ -4,43 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.node.assembly.RunningNode;
-import dev.marisol.node.http.AcceptQueueLimit;
-import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.runtime.simulated.AcceptPolicy;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 
 /** Stands for a gateway's HTTP server: it takes the same decisions, and pays for the same work. */
-final class SimulatedFrontEnd implements RequestHandler, AcceptPolicy {
+record SimulatedFrontEnd(RunningNode node, CpuMeter meter) implements RequestHandler {
   /** The server asks whether the client has closed a connection only of input this old. */
   private static final long MIN_ABANDONED_AGE_NANOS = MILLISECONDS.toNanos(50);
-
-  private final RunningNode node;
-  private final EventLoop loop;
-  private final CpuMeter meter;
-  private final AcceptQueueLimit acceptLimit = new AcceptQueueLimit();
-
-  SimulatedFrontEnd(RunningNode node, EventLoop loop, CpuMeter meter) {
-    this.node = node;
-    this.loop = loop;
-    this.meter = meter;
-    meter.getHost().setAcceptPolicy(this);
-  }
-
-  @Override
-  public int getQueueLength() {
-    return acceptLimit.getLength();
-  }
-
-  @Override
-  public long getPauseNanos() {
-    return AcceptQueueLimit.mayAccept(loop.getLagNanos(), node.getMaxAcceptWaitNanos())
-        ? 0
-        : AcceptQueueLimit.RESUME_CHECK_NANOS;
-  }
 
   @Override
   public void handle(Message message, RequestContext context, Responder responder) {
@@ -52,10 +25,6 @@ final class SimulatedFrontEnd implements RequestHandler, AcceptPolicy {
         decodeRequest(node, message, context, responder);
       }
       return;
-    }
-    if (request.opensConnection()) {
-      acceptLimit.recordAccept(
-          loop.nanoTime(), context.deadline().getElapsedNanos(), node.getMaxAcceptWaitNanos());
     }
     if (context.deadline().getRemainingNanos() <= 0
         && context.deadline().getElapsedNanos() > MIN_ABANDONED_AGE_NANOS) {

@@ -67,10 +67,7 @@ final class SimulatedProcess {
                 settings,
                 nodeIndex,
                 MeteredEnvironment.decorate(environment, tier, meter),
-                running ->
-                    tier == Tier.GATEWAY
-                        ? new SimulatedFrontEnd(running, environment.loop(), meter)
-                        : running);
+                running -> tier == Tier.GATEWAY ? new SimulatedFrontEnd(running, meter) : running);
     nodeLoop.execute(this::reportSample);
   }
 
