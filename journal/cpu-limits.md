@@ -40,13 +40,16 @@ The model is on only in a scenario with a limit. Elsewhere a request's latency w
 seeded result would have changed, for incidents in which CPU plays no part.
 
 `calibrate` takes counts of work from the simulation and CPU from real processes, so real nodes need no instrumentation.
-FITS
+Of the 84 figures of the shipped calibration (21 workloads, 4 tiers), half are fitted to within 11%, nine in ten to within 37%, and the worst
+is off by 77%. Three calibrations gave 123 to 136 µs for a wake-up and 706 to 815 for a stop. A fourth, in the first minutes of a fresh virtual
+machine, gave 4,074 for a stop; each figure has since been the median of three intervals. No workload shows the early refusal, which keeps
+the 0.4 µs that was measured for it directly.
 
 ## Agreement with real runs
 
 Incidents were drawn at random: 1 or 2 nodes a tier, 1,500 to 16,000 requests/s, one tier limited to 1.05 to 1.6 times its
 healthy use (to 2 times in set A), HTTP/1.1 in a quarter, controls on or off, and a surge, pause or lower limit of 1 to 5 s.
-Each ran once on real processes. Of sets A and B, 10 real runs were invalid, 8 of them because a generator fell behind HTTP/1.1 retries.
+Each ran once on real processes. Of sets A and B, 10 real runs were invalid, 9 of them because a generator fell behind, 8 of those with HTTP/1.1.
 
 | model, each row adding to the last | verdicts that agree, of 70 |
 |---|--:|
@@ -55,14 +58,16 @@ Each ran once on real processes. Of sets A and B, 10 real runs were invalid, 8 o
 | Abandoned connections are cheap; 32 accepts a poll; a calibration with large batches | 62 |
 | An accept queue of 4,096; pings priced apart from feed polls | 65 |
 
-SETC
+The model was fitted to those 70. On set C, 40 new incidents that ran after its last change and with the redesigned controls, **36 agree**: all 22
+with controls on, and 14 of 18 with controls off. Real processes collapsed in 9 and degraded in 1. All four misses are limited gateways
+that recovered only in the simulation.
 
 - The model collapsed under HTTP/1.1 where real gateways recovered. The guess was that connections are cheaper in batches, but they cost 76 µs
   there against 90. It was the kernel: it drops connections beyond its queue, at no cost to the gateway, so those that are accepted are still fresh.
 - Compilation was measured beside the model, from per-second CPU samples of one run each: after a restart 0.3 s with C1 and 3.5 s with C2,
   and in a node whose sibling fails 0.08 and 0.65 s. `calibrate` does not fit these four.
 - A renamed reply was charged as a ping for a while. Unknown messages now count as rider work.
-- What still differs is near the tipping point, where two real runs differ too. The collector is not modelled.
+- The collector is not modelled. A gateway's backlog survives young collections, which may be why the remaining misses are optimistic; that was not tested.
 
 With the controls of 0.2.0, `gateway-cpu` (30 s window) lost 1,077,495 requests simulated and stayed collapsed. Real processes lost 923,952 and
 ended degraded. With controls off both collapsed, and lost 986,925 and 1,013,656.

@@ -68,3 +68,18 @@ with controls on, `MARISOL_JAVA_OPTS` can set A:
 
 The profile has no method above 7%. Lookups by key, in the caches, the popularity sketch and the history's bitmaps,
 are a quarter of it together, so removing all of them would still not reach the target.
+
+## A timer for each request
+
+Independent riders set a hedge timer for every request, and the heap of distant events became 16% of the samples. A cache restart
+with controls on, 40 s at full scale, was run side by side on a busy host, once each:
+
+| change | wall | CPU |
+|---|--:|--:|
+| Before | 22.2 s | 35.6 s |
+| Distant events in one list per 4 ms, where cancelled ones are dropped. The history is identical | 20.0 s | 33.3 s |
+| And `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | 20.2 s | 25.0 s |
+| Or 60 and 700 | 20.8 s | 24.1 s |
+
+With controls off at scale 0.2, less inlining alone took 41.2 s of CPU against 49.3, so the launcher now uses it; the earlier slowdown
+came with other options. Huge pages, a smaller young generation and compact headers gained 5% or less. That is 0.70 of the CPU, and the target was 0.5.
