@@ -106,6 +106,7 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
     } else if (outcome != Outcome.SHED) {
       selector.recordFailure(index);
     } else if (selector.hasShorterQueue(index)) {
+      selector.recordFailure(index);
       return protocol.createRefusal(Outcome.FAILED);
     }
     return reply;

@@ -2,6 +2,7 @@ package dev.marisol.controls.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.retry.AttemptStatus;
 import dev.marisol.controls.retry.CallAttempt;
 import dev.marisol.controls.retry.RetryExecutor;
@@ -98,6 +99,7 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
       private final CallAttempt<R> attempt;
       private final long startAgeNanos;
       private final boolean followsRefusal = wasRefused;
+      private boolean hasEnded;
 
       AttemptListener(CallAttempt<R> attempt) {
         this.attempt = attempt;
@@ -107,6 +109,9 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
       @Override
       public void onReply(R reply) {
+        if (!tryEnd()) {
+          return;
+        }
         Outcome outcome = protocol.classifyReply(reply);
         if (outcome == Outcome.ANSWERED) {
           attempt.complete(reply, AttemptStatus.SUCCEEDED);
@@ -127,6 +132,21 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
         mayBeLost = true;
         attempt.requestHedge();
         listener.onSilence();
+        // Without a hedge, waiting for this retry would make a refusal late that was in time.
+        if (mayBeLost
+            && followsRefusal
+            && next.getHealth() == Health.HEALTHY
+            && policy.getRefusalBoundNanos() != Deadline.NEVER) {
+          onReply(
+              protocol.createRefusal(
+                  policy.isReadOnly(call.request()) ? Outcome.FAILED : Outcome.UNKNOWN));
+        }
+      }
+
+      private synchronized boolean tryEnd() {
+        boolean wasOpen = !hasEnded;
+        hasEnded = true;
+        return wasOpen;
       }
 
       private AttemptStatus classifyFailure(Outcome outcome) {

@@ -27,6 +27,11 @@ public interface RetryPolicy<Q> {
     return Deadline.NEVER;
   }
 
+  /** Returns whether {@code request} changes nothing, so that its outcome is never unknown. */
+  default boolean isReadOnly(Q request) {
+    return false;
+  }
+
   /** Runs {@code sender} once a retry may start, or else {@code onRefused}. */
   default void startRetry(Runnable sender, Runnable onRefused) {
     sender.run();

@@ -32,7 +32,9 @@ public final class AmplificationLimiter {
     /** The highest balance at the start of any of them. */
     double maxBalance;
 
-    /** The mean credit that they got from requests which began before them. */
+    /**
+     * The credit that the first of them, or else their mean, got from requests that began before.
+     */
     double delayedCredit;
 
     /** The credit that its requests would have earned if each had needed an attempt. */
@@ -86,10 +88,11 @@ public final class AmplificationLimiter {
         retryRatio * (double) borrowedNanos / (double) Math.max(borrowedNanos, ageNanos);
     long remainingNanos = ageNanos;
     for (int age = 0; age <= BUCKET_COUNT && remainingNanos > 0; age++) {
-      long overlapNanos = Math.min(remainingNanos, age == 0 ? newestElapsedNanos : bucketNanos);
-      getBucket(age).delayedCredit +=
-          (1 + retryRatio) * (double) overlapNanos / (double) bucketNanos;
-      remainingNanos -= overlapNanos;
+      long spanNanos = age == 0 ? newestElapsedNanos : bucketNanos;
+      double share =
+          remainingNanos >= spanNanos ? 1 : (double) remainingNanos / (double) bucketNanos;
+      getBucket(age).delayedCredit += (1 + retryRatio) * share;
+      remainingNanos -= spanNanos;
     }
   }
 

@@ -11,11 +11,11 @@ import java.util.random.RandomGenerator;
 /**
  * Chooses the endpoint for each attempt of a call. Thread-safe if its candidates are.
  *
- * <p>An endpoint has one cost, its expected time to an answer: {@code backlog + round trip + scale
- * * (expected failures + 2 * attempts that this call has made there)}. A call leaves its home for a
- * cheaper endpoint with the probability {@code (difference - scale / 5) / (scale + 4 round trips)}.
- * So traffic moves in proportion, the more gently the older the reports are, and a partly failing
- * endpoint keeps what the others have no room for.
+ * <p>An endpoint has one cost, its expected time to an answer: {@code backlog + round trip + span *
+ * (expected failures + 2 * attempts that this call has made there)}, where {@code span = scale + 4
+ * round trips}. A call leaves its home for a cheaper endpoint with the probability {@code
+ * (difference - scale / 5) / span}. So traffic moves in proportion, the more gently the older the
+ * reports are, and a partly failing endpoint keeps what the others have no room for.
  *
  * <p>The home belongs to a cell of eight neighbours, and a call leaves that only if none there is
  * healthy. A suspect endpoint is the last resort, and one that is down is never chosen. See
@@ -30,6 +30,7 @@ public final class EndpointSelector {
 
   private static final double IGNORED_SHARE = 0.2;
   private static final double ROUND_TRIP_COUNT = 4;
+  private static final double CHANCE_FACTOR = 4;
   private static final double ATTEMPT_COST = 2;
   private static final double SUSPECT_NANOS = 1e14;
 
@@ -136,8 +137,10 @@ public final class EndpointSelector {
               : (cellStart + cellSize + Math.floorMod(offset, candidates.length - cellSize))
                   % candidates.length;
       double cost = getCostNanos(index, route);
-      double spanNanos = scaleNanos + ROUND_TRIP_COUNT * candidates[index].getRoundTripNanos();
-      if (bestCost - cost > ignoredNanos + draw * spanNanos) {
+      // Odds from a few calls differ by chance, so those of the substitute count several times.
+      double doubt =
+          route.countAttempts(bestIndex) > 0 ? 0 : CHANCE_FACTOR * failureOdds[index].getOdds();
+      if (bestCost - cost > ignoredNanos + (draw + doubt) * getSpanNanos(index)) {
         bestIndex = index;
         bestCost = cost;
       }
@@ -154,7 +157,10 @@ public final class EndpointSelector {
     failureOdds[index].recordAnswer();
   }
 
-  /** Notes that the endpoint at {@code index} failed a call. A shed is no failure. */
+  /**
+   * Notes that the endpoint at {@code index} failed a call. A shed counts only if {@link
+   * #hasShorterQueue}.
+   */
   public void recordFailure(int index) {
     // A silent endpoint is avoided already, and must be usable as soon as it answers again.
     if (countsFailures && candidates[index].getHealth() == Health.HEALTHY) {
@@ -178,6 +184,10 @@ public final class EndpointSelector {
     return false;
   }
 
+  private double getSpanNanos(int index) {
+    return scaleNanos + ROUND_TRIP_COUNT * candidates[index].getRoundTripNanos();
+  }
+
   private int getCellStart(int index) {
     return Math.min(index - index % cellSize, candidates.length - cellSize);
   }
@@ -194,7 +204,8 @@ public final class EndpointSelector {
     }
     return candidate.getBacklogNanos()
         + candidate.getRoundTripNanos()
-        + scaleNanos * (failureOdds[index].getOdds() + ATTEMPT_COST * route.countAttempts(index))
+        + getSpanNanos(index)
+            * (failureOdds[index].getOdds() + ATTEMPT_COST * route.countAttempts(index))
         + (health == Health.SUSPECT ? SUSPECT_NANOS : 0);
   }
 }

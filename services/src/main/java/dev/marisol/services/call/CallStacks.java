@@ -149,6 +149,10 @@ public final class CallStacks {
             .build(shard.getLeaderClient()));
   }
 
+  public boolean hasBudget() {
+    return hasBudget;
+  }
+
   public boolean hasRetries() {
     return calls.retries() > 0;
   }

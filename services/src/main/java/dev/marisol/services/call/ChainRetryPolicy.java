@@ -8,6 +8,7 @@ import dev.marisol.controls.client.Outcome;
 import dev.marisol.controls.client.RetryPolicy;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.tier.ConcurrencyPool;
 import dev.marisol.services.tier.DeadlinePolicy;
 
@@ -31,6 +32,11 @@ record ChainRetryPolicy(
   @Override
   public boolean hasTimeLeft(Call<Message> call, long delayNanos) {
     return !deadlines.isExpired(call.context(), loop.nanoTime() + delayNanos);
+  }
+
+  @Override
+  public boolean isReadOnly(Message request) {
+    return !(request instanceof BookSeat);
   }
 
   @Override

@@ -70,10 +70,11 @@ public final class GatewayService implements Service, CacheHolder {
             : new GatewayNearCache(
                 controls.caches(), nodeIndex, environment, filteredBookingTier, metrics);
 
-    this.riderHandler =
-        controls
-            .calls()
-            .wrapHandler(controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
+    RequestHandler staged =
+        controls.calls().hasBudget()
+            ? new RiderRetryLimiter(loop, metrics).wrapStage(stage, this::executeRequest)
+            : new StagedHandler(stage, this::executeRequest);
+    this.riderHandler = controls.calls().wrapHandler(controls.pool().wrap(staged));
   }
 
   @Override

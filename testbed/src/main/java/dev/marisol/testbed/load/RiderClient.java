@@ -14,6 +14,7 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * another. Confined to one loop.
  */
 final class RiderClient {
+  /** A later retry may reach the store in another window of the bound than its request. */
+  private static final long MAX_UNMARKED_AGE_NANOS = Duration.ofMillis(100).toNanos();
+
   private final EventLoop loop;
   private final List<Caller> gateways;
   private final Scenario scenario;
@@ -103,8 +107,12 @@ final class RiderClient {
     }
 
     void sendAttempt() {
-      OpenAttempt attempt =
-          new OpenAttempt(policy.cooperative() && (mayHaveReachedStore || openCount > 0));
+      boolean isRetry =
+          mayHaveReachedStore
+              || openCount > 0
+              || (attemptCount > 0
+                  && loop.nanoTime() - originNanos - arrival.timeNanos() > MAX_UNMARKED_AGE_NANOS);
+      OpenAttempt attempt = new OpenAttempt(policy.cooperative() && isRetry);
       openCount++;
       openAttemptCount++;
       attempt.callNextGateway();
