@@ -2,6 +2,7 @@ package dev.marisol.services.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
@@ -84,7 +85,7 @@ final class LeaderQueries {
     if (!controls.get().refusesLateQueries()) {
       return new LeaderStatus(replica, term, 0, 0);
     }
-    if (barrier.getRoundNanos() > controls.get().timing().tickNanos()) {
+    if (barrier.getRoundNanos() > ReplicaTiming.TICK_NANOS) {
       barrier.startRoundIfIdle();
     }
     if (commitLatency.getAgeNanos() > controls.get().riderTimeoutNanos()) {
@@ -155,7 +156,7 @@ final class LeaderQueries {
 
   private void probeSlowCommits() {
     if (redirect == null
-        && predictCommitNanos() > controls.get().timing().tickNanos()
+        && predictCommitNanos() > ReplicaTiming.TICK_NANOS
         && !commitLatency.hasPendingCommits()) {
       CommitLatencyEstimator.Commit probe = commitLatency.startCommit();
       long startNanos = queryLoop.nanoTime();

@@ -209,7 +209,7 @@ public final class StoreService implements Service {
 
   /** The leader assesses itself once a tick, and may be short of CPU. */
   private void relayComplaint(LeaderComplaint complaint) {
-    if (queryLoop.nanoTime() - lastRelayNanos >= getTickNanos()) {
+    if (queryLoop.nanoTime() - lastRelayNanos >= ReplicaTiming.TICK_NANOS) {
       lastRelayNanos = queryLoop.nanoTime();
       otherReplicas.send(
           redirect.leaderReplica(),
@@ -253,10 +253,6 @@ public final class StoreService implements Service {
 
   private ReplicaTiming getTiming() {
     return controls.timing();
-  }
-
-  private long getTickNanos() {
-    return getTiming().tickNanos();
   }
 
   /** Gateways validate requests; this keeps a faulty caller's request out of the log. */
@@ -324,11 +320,11 @@ public final class StoreService implements Service {
     if (!queries.equals(leaderQueries)) {
       return;
     }
-    queryLoop.schedule(getTickNanos(), () -> assessLeadership(queries));
+    queryLoop.schedule(ReplicaTiming.TICK_NANOS, () -> assessLeadership(queries));
     if (controls.transfersLeadership()) {
       queries
           .getAssessment()
-          .selectSuccessor(getTickNanos(), controls.riderTimeoutNanos())
+          .selectSuccessor(controls.riderTimeoutNanos())
           .ifPresent(this::transferLeadership);
     }
   }

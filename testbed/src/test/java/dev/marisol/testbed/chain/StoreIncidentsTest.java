@@ -70,6 +70,30 @@ class StoreIncidentsTest {
     assertThat(simulateIncident(keys, "on").chain().elections()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"type: error, share: 0.05", "type: slow_disk, latency: 40ms"})
+  void keepsImpairedLeaderWhoseFollowersHaveNoRoom(String fault) throws Exception {
+    String keys =
+        """
+        store: {capacity: 600}
+        faults:
+          - {at: 3s, duration: 4s, target: store-0-0, %s}
+          - {at: 2s, duration: 6s, target: [store-0-1, store-0-2], type: slowdown, factor: 10}
+        """
+            .formatted(fault);
+    assertThat(simulateIncident(keys, "on").chain().elections()).isZero();
+  }
+
+  @Test
+  void keepsLeaderWhoseShardIsOutOfCpu() throws Exception {
+    String keys =
+        """
+        store: {capacity: 200000, service_time: 1ms, cpu: 0.1}
+        faults: [{at: 3s, duration: 4s, type: surge, factor: 8}]
+        """;
+    assertThat(simulateIncident(keys, "on").chain().elections()).isZero();
+  }
+
   @Test
   void leaderThatIsBlockedInSyncReturnsItsWorkToSuccessor() throws Exception {
     String keys = createFault("type: slow_disk, target: store-0-leader, latency: 3s", "uniform");

@@ -3,6 +3,7 @@ package dev.marisol.services.store.leadership;
 import static dev.marisol.services.store.leadership.LeaderObservations.WINDOW_SIZES;
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.Map;
@@ -35,7 +36,6 @@ public final class LeaderAssessment {
   private final LeaderObservations leader;
   private final Map<Integer, FollowerObservations> followers = new TreeMap<>();
   private final Map<Integer, Trial> trials = new TreeMap<>();
-  private long tickNanos;
   private long timeoutNanos;
   private long tickCount;
 
@@ -62,10 +62,9 @@ public final class LeaderAssessment {
   }
 
   /** Returns the follower to which leadership must move now, if any. Called once a tick. */
-  public Optional<Integer> selectSuccessor(long newTickNanos, long callerTimeoutNanos) {
-    tickNanos = newTickNanos;
+  public Optional<Integer> selectSuccessor(long callerTimeoutNanos) {
     timeoutNanos = callerTimeoutNanos;
-    leader.onTick(tickNanos);
+    leader.onTick();
     followers.values().forEach(FollowerObservations::onTick);
     if (leader.isLagging()) {
       // Its load delays every measurement of it, and would delay a successor as much.
@@ -88,7 +87,7 @@ public final class LeaderAssessment {
 
   private void renewTrials() {
     boolean isDue =
-        leader.takeSymptoms(tickNanos, MIN_RATIO) || ++tickCount % TRIAL_TIMEOUT_TICKS == 0;
+        leader.takeSymptoms(MIN_RATIO) || ++tickCount % TRIAL_TIMEOUT_TICKS == 0;
     trials.values().forEach(trial -> trial.remainingTicks--);
     trials.values().removeIf(trial -> trial.remainingTicks <= 0);
     followers.forEach(
@@ -196,7 +195,7 @@ public final class LeaderAssessment {
     }
 
     private boolean isBeatenByFollower(Performance own) {
-      return computeScore(own) > MIN_RATIO * computeFollowerScore() + (double) tickNanos;
+      return computeScore(own) > MIN_RATIO * computeFollowerScore() + ReplicaTiming.TICK_NANOS;
     }
   }
 }

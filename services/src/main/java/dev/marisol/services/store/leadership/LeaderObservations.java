@@ -2,6 +2,7 @@ package dev.marisol.services.store.leadership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -72,9 +73,9 @@ public final class LeaderObservations {
     maxReplicationNanos = Math.max(maxReplicationNanos, latencyNanos);
   }
 
-  void onTick(long tickNanos) {
+  void onTick() {
     long nowNanos = loop.nanoTime();
-    recordLag(Math.max(loop.getLagNanos(), nowNanos - lastTickNanos - tickNanos));
+    recordLag(Math.max(loop.getLagNanos(), nowNanos - lastTickNanos - ReplicaTiming.TICK_NANOS));
     double decay = 1 - 1.0 / RATE_WINDOW_TICKS;
     weightedQueryCount *= decay;
     weightedNanos = (weightedNanos + (double) (nowNanos - lastTickNanos)) * decay;
@@ -105,11 +106,10 @@ public final class LeaderObservations {
   }
 
   /**
-   * Returns whether, since the last call, a request has failed or replication has exceeded {@code
-   * tickNanos}, or whether services take {@code minRatio} times their baseline beyond chance.
+   * Returns whether, since the last call, a request has failed or replication has exceeded a tick, or whether services take {@code minRatio} times their baseline beyond chance.
    */
-  boolean takeSymptoms(long tickNanos, double minRatio) {
-    boolean hasSymptoms = failureCount > seenFailureCount || maxReplicationNanos > tickNanos;
+  boolean takeSymptoms(double minRatio) {
+    boolean hasSymptoms = failureCount > seenFailureCount || maxReplicationNanos > ReplicaTiming.TICK_NANOS;
     seenFailureCount = failureCount;
     maxReplicationNanos = 0;
     return hasSymptoms

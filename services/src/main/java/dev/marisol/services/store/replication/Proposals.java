@@ -67,7 +67,7 @@ final class Proposals {
 
   private void appendBatch() {
     if (transfer.isInProgress()) {
-      scheduleBatch(context.timing().get().tickNanos());
+      scheduleBatch(ReplicaTiming.TICK_NANOS);
     } else if (!heldProposals.isEmpty()) {
       List<Proposal> batch = List.copyOf(heldProposals);
       heldProposals.clear();

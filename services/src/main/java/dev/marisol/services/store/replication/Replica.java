@@ -127,7 +127,7 @@ public final class Replica {
   }
 
   private void onTick() {
-    context.loop().schedule(context.timing().get().tickNanos(), this::onTick);
+    context.loop().schedule(ReplicaTiming.TICK_NANOS, this::onTick);
     isRecovered = session != null && session.isRecovered();
     if (retryDelayTicks > 0) {
       retryDelayTicks--;

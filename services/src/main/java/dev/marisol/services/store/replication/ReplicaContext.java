@@ -23,6 +23,6 @@ record ReplicaContext(
   }
 
   int countTicks(long durationNanos) {
-    return (int) (durationNanos / timing.get().tickNanos());
+    return (int) (durationNanos / ReplicaTiming.TICK_NANOS);
   }
 }

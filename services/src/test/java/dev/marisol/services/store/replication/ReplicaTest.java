@@ -35,7 +35,7 @@ class ReplicaTest {
             environment,
             new SplittableRandom(1),
             50,
-            () -> new ReplicaTiming(MILLISECONDS.toNanos(25), 0),
+            () -> new ReplicaTiming(0),
             statuses::add);
     environment.loop().execute(replica::start);
     world.runFor(SECONDS.toNanos(1));
