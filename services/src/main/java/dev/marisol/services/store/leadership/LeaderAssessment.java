@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Performance}. Confined to the query loop, and to one term.
  *
  * <p>A leader that sees a change for the worse runs a trial with each follower: it measures itself,
- * probes the follower, and measures itself again. The follower must win both comparisons, the first
- * beyond chance. So a fault of all replicas that begins or ends meanwhile proves nothing. A trial
+ * probes the follower, and measures itself again. The follower must beat the better of the two in each component, and the first beyond chance. So a fault of all replicas that begins or ends meanwhile proves nothing. A trial
  * that the follower leads within chance is repeated with four times the probes. See
  * journal/store-leadership-transfer.md.
  */
@@ -140,8 +139,7 @@ public final class LeaderAssessment {
     boolean isWonByFollower() {
       return first != null
           && followerPerformance != null
-          && isBeatenByFollower(leader.discountChance(first, windowSize))
-          && isBeatenByFollower(measureSecond());
+          && isBeatenByFollower(leader.discountChance(first, windowSize).takeBest(measureSecond()));
     }
 
     void probeFollower(long replicationNanos) {
@@ -177,7 +175,7 @@ public final class LeaderAssessment {
       }
     }
 
-    /** Uses only what has happened since the follower was probed. */
+    /** Uses only what has happened since the follower was probed. One complaint may be older. */
     private Performance measureSecond() {
       ServiceTimes times = leader.getServiceTimes();
       long laterCount = Math.min(windowSize, times.getStartedCount() - startedCountAtProbe);
@@ -187,7 +185,7 @@ public final class LeaderAssessment {
               ? leader.computeMinFailureShare(follower.getProbeCount())
               : 0,
           (double) secondReplicationNanos
-              + (follower.getComplaintCount() > complaintCountAtReply ? getCallerDelayNanos() : 0));
+              + (follower.getComplaintCount() > complaintCountAtReply + 1 ? getCallerDelayNanos() : 0));
     }
 
     private double getCallerDelayNanos() {

@@ -26,4 +26,9 @@ record Performance(double serviceNanos, double failureShare, double delayNanos) 
         meanNanos / (1 - Math.min(utilization, MAX_QUEUEING_UTILIZATION)) + delayNanos;
     return (latencyNanos + (1 - successShare) * (double) timeoutNanos) / successShare;
   }
+
+  /** Returns the lower value of each component. */
+  Performance takeBest(Performance other) {
+    return new Performance(Math.min(serviceNanos, other.serviceNanos), Math.min(failureShare, other.failureShare), Math.min(delayNanos, other.delayNanos));
+  }
 }
