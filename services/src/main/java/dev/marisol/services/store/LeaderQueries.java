@@ -2,7 +2,6 @@ package dev.marisol.services.store;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
@@ -22,6 +21,7 @@ import dev.marisol.services.store.leadership.LeaderAssessment;
 import dev.marisol.services.store.leadership.LeaderObservations;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.Leader;
+import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.services.tier.ServiceStage;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.marisol.services.store;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.marisol.services.store.replication.ReplicaTiming;
 
 /**

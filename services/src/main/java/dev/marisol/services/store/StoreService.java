@@ -56,7 +56,7 @@ import org.jspecify.annotations.Nullable;
  * the replication loop, so that neither overload nor a sync delays the other.
  */
 public final class StoreService implements Service {
-  /** Log entries between snapshots. A snapshot writes only the bookings since the previous one. */
+  /** Log entries between snapshots. */
   private static final int SNAPSHOT_INTERVAL = 8192;
 
   private final Topology topology;

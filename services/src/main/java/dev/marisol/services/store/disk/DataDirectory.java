@@ -98,6 +98,10 @@ public final class DataDirectory {
     saveLedger();
   }
 
+  public int countUnsavedBookings() {
+    return ledger.countBookings() - savedBookingCount;
+  }
+
   /** Makes the whole ledger durable. */
   public void saveLedger() throws IOException {
     for (; savedBookingCount < ledger.countBookings(); savedBookingCount++) {

@@ -16,7 +16,7 @@ import java.util.TreeSet;
  * @param committed the last entry that is known to have been committed in its own term, so that
  *     every log with a later term holds it
  * @param appliedIndex the ledger holds every booking up to this log index
- * @param isLedgerAhead whether the ledger has bookings that the log does not show to be committed
+ * @param isLedgerAhead whether the ledger ends with a booking that the log lacks
  * @param ledgerHashes for some log indexes, the hash chain of the bookings up to there. Past {@code
  *     appliedIndex} it is what the entries of the log would make it
  */

@@ -1,6 +1,7 @@
 package dev.marisol.services.store.disk;
 
 import dev.marisol.services.store.ledger.BookingLedger;
+import dev.marisol.services.store.ledger.SavedBooking;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -34,7 +35,7 @@ final class HistoryReader {
             log.getLastPosition(),
             log.findCommittedPosition(),
             appliedIndex,
-            appliedIndex > commitIndex,
+            appliedIndex > commitIndex && !hasEntryOfLastBooking(),
             hashes);
     LogPosition endWithoutId = history.isLedgerAhead() ? LogPosition.EMPTY : log.findEndWithoutId();
     List<Long> indexes =
@@ -47,6 +48,12 @@ final class HistoryReader {
       }
     }
     return history;
+  }
+
+  private boolean hasEntryOfLastBooking() {
+    SavedBooking booking = ledger.getBooking(ledger.countBookings() - 1);
+    return log.listRequests(booking.logIndex() - 1, booking.logIndex())
+        .containsValue(booking.request());
   }
 
   private long previewHash(long index, long appliedIndex, LogPosition end) {

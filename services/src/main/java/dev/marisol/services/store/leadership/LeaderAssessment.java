@@ -3,8 +3,8 @@ package dev.marisol.services.store.leadership;
 import static dev.marisol.services.store.leadership.LeaderObservations.WINDOW_SIZES;
 import static java.util.Objects.requireNonNull;
 
-import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.store.replication.ReplicaTiming;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Performance}. Confined to the query loop, and to one term.
  *
  * <p>A leader that sees a change for the worse runs a trial with each follower: it measures itself,
- * probes the follower, and measures itself again. The follower must beat the better of the two in each component, and the first beyond chance. So a fault of all replicas that begins or ends meanwhile proves nothing. A trial
- * that the follower leads within chance is repeated with four times the probes. See
- * journal/store-leadership-transfer.md.
+ * probes the follower, and measures itself again. The follower must beat the better of the two in
+ * each component, and the first beyond chance. So a fault of all replicas that begins or ends
+ * meanwhile proves nothing. A trial that the follower leads within chance is repeated with four
+ * times the probes. See journal/store-leadership-transfer.md.
  */
 public final class LeaderAssessment {
   /** A follower wins if the leader's score exceeds this multiple of its own by a tick. */
@@ -85,8 +86,7 @@ public final class LeaderAssessment {
   }
 
   private void renewTrials() {
-    boolean isDue =
-        leader.takeSymptoms(MIN_RATIO) || ++tickCount % TRIAL_TIMEOUT_TICKS == 0;
+    boolean isDue = leader.takeSymptoms(MIN_RATIO) || ++tickCount % TRIAL_TIMEOUT_TICKS == 0;
     trials.values().forEach(trial -> trial.remainingTicks--);
     trials.values().removeIf(trial -> trial.remainingTicks <= 0);
     followers.forEach(
@@ -185,7 +185,9 @@ public final class LeaderAssessment {
               ? leader.computeMinFailureShare(follower.getProbeCount())
               : 0,
           (double) secondReplicationNanos
-              + (follower.getComplaintCount() > complaintCountAtReply + 1 ? getCallerDelayNanos() : 0));
+              + (follower.getComplaintCount() > complaintCountAtReply + 1
+                  ? getCallerDelayNanos()
+                  : 0));
     }
 
     private double getCallerDelayNanos() {

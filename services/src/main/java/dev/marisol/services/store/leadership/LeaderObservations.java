@@ -2,11 +2,11 @@ package dev.marisol.services.store.leadership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
+import dev.marisol.services.store.replication.ReplicaTiming;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -106,10 +106,12 @@ public final class LeaderObservations {
   }
 
   /**
-   * Returns whether, since the last call, a request has failed or replication has exceeded a tick, or whether services take {@code minRatio} times their baseline beyond chance.
+   * Returns whether, since the last call, a request has failed or replication has exceeded a tick,
+   * or whether services take {@code minRatio} times their baseline beyond chance.
    */
   boolean takeSymptoms(double minRatio) {
-    boolean hasSymptoms = failureCount > seenFailureCount || maxReplicationNanos > ReplicaTiming.TICK_NANOS;
+    boolean hasSymptoms =
+        failureCount > seenFailureCount || maxReplicationNanos > ReplicaTiming.TICK_NANOS;
     seenFailureCount = failureCount;
     maxReplicationNanos = 0;
     return hasSymptoms

@@ -29,6 +29,9 @@ record Performance(double serviceNanos, double failureShare, double delayNanos) 
 
   /** Returns the lower value of each component. */
   Performance takeBest(Performance other) {
-    return new Performance(Math.min(serviceNanos, other.serviceNanos), Math.min(failureShare, other.failureShare), Math.min(delayNanos, other.delayNanos));
+    return new Performance(
+        Math.min(serviceNanos, other.serviceNanos),
+        Math.min(failureShare, other.failureShare),
+        Math.min(delayNanos, other.delayNanos));
   }
 }

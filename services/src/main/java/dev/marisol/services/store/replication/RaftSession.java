@@ -156,7 +156,7 @@ final class RaftSession implements Leader {
             ? () -> followers.onTick(extraTicks)
             : () -> elections.onTick(extraTicks));
     if (extraTicks == 0) {
-      runStep(store::syncCommitIfIdle);
+      runStep(() -> store.onTick(context.snapshotInterval()));
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 /** Presents a {@link DataDirectory} to MicroRaft. Membership is fixed, so it is not stored. */
 final class RaftStoreAdapter implements RaftStore {
   private static final int MAX_IDLE_TICKS = 4;
+  private static final int LEDGER_SAVES_PER_SNAPSHOT = 16;
 
   private final DataDirectory directory;
   private final RaftLogFile log;
@@ -72,11 +73,20 @@ final class RaftStoreAdapter implements RaftStore {
     }
   }
 
-  /** Syncs the commit index of an idle log, which otherwise is written with the next entries. */
-  void syncCommitIfIdle() throws IOException {
-    if (++idleTicks >= MAX_IDLE_TICKS) {
+  /**
+   * Syncs the commit index of an idle log, which otherwise is written with the next entries. Saves
+   * the ledger in steps, since a whole snapshot's bookings at once would stall a replica that is
+   * short of CPU for longer than an election timeout.
+   */
+  void onTick(int snapshotInterval) throws IOException {
+    boolean isLedgerDue =
+        directory.countUnsavedBookings() > snapshotInterval / LEDGER_SAVES_PER_SNAPSHOT;
+    if (++idleTicks >= MAX_IDLE_TICKS || isLedgerDue) {
       log.writeCommit();
       flush();
+    }
+    if (isLedgerDue) {
+      directory.saveLedger();
     }
   }
 
