@@ -33,3 +33,8 @@ does not. Gateways that have started to poll the feed do not stop.
 
 A second copy before the first fault makes a comparison unfair, and busy real hosts triggered it too. So the cache is behind
 `failover.gateway_cache`, off by default.
+
+## Removal
+
+The cache was deleted, with its saturation detector; commit 3116bd8 has it. The gateways' [near cache](near-cache.md) with a share
+of 0.25 also loses nothing in this cache's test, and `failover.gateway_cache: true` now selects that.

@@ -10,6 +10,7 @@ import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import java.time.Duration;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
@@ -29,7 +30,7 @@ final class CacheFiller<K, V> {
   private final CacheStore<K, V> store;
   private final CacheLoader<K, V> loader;
   private final Function<? super K, ? extends BacklogSource> backlogs;
-  private final QueueDelayLimit limit;
+  private final @Nullable QueueDelayLimit configuredLimit;
   private final boolean isPaced;
   private final ToLongFunction<? super V> ttlNanos;
   private final double ttlJitter;
@@ -50,7 +51,7 @@ final class CacheFiller<K, V> {
     this.isAbsence = builder.isAbsence;
     this.loader = builder.loader;
     this.backlogs = builder.backlogs == null ? key -> measured : builder.backlogs;
-    this.limit = builder.queueDelayLimit;
+    this.configuredLimit = builder.queueDelayLimit;
     this.isPaced = builder.isPaced;
     this.ttlNanos = Objects.requireNonNull(builder.ttlNanos);
     this.ttlJitter = builder.ttlJitter;
@@ -62,7 +63,7 @@ final class CacheFiller<K, V> {
 
   /** Returns whether the source of {@code key} has room for work that no caller needs. */
   boolean isIdle(K key) {
-    return new RefillLimiter(limit, backlogs.apply(key))
+    return new RefillLimiter(getLimit(Deadline.NEVER), backlogs.apply(key))
         .hasHeadroom(Priority.BACKGROUND, Deadline.NONE);
   }
 
@@ -73,7 +74,11 @@ final class CacheFiller<K, V> {
       return null;
     }
     CompletableFuture<CacheEntry<V>> refresh =
-        fill(key, context.withPriority(Priority.BACKGROUND), /* failsAtDeadline= */ true);
+        fill(
+            key,
+            context.withPriority(Priority.BACKGROUND),
+            Deadline.NEVER,
+            /* failsAtDeadline= */ true);
     CompletableFuture<CacheEntry<V>> recorded = new CompletableFuture<>();
     Stages.subscribe(
         refresh,
@@ -107,10 +112,12 @@ final class CacheFiller<K, V> {
    *
    * @param failsAtDeadline whether to stop waiting at the deadline; a later value is still stored
    */
-  CompletableFuture<CacheEntry<V>> fill(K key, RequestContext context, boolean failsAtDeadline) {
+  CompletableFuture<CacheEntry<V>> fill(
+      K key, RequestContext context, long callerTimeoutNanos, boolean failsAtDeadline) {
     BacklogSource backlog = backlogs.apply(key);
     if (isPaced
-        && !new RefillLimiter(limit, backlog).hasHeadroom(context.priority(), context.deadline())) {
+        && !new RefillLimiter(getLimit(callerTimeoutNanos), backlog)
+            .hasHeadroom(context.priority(), context.deadline())) {
       listener.accept(CacheEvent.LOAD_PACED);
       return failedFuture(new ShedException(ShedReason.QUEUE_DELAY));
     }
@@ -145,6 +152,20 @@ final class CacheFiller<K, V> {
           recorded.completeExceptionally(failure);
         });
     return recorded;
+  }
+
+  private QueueDelayLimit getLimit(long callerTimeoutNanos) {
+    if (configuredLimit != null) {
+      return configuredLimit;
+    }
+    QueueDelayLimit limit = QueueDelayLimit.DEFAULT;
+    return callerTimeoutNanos == Deadline.NEVER
+            || callerTimeoutNanos <= limit.defaultTimeout().toNanos()
+        ? limit
+        : new QueueDelayLimit(
+            Duration.ofNanos(callerTimeoutNanos),
+            limit.slowdownTolerance(),
+            limit.promptShedTime());
   }
 
   /** An interceptor inside the loader must not find the caller's context on this thread. */

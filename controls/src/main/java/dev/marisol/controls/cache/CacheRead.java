@@ -137,7 +137,13 @@ final class CacheRead<K, V> {
 
   private void loadValue(Priority priority, Consumer<Throwable> onFailure) {
     Stages.subscribe(
-        shared.filler().fill(key, context.withPriority(priority), isCoalesced),
+        shared
+            .filler()
+            .fill(
+                key,
+                context.withPriority(priority),
+                callerContext.deadline().getTimeoutNanos(),
+                isCoalesced),
         entry -> completeIfFresh(new Result<>(entry, false)),
         onFailure);
   }

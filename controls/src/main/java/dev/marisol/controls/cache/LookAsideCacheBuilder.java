@@ -35,7 +35,7 @@ public final class LookAsideCacheBuilder<K, V> {
   double ttlJitter = 0.15;
   boolean isPaced = true;
   @Nullable Function<? super K, ? extends BacklogSource> backlogs;
-  QueueDelayLimit queueDelayLimit = QueueDelayLimit.DEFAULT;
+  @Nullable QueueDelayLimit queueDelayLimit;
   Scheduler scheduler = Scheduler.SYSTEM;
   RandomGenerator random = () -> ThreadLocalRandom.current().nextLong();
   Consumer<CacheEvent> listener = event -> {};
@@ -175,7 +175,10 @@ public final class LookAsideCacheBuilder<K, V> {
     return this;
   }
 
-  /** Sets how much backlog a load may join. The default is {@link QueueDelayLimit#DEFAULT}. */
+  /**
+   * Sets how much backlog a load may join. The default is {@link QueueDelayLimit#DEFAULT}, in
+   * proportion higher for a caller whose timeout exceeds 1 s.
+   */
   public LookAsideCacheBuilder<K, V> queueDelayLimit(QueueDelayLimit queueDelayLimit) {
     this.queueDelayLimit = requireNonNull(queueDelayLimit, "queueDelayLimit");
     return this;

@@ -74,6 +74,17 @@ class HealthyLoadTest {
     assertThat(load.countFailures()).isZero();
   }
 
+  @Test
+  void burstThatQueuesIsLoadedIfItFitsTheCallersTimeout() {
+    ColdReads load = new ColdReads(10, () -> 20_000_000);
+
+    for (int index = 0; index < 1000; index++) {
+      load.readBurst(1, Duration.ofSeconds(30), 200_000);
+    }
+
+    assertThat(load.countFailures()).isZero();
+  }
+
   @Property(seed = "1", tries = 200)
   void shedsAlmostNothingWhereLatencyDoesNotRiseWithConcurrency(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
