@@ -91,7 +91,7 @@ public final class AdmissionController implements AdmissionStatistics {
     if (slackNanos <= 0) {
       return remainingNanos <= 0 ? ShedReason.DEADLINE_EXPIRED : ShedReason.DEADLINE_UNREACHABLE;
     }
-    // While critical work is shed, other work may not wait, and background work may not run.
+    // Even an idle worker is soon needed for critical work that is being shed.
     if (priority.equals(Priority.BACKGROUND) && policy.isCriticalOverloaded()) {
       return ShedReason.QUEUE_DELAY;
     }
@@ -99,7 +99,7 @@ public final class AdmissionController implements AdmissionStatistics {
       return null;
     }
     if (!priority.isCritical()
-        && policy.isCriticalOverloaded()
+        && policy.isCrowded()
         && !limit.isOverdue(priority, deadline)) {
       return ShedReason.QUEUE_DELAY;
     }
@@ -112,12 +112,15 @@ public final class AdmissionController implements AdmissionStatistics {
       }
     }
     double burstLimitNanos = getBurstLimitNanos(priority, deadline, maxWaitNanos);
-    if (waitNanos > burstLimitNanos) {
-      policy.recordFullQueue(priority);
-      return ShedReason.QUEUE_DELAY;
-    }
     // Work of lower priority that is too old to refuse may fill the queue past a critical limit.
     double countedNanos = priority.isCritical() ? queue.predictCriticalDelayNanos() : waitNanos;
+    if (waitNanos > burstLimitNanos) {
+      policy.recordFullQueue(priority);
+      if (priority.isCritical() && countedNanos + queue.predictIntervalNanos() <= burstLimitNanos) {
+        policy.recordCrowding();
+      }
+      return ShedReason.QUEUE_DELAY;
+    }
     return policy.tryAdmit(
                 priority,
                 deadline,

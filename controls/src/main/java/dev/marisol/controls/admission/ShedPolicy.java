@@ -19,17 +19,23 @@ final class ShedPolicy {
   /** Callers withhold what is over the limit, so a full queue is seen as an almost full one. */
   private static final double FULL_SHARE = 0.9;
 
-  /** A series of events that are less than a second apart. */
-  private final class Episode {
-    private static final long MAX_GAP_NANOS = 1_000_000_000;
+  private static final long OVERLOAD_GAP_NANOS = 1_000_000_000;
+  private static final long CROWDING_GAP_NANOS = 300_000_000;
 
+  /** A series of events that are less than {@code maxGapNanos} apart. */
+  private final class Episode {
+    private final long maxGapNanos;
     private long startNanos;
     private long endNanos = clock.nanoTime();
+
+    Episode(long maxGapNanos) {
+      this.maxGapNanos = maxGapNanos;
+    }
 
     void recordEvent() {
       long nowNanos = clock.nanoTime();
       startNanos = isActive() ? startNanos : nowNanos;
-      endNanos = nowNanos + MAX_GAP_NANOS;
+      endNanos = nowNanos + maxGapNanos;
     }
 
     boolean isActive() {
@@ -49,17 +55,28 @@ final class ShedPolicy {
   private final Episode criticalOverload;
 
   private final Episode downstreamOverload;
+  private final Episode crowding;
 
   ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
     this.clock = clock;
-    this.rankedOverload = new Episode();
-    this.criticalOverload = new Episode();
-    this.downstreamOverload = new Episode();
+    this.rankedOverload = new Episode(OVERLOAD_GAP_NANOS);
+    this.criticalOverload = new Episode(OVERLOAD_GAP_NANOS);
+    this.downstreamOverload = new Episode(OVERLOAD_GAP_NANOS);
+    this.crowding = new Episode(CROWDING_GAP_NANOS);
   }
 
   void recordDownstreamOverload() {
     downstreamOverload.recordEvent();
+  }
+
+  /** Records that a critical request was refused only because other work was waiting. */
+  void recordCrowding() {
+    crowding.recordEvent();
+  }
+
+  boolean isCrowded() {
+    return crowding.isActive();
   }
 
   boolean isCriticalOverloaded() {
