@@ -109,3 +109,35 @@ The benchmark's warm-up was not extended to sheds, since a real service's first 
 - Under a heavy tail, a trial can still take the limit into the hundreds: the worst of 200 runs has 0.91 of the capacity. After
   an overload, the worst simulated runs shed 2 to 3% for the next 10 s.
 - In observe-only mode no trial has an effect, so the limit cannot find the capacity.
+
+## 0.3.0: no limit without evidence
+
+Everything above describes the estimator of 0.2.0, which started at 20. On services with no bottleneck at all it lost 63% of
+bursts of 150 calls, 8% of 2 s calls and 81% of long polls (`benchmarks/run`, three seeds each). A higher start was no fix: with
+200, a database slowdown took every server thread, and an unrelated route lost 17%.
+
+The gate now starts without a limit. `ContentionDetector` uses the natural fluctuation of concurrency as its experiment, and
+`AdaptiveLimit` then runs trials with the same comparison of pairs. Simulated with `SimulatedService`, 16 seeds, twice the capacity
+for 20 s; goodput as a share of the capacity. Each row is on top of the last.
+
+| change | result |
+|---|---|
+| Pairs, or a regression of latency on concurrency | Not built. One step of latency fits both, since it raises concurrency. Triples need two steps |
+| Triples; a new limit after every round, without a baseline | Pool of 200: 0.16. Sudden fivefold slowdown of a pool: 0.06, never detected, because the windows held only running requests. Mixed routes 1.23, slow pool of two 0.91 |
+| Windows end before the running requests and move with completions; trials against a held baseline; all routes also tested together | 1.00, 0.94, 1.82, 0.99. Retrograde with 30 routes: 0.88 to 1.01 |
+| A burst of one route counts at most twice in that joint test | Healthy random services that shed over 0.1%: 12 of 1,500 to 0. Counting it once left too few samples for a cold retrograde service with 30 routes: 4 answers/s instead of 420 |
+| A trial's margin is a share of the mean latency, not of each sample | Heavy-tailed pool of 60: 0.93 to 0.97. Mixed routes fell to 1.63 |
+| The slowest limited route sets the threshold | Mixed routes 1.81 |
+| An increase needs a gain, also at low latency | Limit of a pool of ten: 28 to 18. Prompted by real CPU-bound runs, which answered 236 to 297/s against 334 to 345 |
+
+Rejected: lowering the limit only after a shed (tried twice; mixed routes 1.87 to 1.75, and no fewer sheds at 70% load); a margin
+from the slowest route's mean (0.94).
+
+**Wrong guess.** The mixed routes' sheds at 70% load looked like a limit that was too low. They stayed at a limit of 30. The cause is
+the short queue after a change of the service time, which the chain needs: 0.08% with it and 0.015% without.
+
+**The price.** A sudden slowdown of a full pool looks like a slower dependency until three generations of requests have completed, and
+what arrived meanwhile queues inside the pool. Over 20 s, a fivefold slowdown has a goodput of 0.95 against 1.01 before, a tenfold one 0.47
+against 0.83, and one of 24 times 0.05 against 0.16. The same slowdowns without a bottleneck shed 0%, 0% and 0% against 0%, 4% and 34%.
+A full stall gives no evidence at all, so the server's last tenth of threads is kept from the route that holds the rest. That spares
+other routes (`SharedThreadsTest`), but not at rates that take every thread within 350 ms.

@@ -162,3 +162,60 @@ Later changes to these limits are in [avoidable loss](avoidable-loss.md).
 
 A stage's workers are the modelled resource, not a control. A gate of that size would be told the worker count, which no
 control may see. The stage and the gate share `AdmissionController`, which makes every shedding decision of both.
+
+## 0.3.0: one rule for the gate and the stages
+
+The gate overrode the controller with a burst allowance and a server queue monitor of its own, and bursts that fitted the timeout were
+shed. Both now use `ShedPolicy` unchanged. The rules were chosen on the 107 incidents of seeds 1 to 1,500 (`search --vary all`, up to
+6,000 requests/s) that admission affects. The rules of 0.2.0 lost 287,132 requests there, and 11 incidents broke a promise.
+
+| design | lost | broke a promise |
+|---|--:|--:|
+| Wait within 60% to 90% of the remaining time, less the next tier's latency, and 20 ms while that refuses | 305,758 | 26 |
+| The same with 20% to 35% for reads | 295,897 | 18 |
+| The first, and a retry waits at most a quarter of the timeout | 252,669 | 20 |
+| And a cache node's 60 ms | 252,073 | 19 |
+| And the limit falls in a lasting overload | 264,869 | 15 |
+| And 85% in place of 90%, and the short queue after a change of the service time | 267,453 | 13 |
+
+**Wrong guess.** A longer queue was expected to lose less by itself. Riders hedge after 30% of the timeout, so such a queue doubled its
+own load and never emptied: seed 492 lost 23,375 requests to a 1.8-fold slowdown, where `off` lost none.
+
+The falling limit costs 5% of this loss. It stays because a slowdown times out whatever is queued, and late failures break a promise.
+
+### Each rule by itself
+
+600 incidents from seed 50,001, with worker limits only and the client stack of 3116bd8. All rules together lost 570,248 requests and
+5,381 bookings, against 571,788 and 5,593 for those of 0.2.0, of which 164,224 are unavoidable. 26 incidents broke a promise, against 19.
+So on new incidents the gain is nil, and late failures are worse. These totals leave out seed 50365, which went from 67,781 to 116,724; see below.
+
+| without | requests | bookings | late failures | incidents that break a promise | kept for |
+|---|--:|--:|--:|--:|---|
+| The bound from `max_staleness` | +218,316 | +62 | +341,337 | +8 | |
+| 20 ms while the next tier refuses or slows | +398 | +207 | +143,241 | +5 | |
+| Only its "slows" | -6,873 | -9 | -24,211 | +1 | `two-overloaded-tiers` has 24 late refusals without it |
+| Restarts of the mean service time | +2,476 | +237 | +2,213 | +7 | |
+| The retry's quarter | +9,252 | +39 | +833 | -1 | |
+| The falling limit | -7,855 | +66 | +23 | +2 | |
+| The short queue after a change | +444 | -22 | +9 | +2 | |
+| Reads and refreshes give way to shed bookings | -1,298 | +173 | -307 | 0 | `short-timeout` at scale 0.2: 344 bookings instead of 160 |
+| Bookings count only bookings | +1,857 | +15 | -100 | 0 | |
+| 28 requests at a slow service | +558 | +94 | -181 | -1 | |
+| The stall term | +89 | +2 | +17 | +1 | |
+| The burst limit for old requests | -11,782 | -91 | -36,539 | 0 | One incident has all of that, and with the present client stack it loses 7% less with the rule. The first set had 2,723 more late failures without it |
+| A cache node's 60 ms | +23 | -12 | +54 | 0 | The first set had 8,640 more late failures without it |
+| The cost of bookings | -265 | +10 | -467 | 0 | Not shown here. A surge of costly bookings is the case for it |
+| The first waiter's exception | +97 | -24 | +173 | 0 | Not shown here. One worker that takes half of the timeout would never have a waiter |
+
+Deleted, with their effect on the first set where it was measured: displacement of queued reads (+5,013 requests, -15 bookings), the
+subtraction of the next tier's latency (+2,416), two standard deviations of the wait (+607), the margin for an uncertain mean (+3,121,
+one broken promise fewer), both rules for retries at the upper tiers, and the CUSUM test, which a first form of the five moving averages matched (+57).
+
+In seed 50365, bookings need 60% of a shard and are shed now and then. While each such shed kept reads from waiting for a second, the
+cache never refilled: with the present client stack 85,170 lost, and 53,080 without the rule. It now applies for 0.3 s, and only if reads caused the
+shed; a trial of that with 0.22 s and 0.66 s lost 57,256 and 68,995.
+
+A gateway's bound on a read's wait was a fixed share of `max_staleness`. At 80%, a 1.5 s burst lost 278 requests; at 85%, 44 answers were
+stale where the feed has two hops. It now subtracts the highest recent age of its answers: 146 and 0.
+
+The stages still keep their own FIFO queue and workers in place of a `WorkerGate`'s, for the reason in the section above.

@@ -195,10 +195,11 @@ final class AdaptiveLimit {
   }
 
   /**
-   * Returns the rise of log latency over that of log concurrency that counts as contention. Above
-   * 1, throughput falls. Spare concurrency absorbs bursts, so a fast service keeps it until then.
+   * Returns the rise of log latency over that of log concurrency that counts as contention. At 1,
+   * throughput stays the same. Spare concurrency absorbs bursts, so a fast service keeps what it
+   * has unless throughput falls, but gains more only if throughput rises.
    */
-  private static double getMinElasticity(long latencyNanos) {
-    return Math.max(0.5, 1.2 - latencyNanos / 3e8);
+  private double getMinElasticity(long latencyNanos) {
+    return Math.max(0.5, Math.min(isRising ? 0.7 : 1.2, 1.2 - latencyNanos / 2e8));
   }
 }

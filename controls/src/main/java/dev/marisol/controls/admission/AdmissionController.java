@@ -98,9 +98,7 @@ public final class AdmissionController implements AdmissionStatistics {
     if (!queue.isBusy()) {
       return null;
     }
-    if (!priority.isCritical()
-        && policy.isCrowded()
-        && !limit.isOverdue(priority, deadline)) {
+    if (!priority.isCritical() && policy.isCrowded() && !limit.isOverdue(priority, deadline)) {
       return ShedReason.QUEUE_DELAY;
     }
     double waitNanos = queue.predictDelayNanos() + queue.predictIntervalNanos();

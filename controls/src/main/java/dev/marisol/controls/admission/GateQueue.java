@@ -23,6 +23,9 @@ final class GateQueue {
   /** A queue that drains this fast is a burst, and may exceed {@code maxWaitingCount}. */
   private static final long MAX_BURST_DELAY_NANOS = 50_000_000;
 
+  /** A wait for a server thread up to this is scheduling latency, not a queue. */
+  private static final long EMPTY_SERVER_QUEUE_NANOS = 5_000_000;
+
   /** Bounds every wait, in case running requests never end. */
   private static final long MAX_WAIT_NANOS = 30_000_000_000L;
 
@@ -153,8 +156,12 @@ final class GateQueue {
   private boolean isServerQueueShort(AdmissionRequest request) {
     RequestContext context = request.context();
     long timeoutNanos = context.deadline().getTimeoutNanos();
-    if (request.serverQueueNanos() == 0 || timeoutNanos == 0) {
+    if (request.serverQueueNanos() <= EMPTY_SERVER_QUEUE_NANOS) {
+      serverQueuePolicy.endOverload();
       return true;
+    }
+    if (timeoutNanos == 0) {
+      return true; // It had expired on arrival, and is refused for that reason.
     }
     Deadline deadlineOnArrival = Deadline.of(() -> 0, 0, timeoutNanos);
     return serverQueuePolicy.tryAdmit(

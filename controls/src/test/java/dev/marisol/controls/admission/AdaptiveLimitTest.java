@@ -135,7 +135,7 @@ class AdaptiveLimitTest {
   }
 
   @Test
-  void endsTheBurstAllowanceInALastingOverload() {
+  void shortensTheQueueInALastingOverload() {
     SimulatedService service = new SimulatedService(Model.POOL, 1);
     service.offerLoad(0.7, 5);
 

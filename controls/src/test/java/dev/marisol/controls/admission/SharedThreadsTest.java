@@ -1,0 +1,112 @@
+package dev.marisol.controls.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.RequestContext;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two routes share a server's threads, and one of them queries a pool of connections. */
+class SharedThreadsTest {
+  private static final int THREAD_COUNT = 200;
+  private static final long SECOND = 1_000_000_000;
+
+  /** A FIFO pool whose tasks call {@link #releaseSlot} when they end. */
+  private static final class Pool {
+    final Queue<Runnable> tasks = new ArrayDeque<>();
+    int freeCount;
+
+    Pool(int size) {
+      freeCount = size;
+    }
+
+    void submitTask(Runnable task) {
+      tasks.add(task);
+      startTask();
+    }
+
+    void releaseSlot() {
+      freeCount++;
+      startTask();
+    }
+
+    private void startTask() {
+      if (freeCount > 0 && !tasks.isEmpty()) {
+        freeCount--;
+        tasks.remove().run();
+      }
+    }
+  }
+
+  private final ManualClock clock = new ManualClock();
+  private final WorkerGate gate = WorkerGate.builder().scheduler(clock).build();
+  private final Random random = new Random(1);
+  private final Pool threads = new Pool(THREAD_COUNT);
+  private final Pool connections = new Pool(10);
+  private double queryNanos = 25e6;
+  private int pageCount;
+  private int answeredPageCount;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10, 1000})
+  void databaseSlowdownSparesARouteThatNeedsNoConnection(int factor) {
+    offerLoad(5 * SECOND);
+    queryNanos *= factor;
+    offerLoad(20 * SECOND);
+    clock.advanceTo(clock.nanoTime() + SECOND);
+
+    assertThat(gate.getShedCount(ShedReason.QUEUE_DELAY) + gate.getShedCount(ShedReason.QUEUE_FULL))
+        .isGreaterThan(2000);
+    assertThat(answeredPageCount).isGreaterThan((int) (0.997 * pageCount));
+  }
+
+  /** Offers 280 requests/s to each route. */
+  private void offerLoad(long durationNanos) {
+    for (long endNanos = clock.nanoTime() + durationNanos; clock.nanoTime() < endNanos; ) {
+      clock.advanceTo(clock.nanoTime() + (long) (SECOND * random.nextExponential() / 560));
+      boolean isPage = random.nextBoolean();
+      long arrivalNanos = clock.nanoTime();
+      pageCount += isPage ? 1 : 0;
+      threads.submitTask(() -> handleRequest(isPage, arrivalNanos));
+    }
+  }
+
+  private void handleRequest(boolean isPage, long arrivalNanos) {
+    AdmissionRequest request =
+        new AdmissionRequest(
+            RequestContext.DEFAULT,
+            isPage ? "page" : "query",
+            clock.nanoTime() - arrivalNanos,
+            threads.freeCount < THREAD_COUNT / 10);
+    var unused =
+        gate.acquireAsync(request)
+            .thenAccept(
+                permit -> {
+                  if (isPage || !permit.isGranted()) {
+                    clock.schedule(2_000_000, () -> finishRequest(permit, isPage, arrivalNanos));
+                  } else {
+                    connections.submitTask(() -> runQuery(permit, arrivalNanos));
+                  }
+                });
+  }
+
+  private void runQuery(Permit permit, long arrivalNanos) {
+    clock.schedule(
+        (long) (queryNanos * (0.5 + random.nextDouble())),
+        () -> {
+          connections.releaseSlot();
+          finishRequest(permit, /* isPage= */ false, arrivalNanos);
+        });
+  }
+
+  private void finishRequest(Permit permit, boolean isPage, long arrivalNanos) {
+    boolean isAnswered = permit.isGranted() && clock.nanoTime() - arrivalNanos < SECOND;
+    answeredPageCount += isPage && isAnswered ? 1 : 0;
+    permit.close();
+    threads.releaseSlot();
+  }
+}
