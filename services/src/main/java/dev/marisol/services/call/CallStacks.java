@@ -88,7 +88,7 @@ public final class CallStacks {
         new RetryFilter<>(
             createExecutor(isGateway),
             ChainProtocol.INSTANCE,
-            new ChainRetryPolicy(hasBudget, deadlines, retryPool, loop));
+            new ChainRetryPolicy(hasBudget, budget, deadlines, retryPool, loop));
     this.amplification = isGateway || !hasBudget ? null : createAmplificationFilter();
   }
 

@@ -1,5 +1,6 @@
 package dev.marisol.services.call;
 
+import dev.marisol.controls.retry.RetryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Deadline;
@@ -19,14 +20,20 @@ import dev.marisol.services.tier.DeadlinePolicy;
  * @param pool bounds attempts, so a retry waits for a slot like a new request
  */
 record ChainRetryPolicy(
-    boolean hasBudget, DeadlinePolicy deadlines, ConcurrencyPool pool, EventLoop loop)
+    boolean hasBudget, RetryBudget budget, DeadlinePolicy deadlines, ConcurrencyPool pool, EventLoop loop)
     implements RetryPolicy<Message> {
   /** The bound of the promise {@code shed_latency}. */
   private static final long REFUSAL_BOUND_NANOS = MILLISECONDS.toNanos(50);
 
   @Override
   public boolean isRetryable(Call<Message> call, Outcome outcome) {
-    return outcome != Outcome.SHED || !hasBudget;
+    return !hasBudget || (outcome != Outcome.SHED && !isCreditReserved(call));
+  }
+
+  /** Keeps half of the credit for the calls that can no longer be refused in time. */
+  private boolean isCreditReserved(Call<Message> call) {
+    return call.context().deadline().getElapsedNanos() < REFUSAL_BOUND_NANOS / 2
+        && budget.getCredit() < budget.getEarnedCredit() / 2;
   }
 
   @Override
