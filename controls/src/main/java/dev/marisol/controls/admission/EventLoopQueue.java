@@ -110,7 +110,10 @@ public final class EventLoopQueue {
     boolean isCritical = context.priority().isCritical();
     long waitNanos = isCritical ? (long) (nanosPerTask * criticalTasks.size()) : getBacklogNanos();
     Queue<Runnable> tasks = isCritical ? criticalTasks : otherTasks;
-    if (tasks.size() == MAX_LENGTH || waitNanos > getMaxWaitNanos(context)) {
+    // After a pause, expired requests would otherwise fill the queue ahead of the others.
+    if (context.deadline().isExpired()
+        || tasks.size() == MAX_LENGTH
+        || waitNanos > getMaxWaitNanos(context)) {
       return false;
     }
     tasks.add(task);

@@ -161,13 +161,17 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
       /**
        * Returns whether another refusal would miss the bound: behind a slow link, or behind the
-       * queue that has delayed this one, the second in a row. Once it is missed, only an answer can help.
+       * queue that has delayed this one, the second in a row. Once it is missed, only an answer can
+       * help.
        */
       private boolean wouldRefuseLate() {
         double lateNanos = LATE_SHARE * (double) policy.getRefusalBoundNanos();
         long ageNanos = call.context().deadline().getElapsedNanos();
         return next.getRoundTripNanos() > lateNanos
-            || (followsRefusal && ageNanos < policy.getRefusalBoundNanos() && ageNanos > lateNanos && ageNanos - startAgeNanos > lateNanos / 4);
+            || (followsRefusal
+                && ageNanos < policy.getRefusalBoundNanos()
+                && ageNanos > lateNanos
+                && ageNanos - startAgeNanos > lateNanos / 4);
       }
     }
   }

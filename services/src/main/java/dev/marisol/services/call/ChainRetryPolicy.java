@@ -1,12 +1,12 @@
 package dev.marisol.services.call;
 
-import dev.marisol.controls.retry.RetryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.Outcome;
 import dev.marisol.controls.client.RetryPolicy;
+import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -20,7 +20,11 @@ import dev.marisol.services.tier.DeadlinePolicy;
  * @param pool bounds attempts, so a retry waits for a slot like a new request
  */
 record ChainRetryPolicy(
-    boolean hasBudget, RetryBudget budget, DeadlinePolicy deadlines, ConcurrencyPool pool, EventLoop loop)
+    boolean hasBudget,
+    RetryBudget budget,
+    DeadlinePolicy deadlines,
+    ConcurrencyPool pool,
+    EventLoop loop)
     implements RetryPolicy<Message> {
   /** The bound of the promise {@code shed_latency}. */
   private static final long REFUSAL_BOUND_NANOS = MILLISECONDS.toNanos(50);
