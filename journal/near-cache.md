@@ -64,3 +64,19 @@ standing among recent *loads*, so the competing keys use the whole range of prio
 
 A `flush` removes entries and leaves the counts, as the minimum assumes. A restart loses both, and then the
 first reads must be spent on learning which keys are popular.
+
+## The gateways' share, measured again
+
+Simulated lost requests, with the independent riders and the CPU model:
+
+| share | 500 incidents of `search --vary all --scale 0.1 --seed 240000` | incidents better, worse | `cold-cache` |
+|---|--:|--:|--:|
+| **0** | 161,728 | | 4,777 |
+| 0.1 | 153,183 | 14, 16 | 7,255 |
+| 1 | 145,351 | 27, 22 | 65,606 |
+
+Gateway copies help where the booking tier is the bottleneck, and hurt about as often where caches are lost. A lost cache is
+the failure that the testbed exists for, so the default stays 0.
+
+CPU per request was measured on nine real nodes at 22,500 requests/s, on eight cores of a busy host. It gave no ranking: 26,
+45 and 49 µs with a share of 0, 48 µs with 0.1, and 37 and 49 µs with 1. The median latency was 2.6 to 2.9 ms in all.

@@ -8,9 +8,9 @@ import java.util.Map;
 public record CacheLayout(ChainSettings settings, CacheControls controls) {
   /**
    * The share of the near cache that is in the gateways, where a hit saves a further hop. A share
-   * of 1 saves about a sixth of the CPU, and a tenth of the loss in searched incidents. It is 0 by
-   * default, since each gateway needs its own copy of a key, so that {@code cold-cache} loses up to
-   * 14 times as much. Raise it if the booking tier is the bottleneck. See journal/near-cache.md.
+   * of 1 saves a tenth of the loss in searched incidents. It is 0 by default, since each gateway
+   * needs its own copy of a key, so that {@code cold-cache} loses up to 14 times as much. Raise it
+   * if the booking tier is the bottleneck. See journal/near-cache.md.
    */
   public static final String GATEWAY_SHARE = "near_cache.gateway_share";
 
