@@ -80,9 +80,18 @@ public final class ProcessCluster implements ClusterControl {
    * @param selfWarmUp whether nodes warm up by themselves, for lack of warm-up traffic
    */
   public CompletableFuture<Void> startNodes(boolean selfWarmUp) {
+    return launchNodes(new StartLimiter(2 * coreCount), selfWarmUp, true);
+  }
+
+  /** Starts every node into a chain under load, store first, a few at a time as restarts are. */
+  CompletableFuture<Void> rejoinNodes() {
+    return launchNodes(restarts, true, false);
+  }
+
+  private CompletableFuture<Void> launchNodes(
+      StartLimiter limiter, boolean selfWarmUp, boolean isChainWarmingUp) {
     List<Integer> nodes = new ArrayList<>(listLocalNodes());
     Collections.reverse(nodes);
-    StartLimiter limiter = new StartLimiter(2 * coreCount);
     return Futures.runAll(
         nodes,
         node ->
@@ -90,7 +99,12 @@ public final class ProcessCluster implements ClusterControl {
                 onReady ->
                     limiter.submitStart(
                         onStarted ->
-                            launchNode(node, selfWarmUp, true, NodeConditions.HEALTHY, onStarted),
+                            launchNode(
+                                node,
+                                selfWarmUp,
+                                isChainWarmingUp,
+                                NodeConditions.HEALTHY,
+                                onStarted),
                         onReady)));
   }
 

@@ -210,7 +210,7 @@ public final class ProcessRunner implements ChainRunner {
                   STARTUP_TIMEOUT,
                   description,
                   isRejoining
-                      ? cluster.startNodes(true)
+                      ? cluster.rejoinNodes()
                       : CompletableFuture.allOf(
                           load.startGenerators(controls, directory), cluster.startNodes(false))));
       Duration startupTime = Duration.ofNanos(System.nanoTime() - startNanos);

@@ -127,8 +127,7 @@ public final class ChainUnderTest implements SystemUnderTest {
 
   private CompletableFuture<?> prepareRejoin(long originNanos) {
     return nodes
-        .commandTier(Tier.GATEWAY, (node, onDone) -> cluster.setWarmUp(node, false, onDone))
-        .thenCompose(done -> nodes.commandNodes(listNodesWithOldDisk(), cluster::saveDisk))
+        .commandNodes(listNodesWithOldDisk(), cluster::saveDisk)
         .thenCompose(done -> injector.limitTiers(scenario::getCpuLimit))
         .thenRun(() -> missedPeriod = Duration.ofNanos(context.loop().nanoTime() - originNanos));
   }
