@@ -49,6 +49,7 @@ final class LeaderQueries {
   private final Supplier<StoreControls> controls;
   private final CommitLatencyEstimator commitLatency;
   private final ReadBarrier barrier;
+  private final BookingBatcher<Query> batcher;
   private final Set<Query> queriesInService = new LinkedHashSet<>();
   private final Set<Query> pendingBookings = new LinkedHashSet<>();
 
@@ -73,6 +74,7 @@ final class LeaderQueries {
     this.queueDelayNanos = queueDelayNanos;
     this.assessment = assessment;
     this.observations = assessment.getObservations();
+    this.batcher = new BookingBatcher<>(queryLoop, this::replicateBookings);
     this.barrier = new ReadBarrier(queryLoop, roundStarter, observations::recordReplicationLatency);
   }
 
@@ -118,6 +120,7 @@ final class LeaderQueries {
   /** Redirects all work that has not reached the log. Raft answers the bookings that have. */
   void close(NotLeader newRedirect) {
     redirect = newRedirect;
+    batcher.removeBookings().forEach(query -> query.sendReply(newRedirect));
     List.copyOf(queriesInService).forEach(query -> query.sendReply(newRedirect));
     stage.evictQueuedWork();
     barrier.close();
@@ -128,20 +131,24 @@ final class LeaderQueries {
     List.copyOf(pendingBookings).forEach(query -> query.sendReply(Refusal.OUTCOME_UNKNOWN));
   }
 
-  private void replicateBooking(BookSeat request, Query query) {
+  private void replicateBookings(List<Query> bookings) {
+    List<Runnable> proposals = bookings.stream().map(this::prepareProposal).toList();
+    replicationLoop.execute(() -> leader.runAsBatch(() -> proposals.forEach(Runnable::run)));
+  }
+
+  private Runnable prepareProposal(Query booking) {
     long startNanos = queryLoop.nanoTime();
-    pendingBookings.add(query);
     CommitLatencyEstimator.Commit commit = commitLatency.startCommit();
     Consumer<Message> onResult =
         result ->
             finishReplication(
                 startNanos,
                 () -> {
-                  pendingBookings.remove(query);
-                  query.sendReply(result);
+                  pendingBookings.remove(booking);
+                  booking.sendReply(result);
                   finishCommit(commit);
                 });
-    replicationLoop.execute(() -> leader.bookSeat(request, onResult));
+    return () -> leader.bookSeat((BookSeat) booking.request, onResult);
   }
 
   /** While bookings may be refused, empty entries show when commits are fast again. */
@@ -246,10 +253,11 @@ final class LeaderQueries {
         return;
       }
       responder = stage.trackDownstream(responder);
-      if (!(request instanceof BookSeat booking)) {
+      if (!(request instanceof BookSeat)) {
         barrier.awaitRound(this);
       } else if (pendingBookings.size() < Leader.MAX_PENDING_BOOKINGS) {
-        replicateBooking(booking, this);
+        pendingBookings.add(this);
+        batcher.addBooking(this, deadline.getRemainingNanos());
       } else {
         sendReply(controls.get().refusesLateQueries() ? Refusal.SHED : Refusal.UNAVAILABLE);
       }

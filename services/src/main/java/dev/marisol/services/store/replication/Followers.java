@@ -163,19 +163,26 @@ final class Followers {
 
   /** MicroRaft holds a new entry until the previous request is answered, however slow the link. */
   void onEntryAppended() {
-    if (!isPipelineScheduled && followers.values().stream().anyMatch(this::hasHeldEntries)) {
+    if (!isPipelineScheduled && !isBatching && followers.values().stream().anyMatch(this::hasHeldEntries)) {
       isPipelineScheduled = true;
       context.loop().schedule(HEDGE_DELAY_NANOS, this::sendHeldEntries);
     }
   }
 
-  /** Sends every follower all the entries that {@code appends} adds in one request. */
+  /** Sends each active follower all the entries that {@code appends} adds in one request. */
   void sendAsOneRequest(Runnable appends) {
     isBatching = true;
     appends.run();
     isBatching = false;
-    if (isLeading()) {
-      followers.keySet().forEach(this::sendNewEntries);
+    for (Follower follower : followers.values()) {
+      if (!isLeading() || !hasHeldEntries(follower)) {
+        continue;
+      }
+      if (getState(follower).matchIndex() >= follower.lastSentIndex) {
+        resendEntries(follower);
+      } else {
+        sendNewEntries(follower.member);
+      }
     }
   }
 
