@@ -49,7 +49,6 @@ final class LeaderQueries {
   private final Supplier<StoreControls> controls;
   private final CommitLatencyEstimator commitLatency;
   private final ReadBarrier barrier;
-  private final BookingBatcher<Query> batcher;
   private final Set<Query> queriesInService = new LinkedHashSet<>();
   private final Set<Query> pendingBookings = new LinkedHashSet<>();
 
@@ -74,7 +73,6 @@ final class LeaderQueries {
     this.queueDelayNanos = queueDelayNanos;
     this.assessment = assessment;
     this.observations = assessment.getObservations();
-    this.batcher = new BookingBatcher<>(queryLoop, this::replicateBookings);
     this.barrier = new ReadBarrier(queryLoop, roundStarter, observations::recordReplicationLatency);
   }
 
@@ -120,7 +118,6 @@ final class LeaderQueries {
   /** Redirects all work that has not reached the log. Raft answers the bookings that have. */
   void close(NotLeader newRedirect) {
     redirect = newRedirect;
-    batcher.removeBookings().forEach(query -> query.sendReply(newRedirect));
     List.copyOf(queriesInService).forEach(query -> query.sendReply(newRedirect));
     stage.evictQueuedWork();
     barrier.close();
@@ -131,24 +128,20 @@ final class LeaderQueries {
     List.copyOf(pendingBookings).forEach(query -> query.sendReply(Refusal.OUTCOME_UNKNOWN));
   }
 
-  private void replicateBookings(List<Query> bookings) {
-    List<Runnable> proposals = bookings.stream().map(this::prepareProposal).toList();
-    replicationLoop.execute(() -> leader.runAsBatch(() -> proposals.forEach(Runnable::run)));
-  }
-
-  private Runnable prepareProposal(Query booking) {
+  private void replicateBooking(BookSeat request, Query query) {
     long startNanos = queryLoop.nanoTime();
+    pendingBookings.add(query);
     CommitLatencyEstimator.Commit commit = commitLatency.startCommit();
     Consumer<Message> onResult =
         result ->
             finishReplication(
                 startNanos,
                 () -> {
-                  pendingBookings.remove(booking);
-                  booking.sendReply(result);
+                  pendingBookings.remove(query);
+                  query.sendReply(result);
                   finishCommit(commit);
                 });
-    return () -> leader.bookSeat((BookSeat) booking.request, onResult);
+    replicationLoop.execute(() -> leader.bookSeat(request, onResult));
   }
 
   /** While bookings may be refused, empty entries show when commits are fast again. */
@@ -253,11 +246,10 @@ final class LeaderQueries {
         return;
       }
       responder = stage.trackDownstream(responder);
-      if (!(request instanceof BookSeat)) {
+      if (!(request instanceof BookSeat booking)) {
         barrier.awaitRound(this);
       } else if (pendingBookings.size() < Leader.MAX_PENDING_BOOKINGS) {
-        pendingBookings.add(this);
-        batcher.addBooking(this, deadline.getRemainingNanos());
+        replicateBooking(booking, this);
       } else {
         sendReply(controls.get().refusesLateQueries() ? Refusal.SHED : Refusal.UNAVAILABLE);
       }

@@ -163,26 +163,19 @@ final class Followers {
 
   /** MicroRaft holds a new entry until the previous request is answered, however slow the link. */
   void onEntryAppended() {
-    if (!isPipelineScheduled && !isBatching && followers.values().stream().anyMatch(this::hasHeldEntries)) {
+    if (!isPipelineScheduled && followers.values().stream().anyMatch(this::hasHeldEntries)) {
       isPipelineScheduled = true;
       context.loop().schedule(HEDGE_DELAY_NANOS, this::sendHeldEntries);
     }
   }
 
-  /** Sends each active follower all the entries that {@code appends} adds in one request. */
+  /** Sends every follower all the entries that {@code appends} adds in one request. */
   void sendAsOneRequest(Runnable appends) {
     isBatching = true;
     appends.run();
     isBatching = false;
-    for (Follower follower : followers.values()) {
-      if (!isLeading() || !hasHeldEntries(follower)) {
-        continue;
-      }
-      if (getState(follower).matchIndex() >= follower.lastSentIndex) {
-        resendEntries(follower);
-      } else {
-        sendNewEntries(follower.member);
-      }
+    if (isLeading()) {
+      followers.keySet().forEach(this::sendNewEntries);
     }
   }
 

@@ -22,9 +22,6 @@ public interface Leader {
    */
   void bookSeat(BookSeat request, Consumer<Message> onResult);
 
-  /** Runs {@code batch}, whose bookings then share one request and one sync. */
-  void runAsBatch(Runnable batch);
-
   /** Commits an empty entry, and runs {@code onFinished} whatever the outcome. */
   void commitProbe(Runnable onFinished);
 

@@ -212,11 +212,6 @@ final class RaftSession implements Leader {
   }
 
   @Override
-  public void runAsBatch(Runnable batch) {
-    followers.sendAsOneRequest(batch);
-  }
-
-  @Override
   public void commitProbe(Runnable onFinished) {
     proposeOperation(LogEntryFormat.Marker.EMPTY, result -> onFinished.run());
   }
