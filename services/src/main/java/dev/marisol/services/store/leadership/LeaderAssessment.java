@@ -1,6 +1,6 @@
 package dev.marisol.services.store.leadership;
 
-import static dev.marisol.services.store.leadership.LeaderObservations.WINDOW_SIZES;
+import static dev.marisol.services.store.leadership.LeaderObservations.WINDOW_SIZE;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.runtime.EventLoop;
@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A leader that sees a change for the worse runs a trial with each follower: it measures itself,
  * probes the follower, and measures itself again. The follower must beat the better of the two in
  * each component, and the first beyond chance. So a fault of all replicas that begins or ends
- * meanwhile proves nothing. A trial that the follower leads within chance is repeated with four
- * times the probes. See journal/store-leadership-transfer.md.
+ * meanwhile proves nothing. See journal/store-leadership-transfer.md.
  */
 public final class LeaderAssessment {
   /** A follower wins if the leader's score exceeds this multiple of its own by a tick. */
@@ -92,13 +91,13 @@ public final class LeaderAssessment {
     followers.forEach(
         (replica, follower) -> {
           if (!trials.containsKey(replica) && (isDue || follower.getExcessNanos() > 0)) {
-            startTrial(replica, 0);
+            startTrial(replica);
           }
         });
   }
 
-  private void startTrial(int replica, int level) {
-    Trial trial = new Trial(replica, level);
+  private void startTrial(int replica) {
+    Trial trial = new Trial(replica);
     trials.put(replica, trial);
     replication.measureLatency(trial::probeFollower);
   }
@@ -115,21 +114,16 @@ public final class LeaderAssessment {
   private final class Trial {
     private final int replica;
     private final FollowerObservations follower;
-    private final int level;
-    private final int windowSize;
     private int remainingTicks = TRIAL_TIMEOUT_TICKS;
     private @Nullable Performance first;
     private @Nullable Performance followerPerformance;
-    private long startedCountAtProbe;
     private long failureCountAtReply;
     private long complaintCountAtReply;
     private long secondReplicationNanos;
 
-    Trial(int replica, int level) {
+    Trial(int replica) {
       this.replica = replica;
       this.follower = getFollower(replica);
-      this.level = level;
-      this.windowSize = WINDOW_SIZES.get(level);
     }
 
     double computeFollowerScore() {
@@ -139,19 +133,19 @@ public final class LeaderAssessment {
     boolean isWonByFollower() {
       return first != null
           && followerPerformance != null
-          && isBeatenByFollower(leader.discountChance(first, windowSize).takeBest(measureSecond()));
+          && isBeatenByFollower(leader.discountChance(first).takeBest(measureSecond()));
     }
 
     void probeFollower(long replicationNanos) {
       ServiceTimes times = leader.getServiceTimes();
       Performance own =
           new Performance(
-              times.computeAverageNanos(windowSize),
+              times.computeAverageNanos(WINDOW_SIZE),
               leader.computeMinFailureShare(follower.getProbeCount()),
               (double) replicationNanos + getCallerDelayNanos());
       first = own;
-      startedCountAtProbe = times.getStartedCount();
-      follower.measurePerformance(times.listProbes(windowSize), other -> recordReplies(own, other));
+      follower.measurePerformance(
+          times.listProbes(WINDOW_SIZE), other -> recordReplies(own, other));
     }
 
     private void recordReplies(Performance own, Performance other) {
@@ -163,24 +157,23 @@ public final class LeaderAssessment {
       failureCountAtReply = leader.getFailureCount();
       complaintCountAtReply = follower.getComplaintCount();
       remainingTicks = 0;
-      if (isBeatenByFollower(leader.discountChance(own, windowSize))) {
+      if (isBeatenByFollower(leader.discountChance(own))) {
         remainingTicks = TRIAL_TIMEOUT_TICKS;
         replication.measureLatency(
             nanos -> {
               secondReplicationNanos = nanos;
               remainingTicks = CONFIRMATION_TICKS;
             });
-      } else if (isBeatenByFollower(own) && level + 1 < WINDOW_SIZES.size()) {
-        startTrial(replica, level + 1);
       }
     }
 
-    /** Uses only what has happened since the follower was probed. One complaint may be older. */
+    /**
+     * Counts failures and complaints only if they outlast the probes. One complaint may be older.
+     */
     private Performance measureSecond() {
       ServiceTimes times = leader.getServiceTimes();
-      long laterCount = Math.min(windowSize, times.getStartedCount() - startedCountAtProbe);
       return new Performance(
-          times.computeAverageNanos((int) Math.max(WINDOW_SIZES.get(0), laterCount)),
+          times.computeAverageNanos(WINDOW_SIZE),
           leader.getFailureCount() > failureCountAtReply
               ? leader.computeMinFailureShare(follower.getProbeCount())
               : 0,

@@ -8,13 +8,12 @@ import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
 import dev.marisol.services.store.replication.ReplicaTiming;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.LongConsumer;
 
 /** What a leader sees of its own traffic during one term. Confined to the query loop. */
 public final class LeaderObservations {
-  /** The numbers of services that are compared. A large difference shows in the smallest. */
-  static final List<Integer> WINDOW_SIZES = List.of(4, 16, 64, 256);
+  /** The number of services that are compared. A few stuck workers must fill it. */
+  static final int WINDOW_SIZE = 4;
 
   private static final int MAX_REQUEST_COUNT = 1024;
   private static final int RATE_WINDOW_TICKS = 40;
@@ -115,19 +114,14 @@ public final class LeaderObservations {
     seenFailureCount = failureCount;
     maxReplicationNanos = 0;
     return hasSymptoms
-        || WINDOW_SIZES.stream()
-            .anyMatch(
-                size ->
-                    times.computeAverageNanos(size) / getChanceRatio(size)
-                        > minRatio * times.getBaselineNanos());
+        || times.computeAverageNanos(WINDOW_SIZE) / getChanceRatio()
+            > minRatio * times.getBaselineNanos();
   }
 
-  /** Returns {@code measured}, less the service time that chance explains in its window. */
-  Performance discountChance(Performance measured, int windowSize) {
+  /** Returns {@code measured}, less the service time that chance explains. */
+  Performance discountChance(Performance measured) {
     return new Performance(
-        measured.serviceNanos() / getChanceRatio(windowSize),
-        measured.failureShare(),
-        measured.delayNanos());
+        measured.serviceNanos() / getChanceRatio(), measured.failureShare(), measured.delayNanos());
   }
 
   /**
@@ -148,7 +142,7 @@ public final class LeaderObservations {
     return maxRoot * maxRoot;
   }
 
-  private double getChanceRatio(int windowSize) {
-    return StrictMath.exp(SERVICE_ERROR_COUNT * times.getStandardError(windowSize));
+  private double getChanceRatio() {
+    return StrictMath.exp(SERVICE_ERROR_COUNT * times.getStandardError(WINDOW_SIZE));
   }
 }

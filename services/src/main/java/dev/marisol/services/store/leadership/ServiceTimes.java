@@ -18,7 +18,6 @@ final class ServiceTimes {
 
   private final NanoClock clock;
   private final ArrayDeque<Service> newestFirst = new ArrayDeque<>();
-  private long startedCount;
   private long finishedCount;
   private int runningCount;
   private int maxRunningCount = 1;
@@ -54,7 +53,6 @@ final class ServiceTimes {
     if (newestFirst.size() == MAX_SERVICE_COUNT) {
       newestFirst.removeLast();
     }
-    startedCount++;
     maxRunningCount = Math.max(maxRunningCount, ++runningCount);
     newestFirst.addFirst(new Service(probe));
     return newestFirst.getFirst()::finish;
@@ -67,10 +65,6 @@ final class ServiceTimes {
             Stream.generate(() -> MeasureReplica.READ_SERVICE_TIME))
         .limit(count)
         .toList();
-  }
-
-  long getStartedCount() {
-    return startedCount;
   }
 
   /** Returns the most services that have run at once, which is at most the number of workers. */
