@@ -8,6 +8,7 @@ import dev.marisol.controls.retry.CallAttempt;
 import dev.marisol.controls.retry.RetryExecutor;
 import dev.marisol.controls.retry.RetryableCall;
 import dev.marisol.controls.routing.Health;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a call on a {@link RetryExecutor}, and reduces its attempts to one reply: an answer, or a
@@ -40,6 +41,9 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
     private final Call<Q> call;
     private final ReplyListener<R> listener;
     private final Client<Q, R> next;
+
+    /** The latest attempt whose server has gone silent or been replaced. */
+    private volatile @Nullable AttemptListener silentAttempt;
 
     private volatile boolean mayBeLost;
     private volatile boolean wasRefused;
@@ -117,6 +121,10 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
           attempt.complete(reply, AttemptStatus.SUCCEEDED);
           return;
         }
+        AttemptListener silent = silentAttempt;
+        if (silent != null && silent.attempt.getIndex() < attempt.getIndex()) {
+          silent.abandon();
+        }
         wasRefused = true;
         if (outcome == Outcome.UNKNOWN) {
           mayHaveExecuted = true;
@@ -129,14 +137,20 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
       @Override
       public void onSilence() {
+        silentAttempt = this;
         mayBeLost = true;
         attempt.requestHedge();
         listener.onSilence();
-        // Without a hedge, waiting for this retry would make a refusal late that was in time.
-        if (mayBeLost
-            && followsRefusal
-            && next.getHealth() == Health.HEALTHY
-            && policy.getRefusalBoundNanos() != Deadline.NEVER) {
+        if (mayBeLost && next.getHealth() == Health.HEALTHY) {
+          abandon();
+        }
+      }
+
+      /**
+       * Waiting for a silent attempt whose hedge was denied or refused would make the refusal late.
+       */
+      private void abandon() {
+        if (policy.getRefusalBoundNanos() != Deadline.NEVER && executor.getMaxRetries() > 0) {
           onReply(
               protocol.createRefusal(
                   policy.isReadOnly(call.request()) ? Outcome.FAILED : Outcome.UNKNOWN));

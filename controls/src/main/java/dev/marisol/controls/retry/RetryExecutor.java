@@ -73,6 +73,11 @@ public final class RetryExecutor {
     new Execution<>(this, context, call).sendAttempt(context, 0, false);
   }
 
+  /** Returns the most attempts that a call makes after its first. */
+  public int getMaxRetries() {
+    return maxRetries;
+  }
+
   /** Returns the number of attempts so far that followed a failure. */
   public long getRetryCount() {
     return retryCount.sum();

@@ -103,17 +103,6 @@ public final class FailureDetector {
     return health;
   }
 
-  /** Returns the time since the first probe of the current silence, or 0 if there is none. */
-  public synchronized long getSilenceNanos() {
-    return isSilent ? scheduler.nanoTime() - silentSinceNanos : 0;
-  }
-
-  /** Returns whether the endpoint is healthy and has no overdue probe. */
-  public boolean isResponsive() {
-    return health == Health.HEALTHY
-        && (hasReplied || getSilenceNanos() < CHECK_NANOS / 2 + 2 * roundTripNanos);
-  }
-
   /**
    * Returns the lesser of the last two probes' round trips, so that a pause is not taken for
    * latency.

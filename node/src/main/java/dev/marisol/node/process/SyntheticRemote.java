@@ -79,7 +79,7 @@ final class SyntheticRemote implements RequestHandler {
     } else if (request instanceof PollChanges) {
       responder.reply(new Changes(0, List.of()));
     } else if (request instanceof ReadLeader) {
-      responder.reply(new LeaderStatus(0, 1, 0, 0));
+      responder.reply(new LeaderStatus(0, 1, 0));
     } else {
       responder.reply(request);
     }
@@ -124,7 +124,6 @@ final class SyntheticRemote implements RequestHandler {
     }
     // The JIT compiles a lambda that has never run as a trap, which discards all of its callers.
     ReplyHandler ignoringHandler = ReplyHandler.of(reply -> {}, failure -> {});
-    ignoringHandler.replyLater(loop, Refusal.SHED);
     ignoringHandler.failLater(loop, CallFailure.NOT_SENT);
     LockSupport.parkNanos(STALL_NANOS);
     return CompletableFuture.allOf(calls).thenApply(ended -> resultCount);

@@ -31,11 +31,6 @@ public interface ReplyHandler {
    */
   default void onEndpointSilent() {}
 
-  /** Ends a call that was not sent with {@code reply}, after its caller has returned. */
-  default void replyLater(EventLoop loop, Message reply) {
-    loop.execute(() -> onReply(reply));
-  }
-
   /** Ends a call that was not sent with {@code failure}, after its caller has returned. */
   default void failLater(EventLoop loop, CallFailure failure) {
     loop.execute(() -> onFailure(failure));

@@ -153,10 +153,6 @@ public final class CallStacks {
     return hasBudget;
   }
 
-  public boolean hasRetries() {
-    return calls.retries() > 0;
-  }
-
   public EndpointFactory getEndpoints() {
     return endpoints;
   }

@@ -50,16 +50,6 @@ public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Lis
     return client.isDown() ? Health.DOWN : Health.HEALTHY;
   }
 
-  /** Returns how long a node that is not healthy has been silent. */
-  public long getSilenceNanos() {
-    return 0;
-  }
-
-  /** Returns whether the node is healthy, with no sign of going silent. */
-  public boolean isResponsive() {
-    return !client.isDown();
-  }
-
   /** Returns the round trip of a ping, or 0 if none is measured. */
   @Override
   public long getRoundTripNanos() {
@@ -71,19 +61,9 @@ public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Lis
     client.getPendingCalls().listHandlers().forEach(ReplyHandler::onEndpointSilent);
   }
 
-  /** Fails the pending calls with a timeout. */
-  public void abandonPendingCalls() {
-    client.getPendingCalls().failAll(CallFailure.TIMEOUT);
-  }
-
   /** Connects now, and keeps {@link #getHealth} current while there are no calls. */
   public void keepAlive() {
     client.connectIfIdle();
-  }
-
-  /** Returns whether the node may have room for a request with {@code context}. */
-  public final boolean hasHeadroom(RequestContext context) {
-    return limiter.hasHeadroom(context.priority(), context.deadline());
   }
 
   /** Returns a lower bound on the backlog that the node last reported. */

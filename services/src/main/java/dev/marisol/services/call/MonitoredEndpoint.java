@@ -39,16 +39,6 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   }
 
   @Override
-  public boolean isResponsive() {
-    return detector.isResponsive();
-  }
-
-  @Override
-  public long getSilenceNanos() {
-    return getHealth() == Health.HEALTHY ? 0 : detector.getSilenceNanos();
-  }
-
-  @Override
   public long getRoundTripNanos() {
     return detector.getRoundTripNanos();
   }
@@ -115,8 +105,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
     }
   }
 
-  @Override
-  public void abandonPendingCalls() {
+  private void abandonPendingCalls() {
     client
         .getPendingCalls()
         .failMatching(handler -> !(handler instanceof Probe), CallFailure.TIMEOUT);

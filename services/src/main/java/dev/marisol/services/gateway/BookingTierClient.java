@@ -23,16 +23,13 @@ import java.util.List;
 /** A gateway's {@link LoadBalancer} over the booking nodes. */
 final class BookingTierClient {
   private final EndpointFactory endpoints;
-  private final EventLoop loop;
-  private final boolean hasRetries;
   private final List<BookingNode> nodes = new ArrayList<>();
   private final Client<Message, Message> balancer;
 
   BookingTierClient(ChainSettings settings, GatewayService.Controls controls) {
     Topology topology = settings.topology();
     endpoints = controls.calls().getEndpoints();
-    loop = endpoints.environment().loop();
-    hasRetries = controls.calls().hasRetries();
+    EventLoop loop = endpoints.environment().loop();
     for (int index = 0; index < topology.bookingNodes(); index++) {
       nodes.add(new BookingNode(topology.getFirstIndex(Tier.BOOKING) + index));
     }
@@ -69,12 +66,11 @@ final class BookingTierClient {
     }
   }
 
-  private final class BookingNode
-      implements Client<Message, Message>, EndpointSelector.Candidate, Endpoint.Observer {
+  private final class BookingNode implements Client<Message, Message>, EndpointSelector.Candidate {
     private final Endpoint endpoint;
 
     BookingNode(int nodeIndex) {
-      endpoint = endpoints.createEndpoint(nodeIndex, this);
+      endpoint = endpoints.createEndpoint(nodeIndex, new Endpoint.Observer() {});
     }
 
     @Override
@@ -95,29 +91,6 @@ final class BookingTierClient {
     @Override
     public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
       endpoint.sendCall(call, listener);
-    }
-
-    /**
-     * Ends the calls to this node if it stays silent for a hedge delay while its siblings answer.
-     * Those whose hedge was refused would otherwise wait out the hold time.
-     */
-    @Override
-    public void onUnhealthy() {
-      FailoverTimes failover = endpoints.failover();
-      if (failover == null || !hasRetries) {
-        return;
-      }
-      long delayNanos = failover.getHedgeDelay().toNanos();
-      if (nodes.stream().anyMatch(node -> node.endpoint.isResponsive())) {
-        loop.schedule(
-            delayNanos,
-            () -> {
-              if (endpoint.getSilenceNanos() >= delayNanos
-                  && balancer.getHealth() == Health.HEALTHY) {
-                endpoint.abandonPendingCalls();
-              }
-            });
-      }
     }
   }
 }

@@ -155,11 +155,8 @@ public final class ProtocolCodec implements MessageCodec {
             output
                 .writeByte(message.leaderReplica())
                 .writeInt(message.term())
-                .writeLong(message.commitNanos())
                 .writeLong(message.readNanos()),
-        input ->
-            new LeaderStatus(
-                input.readByte(), input.readInt(), input.readLong(), input.readLong())),
+        input -> new LeaderStatus(input.readByte(), input.readInt(), input.readLong())),
     new Format<>(
         LeaderComplaint.class,
         (message, output) -> output.writeInt(message.term()).writeLong(message.excessNanos()),

@@ -18,11 +18,9 @@ public sealed interface StoreMessage extends Message {
    * A replica's view. A replica names itself only once it takes queries. A new leader also sends it
    * to the other replicas.
    *
-   * @param commitNanos how long a leader expects its next commit to take, or 0
-   * @param readNanos the same for its next ReadIndex round
+   * @param readNanos how long a leader expects its next ReadIndex round to take, or 0
    */
-  record LeaderStatus(int leaderReplica, int term, long commitNanos, long readNanos)
-      implements StoreMessage {}
+  record LeaderStatus(int leaderReplica, int term, long readNanos) implements StoreMessage {}
 
   /**
    * A caller's report that a follower answers it while the leader of {@code term} is silent or much

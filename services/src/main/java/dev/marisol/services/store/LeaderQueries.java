@@ -83,7 +83,7 @@ final class LeaderQueries {
   /** Reports the estimates, and renews slow ones: a caller that acts on them sends no queries. */
   LeaderStatus createStatus(int replica, int term) {
     if (!controls.get().refusesLateQueries()) {
-      return new LeaderStatus(replica, term, 0, 0);
+      return new LeaderStatus(replica, term, 0);
     }
     if (barrier.getRoundNanos() > ReplicaTiming.TICK_NANOS) {
       barrier.startRoundIfIdle();
@@ -91,7 +91,7 @@ final class LeaderQueries {
     if (commitLatency.getAgeNanos() > controls.get().riderTimeoutNanos()) {
       probeSlowCommits();
     }
-    return new LeaderStatus(replica, term, predictCommitNanos(), barrier.getRoundNanos());
+    return new LeaderStatus(replica, term, barrier.getRoundNanos());
   }
 
   void submitQuery(RiderRequest request, RequestContext context, Responder responder) {

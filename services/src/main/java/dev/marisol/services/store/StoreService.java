@@ -163,7 +163,7 @@ public final class StoreService implements Service {
     } else if (request instanceof ReadLeader) {
       responder.reply(
           leaderQueries == null
-              ? new LeaderStatus(redirect.leaderReplica(), term, 0, 0)
+              ? new LeaderStatus(redirect.leaderReplica(), term, 0)
               : leaderQueries.createStatus(identity.replica(), term));
     } else if (request instanceof ConfirmTerm confirmation) {
       responder.reply(termConfirmation.answerRequest(confirmation));
@@ -313,7 +313,7 @@ public final class StoreService implements Service {
                 termConfirmation.confirmTerm(leaderTerm, asksAllFollowers, onConfirmed),
             () -> controls);
     assessLeadership(leaderQueries);
-    otherReplicas.broadcast(new LeaderStatus(identity.replica(), term, 0, 0));
+    otherReplicas.broadcast(new LeaderStatus(identity.replica(), term, 0));
   }
 
   private void assessLeadership(LeaderQueries queries) {

@@ -69,7 +69,7 @@ class ProtocolCodecTest {
           new Changes(7, List.of(new Sale(8, 9))),
           new NotLeader(StoreMessage.NO_LEADER),
           new ReadLeader(),
-          new LeaderStatus(2, 10, 11, 12),
+          new LeaderStatus(2, 10, 12),
           new LeaderComplaint(3, 4),
           new FailedCall(3),
           new ReadSyncTime(),

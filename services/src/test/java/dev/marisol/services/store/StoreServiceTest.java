@@ -44,7 +44,7 @@ class StoreServiceTest {
         .returns(1L, SeatSnapshot::version);
     assertThat(shard.call(leader, new PollChanges(0)))
         .isEqualTo(new Changes(0, List.of(new Sale(4, 9))));
-    assertThat(shard.call(leader, new ReadLeader())).isEqualTo(new LeaderStatus(leader, 1, 0, 0));
+    assertThat(shard.call(leader, new ReadLeader())).isEqualTo(new LeaderStatus(leader, 1, 0));
     assertThat(shard.getMetric(leader, Metric.STORE_DISK_BYTES))
         .isEqualTo(shard.getDisk(leader).getUsedBytes());
   }
