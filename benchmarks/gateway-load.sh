@@ -49,6 +49,7 @@ read_cpu_ticks() {
   awk '{print $14 + $15}' "/proc/$server_pid/stat"
 }
 
+# h2load logs status 0 for an HTTP/1.1 response without a reason phrase, as HAProxy sends.
 measure_load() {
   case $1 in
     h2c) options=(-c "$client_count" -m $((3200 / client_count))) ;;
@@ -65,7 +66,7 @@ measure_load() {
   wait $booking_pid
   awk -v load="$1" -v seconds="$duration_seconds" -v cpu_us=$((tick_count * 10000)) \
     -v bookings="$(awk '/^status codes/ {print $3 "/" $3 + $7 + $9}' "$work_directory/bookings")" '
-    $2 == 200 && $3 <= 1e6 { answered++ }
+    $2 >= 0 && $2 < 300 && $3 <= 1e6 { answered++ }
     $2 == 503 { refused++; late += $3 > 5e4 }
     END { printf "%s: ended %d/s, answered in 1 s %d/s, refused %d/s, late refusals %d, bookings %s, %.2f us each\n",
       load, NR / seconds, answered / seconds, refused / seconds, late, bookings, cpu_us / NR }' "$work_directory/log"
