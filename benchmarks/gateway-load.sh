@@ -9,8 +9,7 @@ server=$1 server_cpu=$2 chain_cpus=$3 client_cpus=$4
 shift 4
 marisol=${MARISOL:-$(dirname "$0")/../marisol}
 duration_seconds=${DURATION_SECONDS:-5}
-thread_count=$(taskset -c "$client_cpus" nproc)
-client_count=$((2 * thread_count))
+client_count=$(taskset -c "$client_cpus" nproc)
 work_directory=$(mktemp -d)
 trap 'kill $(jobs -p); wait; rm -rf "$work_directory"' EXIT
 
@@ -52,25 +51,29 @@ read_cpu_ticks() {
 # h2load logs status 0 for an HTTP/1.1 response without a reason phrase, as HAProxy sends.
 measure_load() {
   case $1 in
-    h2c) options=(-c "$client_count" -m $((3200 / client_count))) ;;
-    http1) options=(--h1 -c 400) ;;
-    *) options=(-c "$client_count" -m 100000 --rps $(($1 / client_count))) ;;
+    h2c) options=(-m $((3200 / client_count))) ;;
+    http1) options=(--h1 -c $((400 / client_count))) ;;
+    *) options=(-m 1000000 --rps $(($1 / client_count))) ;;
   esac
   taskset -c "$client_cpus" h2load -D "$duration_seconds" -c 1 -m 1000 --rps 100 -H ':method: PUT' \
     -d "$work_directory/booking" "$url/v1/trains/99/days/0/bookings/b" >"$work_directory/bookings" &
-  local booking_pid=$! start_ticks
+  local client_pids=($!) start_ticks
   start_ticks=$(read_cpu_ticks)
-  taskset -c "$client_cpus" h2load -D "$duration_seconds" -t "$thread_count" "${options[@]}" \
-    -i "$work_directory/urls" --log-file "$work_directory/log" >/dev/null
+  # Threads of one h2load would contend for its log, at about 700,000 requests/s.
+  for index in $(seq "$client_count"); do
+    taskset -c "$client_cpus" h2load -D "$duration_seconds" "${options[@]}" \
+      -i "$work_directory/urls" --log-file "$work_directory/log-$index" >/dev/null &
+    client_pids+=($!)
+  done
+  wait "${client_pids[@]}"
   local tick_count=$(($(read_cpu_ticks) - start_ticks))
-  wait $booking_pid
   awk -v load="$1" -v seconds="$duration_seconds" -v cpu_us=$((tick_count * 10000)) \
     -v bookings="$(awk '/^status codes/ {print $3 "/" $3 + $7 + $9}' "$work_directory/bookings")" '
     $2 >= 0 && $2 < 300 && $3 <= 1e6 { answered++ }
     $2 == 503 { refused++; late += $3 > 5e4 }
     END { printf "%s: ended %d/s, answered in 1 s %d/s, refused %d/s, late refusals %d, bookings %s, %.2f us each\n",
-      load, NR / seconds, answered / seconds, refused / seconds, late, bookings, cpu_us / NR }' "$work_directory/log"
-  rm "$work_directory/log"
+      load, NR / seconds, answered / seconds, refused / seconds, late, bookings, cpu_us / NR }' "$work_directory"/log-*
+  rm "$work_directory"/log-*
 }
 
 if [ "$server" = haproxy ]; then start_haproxy; else start_chain; fi
