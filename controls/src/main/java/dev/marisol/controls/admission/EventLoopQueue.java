@@ -1,5 +1,6 @@
 package dev.marisol.controls.admission;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.NanoClock;
@@ -23,11 +24,13 @@ public final class EventLoopQueue {
   /** Longer than an iteration of a loop that keeps up. */
   private static final long MAX_NORMAL_LAG_NANOS = MILLISECONDS.toNanos(5);
 
-  private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
+  /** Decoding a slice's requests and handling their replies takes several times as long. */
+  private static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
+
   private static final int TASKS_PER_CLOCK_READING = 8;
 
   /** While input is unread, slices are this far apart, so that reading gets most of the CPU. */
-  private static final long MAX_SLICE_GAP_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_SLICE_GAP_NANOS = MILLISECONDS.toNanos(40);
 
   /**
    * A copying collector pauses for about a microsecond per queued request, which delays refusals.
