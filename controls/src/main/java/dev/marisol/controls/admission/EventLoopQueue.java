@@ -110,6 +110,13 @@ public final class EventLoopQueue {
 
   /** Returns false if the request is to be refused. Otherwise {@code task} will run. */
   public boolean tryEnqueue(RequestContext context, Runnable task) {
+    // Also before a refusal, or a socket full of expired requests would never use up the slots.
+    if (!isDraining) {
+      isDraining = true;
+      isCatchingUp = true;
+      lastSliceEndNanos = clock.nanoTime();
+      nextIteration.execute(iterationTask);
+    }
     boolean isCritical = context.priority().isCritical();
     long waitNanos = isCritical ? (long) (nanosPerTask * criticalTasks.size()) : getBacklogNanos();
     Queue<Runnable> tasks = isCritical ? criticalTasks : otherTasks;
@@ -120,12 +127,6 @@ public final class EventLoopQueue {
       return false;
     }
     tasks.add(task);
-    if (!isDraining) {
-      isDraining = true;
-      isCatchingUp = true;
-      lastSliceEndNanos = clock.nanoTime();
-      nextIteration.execute(iterationTask);
-    }
     return true;
   }
 
