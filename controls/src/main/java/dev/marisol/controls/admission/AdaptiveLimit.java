@@ -81,11 +81,25 @@ final class AdaptiveLimit {
     int concurrency = detector.findContention(runningCount, nowNanos);
     if (concurrency > 0 && MAX_STEP * concurrency < limit) {
       // The first limit errs on the high side, where it costs only latency.
-      restartBaseline(clampLimit(MIN_STEP * concurrency + 2), 1);
-      step = Math.sqrt(MAX_STEP);
-      isRising = false;
-      reachedNanos = nowNanos;
+      startSearch(MIN_STEP * concurrency + 2, nowNanos);
     }
+  }
+
+  /**
+   * Records that fast requests have used up the server's threads. That is contention too, which the
+   * detector misses if the scheduler starves a few of them and not the others.
+   */
+  void recordFullServer(int runningCount, long nowNanos) {
+    if (limit == bounds.max()) {
+      startSearch(runningCount / (MAX_STEP * MAX_STEP), nowNanos);
+    }
+  }
+
+  private void startSearch(double firstLimit, long nowNanos) {
+    restartBaseline(clampLimit(firstLimit), 1);
+    step = Math.sqrt(MAX_STEP);
+    isRising = false;
+    reachedNanos = nowNanos;
   }
 
   private void extendRound(LatencySample sample) {
@@ -122,10 +136,9 @@ final class AdaptiveLimit {
   }
 
   private void evaluateTrial(long nowNanos) {
-    double score =
-        isRising
-            ? computeScore(baseline, trial, nowNanos)
-            : computeScore(trial, baseline, nowNanos);
+    double blockScore = computeScore(LatencySample.BLOCK_SIZE, nowNanos);
+    double singleScore = computeScore(1, nowNanos);
+    double score = blockScore > MIN_SCORE ? Math.max(blockScore, singleScore) : singleScore;
     boolean isDecisive = Math.abs(score) >= DECISIVE_SCORE;
     if (!isDecisive && roundCount < MAX_TRIAL_ROUNDS) {
       return;
@@ -160,10 +173,11 @@ final class AdaptiveLimit {
    * Returns by how many standard deviations the pairs in which latency rose enough outnumber the
    * others. Partitions that the limit did not hold back are left out.
    */
-  private double computeScore(
-      List<LatencySample> lowSamples, List<LatencySample> highSamples, long nowNanos) {
-    Map<Partition, List<LatencySample>> lowGroups = LatencySample.groupByPartition(lowSamples);
-    Map<Partition, List<LatencySample>> highGroups = LatencySample.groupByPartition(highSamples);
+  private double computeScore(int blockSize, long nowNanos) {
+    Map<Partition, List<LatencySample>> lowGroups =
+        LatencySample.groupByPartition(isRising ? baseline : trial);
+    Map<Partition, List<LatencySample>> highGroups =
+        LatencySample.groupByPartition(isRising ? trial : baseline);
     highGroups.keySet().removeIf(key -> key.limitedNanos - baseline.get(0).startNanos < 0);
     double elasticity =
         getMinElasticity(
@@ -174,8 +188,11 @@ final class AdaptiveLimit {
     int risingCount = 0;
     int otherCount = 0;
     for (Map.Entry<Partition, List<LatencySample>> entry : highGroups.entrySet()) {
-      List<LatencySample> highGroup = entry.getValue();
-      List<LatencySample> lowGroup = lowGroups.getOrDefault(entry.getKey(), List.of());
+      List<LatencySample> highGroup =
+          LatencySample.findSlowest(entry.getValue(), blockSize, nowNanos);
+      List<LatencySample> lowGroup =
+          LatencySample.findSlowest(
+              lowGroups.getOrDefault(entry.getKey(), List.of()), blockSize, nowNanos);
       double meanNanos =
           lowGroup.stream()
               .mapToLong(sample -> sample.latencyNanos)

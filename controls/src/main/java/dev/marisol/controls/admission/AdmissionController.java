@@ -34,6 +34,7 @@ public final class AdmissionController implements AdmissionStatistics {
   private final ShedPolicy policy;
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
   private long admittedCount;
+  private boolean isSoleQueue = true;
 
   /** A decaying maximum of the downstream latency while nothing waits here. */
   private double usualDownstreamNanos;
@@ -125,10 +126,22 @@ public final class AdmissionController implements AdmissionStatistics {
                 countedNanos,
                 burstLimitNanos,
                 queue.getIntervalNanos(),
-                queue.isChanging())
+                isChanging())
             && waitNanos <= limit.getMaxRetryWaitNanos(context)
         ? null
         : ShedReason.QUEUE_DELAY;
+  }
+
+  private boolean isChanging() {
+    return isSoleQueue && queue.isChanging();
+  }
+
+  /**
+   * Records that other queues share the workers. Their requests then make this one's service time
+   * jump, which is no sign of a slowdown.
+   */
+  synchronized void shareWorkers() {
+    isSoleQueue = false;
   }
 
   private double getBurstLimitNanos(Priority priority, Deadline deadline, long maxWaitNanos) {
@@ -189,8 +202,7 @@ public final class AdmissionController implements AdmissionStatistics {
     double intervalNanos = Math.max(1, queue.getIntervalNanos());
     double burstLimitNanos = getBurstLimitNanos(priority, Deadline.NONE, maxWaitNanos);
     double limitNanos =
-        policy.getLimitNanos(
-            priority, Deadline.NONE, burstLimitNanos, intervalNanos, queue.isChanging());
+        policy.getLimitNanos(priority, Deadline.NONE, burstLimitNanos, intervalNanos, isChanging());
     return queue.predictDelayNanos()
         * limit.getLimitNanos(priority, Deadline.NONE, 0)
         / Math.max(intervalNanos, limitNanos);

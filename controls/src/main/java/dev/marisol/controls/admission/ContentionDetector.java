@@ -16,6 +16,8 @@ final class ContentionDetector {
   private static final int MIN_WINDOW_SIZE = 24;
   private static final int MAX_WINDOW_SIZE = 1536;
 
+  private static final int[] LAG_FACTORS = {1, 1, 1, 3, 1, 9};
+
   /** A window is tested this many times while as many requests as it holds start or complete. */
   private static final int TESTS_PER_WINDOW = 6;
 
@@ -34,7 +36,8 @@ final class ContentionDetector {
 
   void addSample(LatencySample sample) {
     history.add(sample);
-    if (history.size() > 2 * (MAX_WINDOW_SIZE + sample.concurrency)) {
+    if (history.size()
+        > 2 * MAX_WINDOW_SIZE + LAG_FACTORS[LAG_FACTORS.length - 1] * sample.concurrency) {
       history.subList(0, MAX_WINDOW_SIZE).clear();
     }
   }
@@ -46,14 +49,14 @@ final class ContentionDetector {
   int findContention(int runningCount, long nowNanos) {
     eventCount++;
     for (int size = MIN_WINDOW_SIZE;
-        size <= MAX_WINDOW_SIZE && eventCount % (size / TESTS_PER_WINDOW) == 0;
+        size <= MAX_WINDOW_SIZE && eventCount % getTestPeriod(size) == 0;
         size *= 2) {
-      // Running requests have no latency yet. In every other test, the last third may be running.
-      int overlap =
-          eventCount % (2 * size / TESTS_PER_WINDOW) == 0
-              ? 0
-              : Math.min(runningCount / 2, size / 3);
-      int end = history.size() - runningCount + overlap;
+      // Running requests have no latency yet, so the window ends before them. They span more of the
+      // history if others overtake them, and a test in which the last third still runs is sooner.
+      int turn = (int) (eventCount / getTestPeriod(size) % LAG_FACTORS.length);
+      int overlap = turn % 2 == 0 ? Math.min(runningCount / 2, size / 3) : 0;
+      int lagFactor = size < LatencySample.BLOCK_SIZE * MIN_WINDOW_SIZE ? 1 : LAG_FACTORS[turn];
+      int end = history.size() - lagFactor * runningCount + overlap;
       if (end >= size && isContended(history.subList(end - size, end), nowNanos)) {
         List<LatencySample> sorted = sortSamples(history.subList(end - size, end));
         history.clear();
@@ -61,6 +64,11 @@ final class ContentionDetector {
       }
     }
     return 0;
+  }
+
+  /** The shortest window is tested most often: in a collapse, each further request is costly. */
+  private static int getTestPeriod(int windowSize) {
+    return windowSize == MIN_WINDOW_SIZE ? 2 : windowSize / TESTS_PER_WINDOW;
   }
 
   private static boolean isContended(List<LatencySample> window, long nowNanos) {
@@ -88,6 +96,13 @@ final class ContentionDetector {
   /** Returns the log likelihood ratio, if {@code samples} are contended with probability 1/2. */
   private static double computeScore(List<LatencySample> samples, long nowNanos) {
     List<LatencySample> sorted = sortSamples(samples);
+    List<LatencySample> slowest =
+        LatencySample.findSlowest(sorted, LatencySample.BLOCK_SIZE, nowNanos);
+    return StrictMath.log(
+        (1 + Math.max(computeRatio(sorted, nowNanos), computeRatio(slowest, nowNanos))) / 2);
+  }
+
+  private static double computeRatio(List<LatencySample> sorted, long nowNanos) {
     int tripleCount = sorted.size() / 3;
     double ratio = 1;
     for (int index = 0; index < tripleCount; index++) {
@@ -99,7 +114,7 @@ final class ContentionDetector {
               && isRising(middle, high, UPPER_ELASTICITY, nowNanos);
       ratio *= 2 * (isRising ? RISING_SHARE : 1 - RISING_SHARE);
     }
-    return StrictMath.log((1 + ratio) / 2);
+    return ratio;
   }
 
   private static boolean isRising(

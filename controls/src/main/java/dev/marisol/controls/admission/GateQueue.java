@@ -23,8 +23,8 @@ final class GateQueue {
   /** A queue that drains this fast is a burst, and may exceed {@code maxWaitingCount}. */
   private static final long MAX_BURST_DELAY_NANOS = 50_000_000;
 
-  /** A wait for a server thread up to this is scheduling latency, not a queue. */
-  private static final long EMPTY_SERVER_QUEUE_NANOS = 5_000_000;
+  /** Of the limit for a burst. The rest is for the wait in the kernel, which is not measured. */
+  private static final double SERVER_QUEUE_SHARE = 0.7;
 
   /** Bounds every wait, in case running requests never end. */
   private static final long MAX_WAIT_NANOS = 30_000_000_000L;
@@ -71,12 +71,19 @@ final class GateQueue {
     }
     if ((request.isServerFull() || CurrentPermit.isServerFull())
         && isBlockingServer(partition, context, nowNanos)) {
+      long serviceNanos = partition.controller.getServiceTimeNanos();
+      if (serviceNanos > 0 && serviceNanos < delayLimit.defaultTimeout().toNanos() / 2) {
+        limit.recordFullServer(partitions.getWorkerCount(), nowNanos);
+      }
       return refuseRequest(ShedReason.QUEUE_FULL);
     }
     boolean canStart =
         partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, limit.getLimit());
     if (!canStart) {
       partition.limitedNanos = nowNanos;
+      if (partitions.getWorkerCount() > partition.runningPermits.size()) {
+        partition.controller.shareWorkers();
+      }
       if (isQueueFull(partition, context.priority())) {
         partition.controller.recordFullQueue(context.priority());
         return refuseRequest(ShedReason.QUEUE_FULL);
@@ -156,19 +163,15 @@ final class GateQueue {
   private boolean isServerQueueShort(AdmissionRequest request) {
     RequestContext context = request.context();
     long timeoutNanos = context.deadline().getTimeoutNanos();
-    if (request.serverQueueNanos() <= EMPTY_SERVER_QUEUE_NANOS) {
-      serverQueuePolicy.endOverload();
+    if (request.serverQueueNanos() == 0 || timeoutNanos == 0) {
       return true;
-    }
-    if (timeoutNanos == 0) {
-      return true; // It had expired on arrival, and is refused for that reason.
     }
     Deadline deadlineOnArrival = Deadline.of(() -> 0, 0, timeoutNanos);
     return serverQueuePolicy.tryAdmit(
         context.priority(),
         deadlineOnArrival,
         (double) request.serverQueueNanos(),
-        (double) delayLimit.getMaxWaitNanos(context.priority(), deadlineOnArrival),
+        SERVER_QUEUE_SHARE * delayLimit.getMaxWaitNanos(context.priority(), deadlineOnArrival),
         0,
         /* isChanging= */ false);
   }

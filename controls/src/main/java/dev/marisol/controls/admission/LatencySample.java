@@ -1,5 +1,7 @@
 package dev.marisol.controls.admission;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +13,9 @@ import java.util.stream.Collectors;
  * {@link GateQueue}.
  */
 final class LatencySample {
+  /** Tests are made on single requests, and on the slowest of this many. */
+  static final int BLOCK_SIZE = 8;
+
   static final Comparator<LatencySample> BY_CONCURRENCY =
       Comparator.comparingInt(sample -> sample.concurrency);
 
@@ -39,12 +44,31 @@ final class LatencySample {
   }
 
   /**
+   * Returns the slowest of each {@code blockSize} consecutive {@code samples}. Contention that
+   * delays only some requests, such as cache misses, shows in those.
+   */
+  static List<LatencySample> findSlowest(
+      List<LatencySample> samples, int blockSize, long nowNanos) {
+    Comparator<LatencySample> byLatency =
+        Comparator.comparingLong(sample -> sample.getMinLatencyNanos(nowNanos));
+    List<LatencySample> slowest = new ArrayList<>();
+    for (int end = blockSize; end <= samples.size(); end += blockSize) {
+      slowest.add(Collections.max(samples.subList(end - blockSize, end), byLatency));
+    }
+    return slowest;
+  }
+
+  private long getMinLatencyNanos(long nowNanos) {
+    return latencyNanos >= 0 ? latencyNanos : nowNanos - startNanos;
+  }
+
+  /**
    * Returns whether it is known that this latency exceeds that of {@code other} by over {@code
    * marginNanos}. A running request's latency is at least its age.
    */
   boolean isSlowerThan(LatencySample other, double marginNanos, long nowNanos) {
-    long minLatencyNanos = latencyNanos >= 0 ? latencyNanos : nowNanos - startNanos;
-    return other.latencyNanos >= 0 && (double) (minLatencyNanos - other.latencyNanos) > marginNanos;
+    return other.latencyNanos >= 0
+        && (double) (getMinLatencyNanos(nowNanos) - other.latencyNanos) > marginNanos;
   }
 
   /** Returns by what share latency rises from here to {@code higher}, at {@code elasticity}. */

@@ -70,12 +70,6 @@ final class ShedPolicy {
     downstreamOverload.recordEvent();
   }
 
-  /** Makes the next queue a burst. */
-  void endOverload() {
-    rankedOverload.endNanos = clock.nanoTime();
-    criticalOverload.endNanos = rankedOverload.endNanos;
-  }
-
   /** Records that a critical request was refused only because other work was waiting. */
   void recordCrowding() {
     crowding.recordEvent();

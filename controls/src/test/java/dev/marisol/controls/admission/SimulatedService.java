@@ -24,6 +24,8 @@ final class SimulatedService {
     HEAVY_TAILED_LARGE_POOL(60, 2400),
     RETROGRADE(Integer.MAX_VALUE, 555),
     MIXED_ROUTES(16, 734),
+    /** Two of three requests on its one route are cache hits, and need no connection. */
+    CACHED(10, 1200),
     UNLIMITED(Integer.MAX_VALUE, 400);
 
     final int poolSize;
@@ -93,6 +95,11 @@ final class SimulatedService {
                     counts.shedCount++;
                     return;
                   }
+                  if (model == Model.CACHED && random.nextInt(3) > 0) {
+                    counts.answeredCount++;
+                    clock.schedule(1_000_000, permit::close);
+                    return;
+                  }
                   poolQueue.add(
                       () ->
                           clock.schedule(
@@ -123,6 +130,7 @@ final class SimulatedService {
       case HEAVY_TAILED, HEAVY_TAILED_LARGE_POOL ->
           25 * Math.exp(1.5 * random.nextGaussian() - 1.5 * 1.5 / 2);
       case RETROGRADE -> jitter * 9.6 * (1 + Math.pow(busyCount / 8.0, 3) / 2);
+      case CACHED -> jitter * 25;
       case MIXED_ROUTES -> jitter * (isSlowRoute ? 200 : 2);
       case UNLIMITED -> jitter * 25;
     };

@@ -259,11 +259,11 @@ class WorkerGateTest {
 
   @Test
   void shedsAServerQueueThatFillsAndThenKeepsItShort() throws Exception {
-    assertThat(isAdmittedAfterServerQueue(700)).isTrue();
-    assertThat(isAdmittedAfterServerQueue(800)).isFalse();
+    assertThat(isAdmittedAfterServerQueue(490)).isTrue();
+    assertThat(isAdmittedAfterServerQueue(510)).isFalse();
 
     // The queue follows the limit down.
-    for (int waitMillis = 750; waitMillis > 100; waitMillis -= 50) {
+    for (int waitMillis = 500; waitMillis > 100; waitMillis -= 50) {
       clock.advance(Duration.ofMillis(250));
       assertThat(isAdmittedAfterServerQueue(waitMillis)).isFalse();
     }
