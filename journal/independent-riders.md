@@ -26,6 +26,9 @@ Simulated, one run each, against the servers of 0.2.0. *Random* is 50 incidents 
 The guess was that the true deadline would help, since the servers could drop work that comes too late. It saved reads, cost
 bookings, and turned late answers into late refusals, so each attempt still carries a whole timeout.
 
+With the redesigned servers the outage loses no read, but 7,272 bookings, whose last retry meets a store queue of about 1 s. Leaving 15% to
+30% of the timeout loses 3,694, and the true deadline 9,419. The range was not fitted to that one incident.
+
 A refused connection uses no retry, as in any client that tries each address of a name. Otherwise a request could spend all of
 its attempts on stopped gateways.
 

@@ -51,4 +51,5 @@ since the lag of those threads would have been blamed on the chain.
 
 **HTTP/1.1 riders that time out at 45,000 requests/s** hold 180,000 connections. One loopback address has 28,000 ports for
 each gateway, and the generators' rate fell below 5,000/s within 3 s. Riders now connect from 254 addresses, and a generator
-takes 4,000 requests/s instead of 5,000, which stays below 20,000 file descriptors.
+takes 4,000 requests/s instead of 5,000, which stays below 20,000 file descriptors. It has two loops, since one cannot open 16,000
+connections a second. The three changes were measured together: the worst lag in a full collapse was 60 ms, with the host 86% busy.
