@@ -130,11 +130,20 @@ for 20 s; goodput as a share of the capacity. Each row is on top of the last.
 | The slowest limited route sets the threshold | Mixed routes 1.81 |
 | An increase needs a gain, also at low latency | Limit of a pool of ten: 28 to 18. Prompted by real CPU-bound runs, which answered 236 to 297/s against 334 to 345 |
 
+That last row did not help those runs. A trace showed that the detector never fired: the scheduler delays a few threads for long and most not at
+all. A route of hits and misses has the same shape, and lost a third of its requests after an overload. Block means caught the first in one
+real run, but not the second, and the heavy-tailed pool of 60 fell to 0.10, since a block is rarely complete. The slowest of each eight
+requests catches the second (1.02) but not the first. So fast requests that use up the server's threads also start the search: 313 and 311/s in
+two real runs, against 261 to 287 without that and 328 for 0.2.0 on the same cores.
+
+On virtual threads, recovery takes 2 to 5 s where it took none, for a reason that was not found. Ending the server queue's overload at each short wait made it 6 to 7 s.
+
 Rejected: lowering the limit only after a shed (tried twice; mixed routes 1.87 to 1.75, and no fewer sheds at 70% load); a margin
 from the slowest route's mean (0.94).
 
 **Wrong guess.** The mixed routes' sheds at 70% load looked like a limit that was too low. They stayed at a limit of 30. The cause is
-the short queue after a change of the service time, which the chain needs: 0.08% with it and 0.015% without.
+the short queue after a change of the service time, which the chain needs: 0.08% with it and 0.015% without. A route that shares its workers
+is now exempt from that rule.
 
 **The price.** A sudden slowdown of a full pool looks like a slower dependency until three generations of requests have completed, and
 what arrived meanwhile queues inside the pool. Over 20 s, a fivefold slowdown has a goodput of 0.95 against 1.01 before, a tenfold one 0.47
