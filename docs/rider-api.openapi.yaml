@@ -109,7 +109,7 @@ components:
     RetryAttempt:
       name: Retry-Attempt
       in: header
-      description: A value above 0 marks a resend, which draws on the retry budget.
+      description: A value above 0 marks a retry, which draws on the retry budget.
       schema: {type: integer, minimum: 0}
   responses:
     Booking:
@@ -163,7 +163,7 @@ components:
         detail: {type: string}
         forwarded:
           type: boolean
-          description: Present, and false, if no query reached the store. A resend then needs no Retry-Attempt.
+          description: Present, and false, if no query reached the store. A retry then needs no Retry-Attempt.
         code:
           type: string
           enum:

@@ -27,7 +27,7 @@ variants:
     controls: "off"
     set:
       expect.controls_off: recovered
-      # A refused rider resends three times, so admitting 20% of attempts serves 59% of requests.
+      # A refused rider retries three times, so admitting 20% of attempts serves 59% of requests.
       actions:
         - {at: 45s, type: throttle, admit: 0, duration: 11s}
         - {at: 45s, type: restart, target: [gateway, booking], duration: 1s}

@@ -56,7 +56,7 @@ record Demand(
         growth
             * events.run().finalQueryRatio()
             * resource.getRate(SampledMetric.STORE_FIRST_ARRIVALS, before);
-    // Only lost requests are resent, and the store takes a resend for a first attempt.
+    // Only lost requests are retried, and the store takes a retry for a first attempt.
     double resendFactor = 1 + resendRate / Math.max(1, requests.getLostRate(last));
     double hitRatio = events.samples().getHitRatio(last);
     // Retried misses depress the hit ratio, but each query is of a lost request or is useful.

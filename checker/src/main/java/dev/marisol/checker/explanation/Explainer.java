@@ -183,7 +183,7 @@ public final class Explainer {
                     / traffic.getAttempts().getRate(last));
     return createStep(
         events.endNanos(),
-        "Goodput was %.1f%%, and %.0f%% of the attempts were resends. %s",
+        "Goodput was %.1f%%, and %.0f%% of the attempts were retries. %s",
         100 * traffic.getRequests().getGoodput(last),
         100 * resendShare,
         events.run().isExternalService()

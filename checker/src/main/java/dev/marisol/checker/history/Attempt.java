@@ -5,7 +5,7 @@ package dev.marisol.checker.history;
  * nanoseconds from the start of the measured period, on the generator's monotonic clock.
  *
  * @param requestId unique in the run; for a booking it also identifies the booking id
- * @param attemptIndex 0 for the original attempt, 1 for the first resend or hedge, and so on
+ * @param attemptIndex 0 for the original attempt, 1 for the first retry or hedge, and so on
  * @param last whether no other attempt of this request is open or will be sent
  * @param arrivalNanos the request's scheduled arrival, at least 0
  * @param sendNanos when this attempt was sent

@@ -9,7 +9,7 @@ public enum Figure {
   BOOKING_GOODPUT,
   GOODPUT_WITH_LATE_ANSWERS,
   LOST_RATE,
-  /** Rider attempts, resends included. */
+  /** Rider attempts, retries included. */
   ATTEMPT_RATE,
   /** 503 replies that riders received. */
   SHED_RATE,

@@ -118,7 +118,7 @@ public record RunResult(
    * The highest values over all 10 s windows.
    *
    * @param perRequest store attempts per original request
-   * @param perRiderAttempt store attempts per rider attempt, resends included
+   * @param perRiderAttempt store attempts per rider attempt, retries included
    * @param perFirstAttempt store attempts per store attempt that is not a retry
    * @param checkedRatio the one of the first two ratios to which the bound applies
    */

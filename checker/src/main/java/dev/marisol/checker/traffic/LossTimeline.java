@@ -23,7 +23,7 @@ public final class LossTimeline {
     getCounter(LossCounts.getCause(deciding.outcome())).increment(deciding.arrivalNanos());
   }
 
-  /** Counts a failed first attempt. A resend says less, since it turns to another gateway. */
+  /** Counts a failed first attempt. A retry says less, since it turns to another gateway. */
   public void addFailure(Attempt first, boolean booking) {
     long timeNanos = first.arrivalNanos();
     failures.increment(timeNanos);

@@ -82,7 +82,7 @@ public final class Traffic {
     return bookings;
   }
 
-  /** Returns the attempts by send time, resends included. */
+  /** Returns the attempts by send time, retries included. */
   public BinnedCounter getAttempts() {
     return attempts;
   }

@@ -130,16 +130,16 @@ public final class AmplificationCheck {
   }
 
   public PromiseResult createResult() {
-    String resends =
+    String retries =
         events.run().cooperativeRiders()
             ? ""
-            : String.format(Locale.ROOT, " or resend (%.2f per original request)", perRequest);
+            : String.format(Locale.ROOT, " or retry (%.2f per original request)", perRequest);
     return findings.createResult(
         String.format(
             Locale.ROOT,
             "The worst 10 s window had %.2f store attempts per request%s; the bound is %.1f.%s Store attempts per first attempt peaked at %.2f.",
             checkedRatio,
-            resends,
+            retries,
             BOUND,
             cause,
             perFirstAttempt));

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An ordinary HTTP/1.1 client of one http or https origin. A connection carries one request at a
  * time, is kept alive after a response, and is closed at a timeout. A request that finds no idle
- * connection opens one. It never resends and follows no redirect. Confined to its event loop, whose
+ * connection opens one. It never retries and follows no redirect. Confined to its event loop, whose
  * end closes the connections.
  */
 public final class Http1Client {

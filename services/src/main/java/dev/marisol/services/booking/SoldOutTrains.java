@@ -17,7 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 /**
  * Answers the bookings of a sold-out train without a query. No booking is ever cancelled, so such a
  * train's booking ids are final, and any other id conflicts. An id that may be among them goes to
- * the store, which recognizes a resend.
+ * the store, which recognizes a retry.
  */
 final class SoldOutTrains implements RequestHandler {
   private static final int MAX_KEY_COUNT = 256;

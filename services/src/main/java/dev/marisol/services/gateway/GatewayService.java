@@ -136,8 +136,8 @@ public final class GatewayService implements Service, CacheHolder {
   }
 
   /**
-   * With {@code priority}, bookings come first. A resent read precedes an original one if that has
-   * time for a resend of its own, and yields to it otherwise.
+   * With {@code priority}, bookings come first. A retried read precedes an original one if that has
+   * time for a retry of its own, and yields to it otherwise.
    */
   private Priority classifyRequest(RiderRequest request, boolean isRetry) {
     if (!(request instanceof RiderRequest.ReadAvailability)) {

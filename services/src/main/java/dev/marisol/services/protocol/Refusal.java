@@ -15,10 +15,11 @@ public enum Refusal implements Message {
   /** A booking may have been saved, or may yet be. */
   OUTCOME_UNKNOWN,
   /**
-   * As {@link #UNAVAILABLE}, and no query was sent to the store, so a resend is not a retry there.
+   * As {@link #UNAVAILABLE}, and no query was sent to the store, so the next attempt is the first
+   * there.
    */
   NOT_FORWARDED;
 
-  /** The {@code Retry-After} of a 503. A shed is never resent sooner. */
+  /** The {@code Retry-After} of a 503. A shed is never retried sooner. */
   public static final long RETRY_AFTER_NANOS = 1_000_000_000;
 }

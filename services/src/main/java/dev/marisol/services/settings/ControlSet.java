@@ -153,7 +153,7 @@ public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimit
     return controls.contains(control);
   }
 
-  /** Returns whether riders that can cooperate accept a 503 as final and mark their resends. */
+  /** Returns whether riders that can cooperate accept a 503 as final and mark their retries. */
   public boolean hasCooperativeRiders() {
     return has(Control.RETRY_BUDGET);
   }

@@ -17,11 +17,11 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   /** The share of a sole generator. */
   public static final KeyPartition ALL_KEYS = new KeyPartition(0, 1);
 
-  /** Leaves room for the resends of a collapse, which quadruple a generator's work. */
+  /** Leaves room for the retries of a collapse, which quadruple a generator's work. */
   private static final double RATE_PER_GENERATOR = 25_000;
 
   /**
-   * For cooperative riders with all controls on, who rarely resend. Each generator polls each
+   * For cooperative riders with all controls on, who rarely retry. Each generator polls each
    * gateway, so once there are several, fewer and busier ones take much less CPU.
    */
   private static final double DENSE_RATE_PER_GENERATOR = 50_000;
@@ -32,7 +32,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
   /** A connection costs a loop about 90 microseconds. */
   private static final double HTTP1_ATTEMPT_RATE_PER_LOOP = 8000;
 
-  /** After a switch, a second's worth of open attempts is refused, resent and answered at once. */
+  /** After a switch, a second's worth of open attempts is refused, retried and answered at once. */
   private static final double RESCUE_RATE_PER_GENERATOR = RATE_PER_GENERATOR / 2;
 
   private static final int MIN_DENSE_GENERATOR_COUNT = 4;

@@ -42,7 +42,7 @@ record WarmUp(RunContext context, ClusterControl cluster, NodeBroadcast nodes, Q
     if (step.slowdownFactor() <= 1) {
       return load;
     }
-    // An overload must end with the arrivals, or the resends would grow it into a collapse.
+    // An overload must end with the arrivals, or the retries would grow it into a collapse.
     return CompletableFuture.allOf(
         load,
         Futures.sleep(context.loop(), durationNanos)

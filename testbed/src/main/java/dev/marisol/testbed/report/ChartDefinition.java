@@ -124,7 +124,7 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
               Figure.BOOKING_GOODPUT),
           new ChartDefinition(
               "Load",
-              "Original requests/s, and attempts/s with resends",
+              "Original requests/s, and attempts/s with retries",
               Axis.COUNT,
               List.of(
                   new Line("requests", Figure.REQUEST_RATE),

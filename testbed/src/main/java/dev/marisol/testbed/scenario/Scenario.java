@@ -69,7 +69,7 @@ public record Scenario(
     }
   }
 
-  /** Riders that are not {@code cooperative} resend as with controls off, whatever the controls. */
+  /** Riders that are not {@code cooperative} retry as with controls off, whatever the controls. */
   public record Rider(Calls calls, boolean cooperative, Protocol protocol) {
     /** How riders reach the gateways on real processes. */
     public enum Protocol {

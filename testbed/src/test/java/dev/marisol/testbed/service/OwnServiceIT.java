@@ -174,7 +174,7 @@ class OwnServiceIT {
         .isLessThan(run.get("lost_requests").asLong());
     assertThat(run.at("/final/store_attempt_rate").isNull()).isTrue();
     assertThat(run.at("/promises/durability").asText()).isEqualTo("not_applicable");
-    // The warm-up adds about 10 ids. A new id for each resend would add 3 for each lost order.
+    // The warm-up adds about 10 ids. A new id for each retry would add 3 for each lost order.
     long orderCount = run.at("/loss/booking_count").asLong();
     assertThat((long) orderPaths.size())
         .isBetween(orderCount, orderCount + 2 * run.get("lost_bookings").asLong());
