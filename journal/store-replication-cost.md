@@ -29,3 +29,22 @@ was shared and the load differed between runs. The goal is still missed. Two syn
 Holding bookings for 20 ms would halve that, and was not tried because every booking would pay for it.
 
 MicroRaft's separate message for each new commit index is never sent; the next append carries the index.
+
+## Rounds on the query loops, and batches of bookings
+
+A ReadIndex round woke the leader's replication loop twice. Rounds now run only between the query loops, of which the leader's polls anyway.
+One shard with 9,000 requests/s on real processes, one run each on a shared host, summed over its three replicas:
+
+| version | wake-ups/s | CPU, ms/s |
+|---|---|---|
+| 0.2.0 | 1,993 | 175 (325 when the host was busier) |
+| Rounds on the query loops, with the other changes of 0.3.0 | 1,664 | 188 |
+
+So it saves a sixth of the wake-ups and no CPU that these runs can show. It stays because it leaves one kind of round instead of two.
+The first version had a fault: heartbeats no longer confirmed a lost round, so admission shed every later read, in 8 of 500 `TRANSFER` seeds.
+The newest round is now repeated.
+
+The commit "Commit bookings in batches 20 ms apart" holds the other option, which the next commit takes back. It limits a sequential
+client to 50 bookings/s, and lost 50 requests on uniformly slow disks where single commits lose none. Used only while the leader's loop lags, together with
+rarer rounds, it raised the loss of 119 CPU-limited incidents from 151,873 to 165,760. Its CPU at this load was not measured.
+The largest cost left is the leader's 500 polls a second, a third of the shard's CPU.
