@@ -34,3 +34,22 @@ node", was rejected: the node would stay paused if the sender died.
 
 Nodes are placed greedily, each in the zone that holds the least of its data. The smaller of the booking and cache tiers goes first, since a node of the larger one
 then overlaps at most two placed nodes, and a third zone is always free. Without zones the placement is unchanged.
+
+## On real hosts
+
+The figures are in docs/several-machines.md. The chain is the default one, or at 450,000/s one with 17 nodes a tier and five shards. A power loss first
+dropped all of the host's packets, so that no reset announced it.
+
+The first version started a returning host's ten JVMs at once. With the disks it lost 1,351, 1,404 and 0 requests, and empty 0, 0 and 160. All were lost
+in the 0.2 s before the nodes were ready, as sheds after a first attempt at the new gateway. The outage itself cost nothing. The nodes now start two at a time
+on 8 cores, gateways last, as after a `restart` fault. The return takes about 7 s instead of 6, and seven valid runs lost 0 to 2 requests. Other changes
+lie between the two builds, so the gain is not isolated. An eighth run was invalid: a generator on a surviving host fell 184 ms behind, and 3,162 requests were lost.
+
+The first ten runs had no election. The last of four hosts never held a first leader, so four more runs took the power from host 1, which held two.
+
+Three incidents still miss their targets, and nothing was tried for them:
+
+- A host capped at 10 Mbit/s loses 4,166 to 6,087 requests, against a target of 1,000, with 10 to 14 elections against 5.
+- A host without CPU lost 3,917 in one of two runs. The two episodes examined were sheds after a first attempt at its gateway, with 16 other gateways healthy.
+- Six generator hosts cannot offer 450,000/s and the retries of a large outage. With a shard cut off, generators on all 17 hosts kept up. That is no remedy
+  when 11 of the hosts have no CPU.
