@@ -136,7 +136,12 @@ real run, but not the second, and the heavy-tailed pool of 60 fell to 0.10, sinc
 requests catches the second (1.02) but not the first. So fast requests that use up the server's threads also start the search: 313 and 311/s in
 two real runs, against 261 to 287 without that and 328 for 0.2.0 on the same cores.
 
-On virtual threads, recovery takes 2 to 5 s where it took none, for a reason that was not found. Ending the server queue's overload at each short wait made it 6 to 7 s.
+On virtual threads, recovery takes 4 to 7 s where it took none, for a reason that was not found. Ending the server queue's overload at each short
+wait did not help.
+
+Of the three final pairs of runs, other tenants spoiled two: the cores waited 198 to 1,123 s for the host, against 104 and 116 s in the pair that
+`docs/library-benchmarks.md` shows. In those two, the CPU-bound service answered 118 and 227/s (0.2.0: 79 and 208), and the first lost 7.7% of the healthy
+bursts (0.2.0: 50%). The healthy rows of that page are from bb9e5cb, before the slowest of each eight requests was tested.
 
 Rejected: lowering the limit only after a shed (tried twice; mixed routes 1.87 to 1.75, and no fewer sheds at 70% load); a margin
 from the slowest route's mean (0.94).
