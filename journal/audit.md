@@ -373,5 +373,18 @@ same check finds 2,953 to 10,173 stale reads a run.
 | `RunClassifierTest` | As strict. It now requires that a stable run goes to its end |
 | `LoadGeneratorTest` | No longer requires an ejection, which needed shared state. It still allows no loss |
 | `MeasuredBacklogTest` | Looser: a stall needs one earlier answer or a timeout before it is reported, and the test opens 32 calls, not 10 |
-| `StarterTest` | Its main case sets an initial limit of 20, so it no longer runs on the defaults |
+| `StarterTest` | Its main case sets an initial limit of 20. A new case runs on the defaults |
 | `RaftInvariants` | Takes a term's first entry with and without its id as equal. Bookings are compared as before |
+| `FailureDetectorTest`, `RetryFilterTest`, `EndpointSelectorTest` | Each lost one case with the rule that it tested: lost probes, the refusal after a shed hedge, and sheds that are no failures. The other cases are as strict |
+| `AnnouncementTest` | Deleted with its codec. The JSON messages between hosts have no fuzz test |
+| `NetworkHostGroupTest` | A restarted host must now rejoin, where it had to be refused |
+| The store's tests, `FeedRelayTest`, `HostListTest` | As strict, with new cases |
+
+### Repeat on `4f9735aa`
+
+Read confirmation, leadership, the saving of the ledger and the handoff to a returning cache node had changed since. All 40 directory cases gave the
+same results. The five freshness runs, now with more restarts of caches and leaders, had no violation in 280,286 reads and 34,394 acknowledged bookings.
+
+One more run had three runners of `up --hosts` on loopback, under the same load. Six times one was killed and started again: with its own directory,
+an empty one, or another chain's. The foreign replicas were refused and the others rejoined, with no violation in 78,541 reads and 10,453 bookings.
+Separate machines, h2c riders and generator-scale load were not part of this audit.

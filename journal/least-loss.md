@@ -36,6 +36,7 @@ All figures are simulated.
 | check | result |
 |---|---|
 | 1,000 incidents, seeds 1000 to 1499 and 2000 to 2499 of `LeastLossTest`, four control sets | No loss under its bound. Without role targets the four bounds were equal |
+| 600 more, seeds 3000 to 3299 and 4000 to 4299, with calibrated CPU costs and the new client stack | The same |
 | 900 incidents without `admission` and `priority` | No loss under its bound. 52 had a bound above zero, and in eleven it was within 1% of the loss |
 | 300 incidents, controls on, a tenth of the scale | The bound is 31,815 of 85,922 lost requests |
 
