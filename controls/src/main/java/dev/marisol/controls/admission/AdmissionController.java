@@ -27,6 +27,11 @@ public final class AdmissionController implements AdmissionStatistics {
   /** The same if it must wait first, when the prediction of a short queue adds its error. */
   private static final double QUEUED_SERVICE_MARGIN = 2.2;
 
+  /** The standard errors of the predicted wait that a deadline must leave, up to a share of it. */
+  private static final double ERROR_MARGIN = 4;
+
+  private static final double MAX_ERROR_SHARE = 0.35;
+
   private static final double DOWNSTREAM_DECAY = 0.999;
 
   private final QueueDelayLimit limit;
@@ -146,7 +151,11 @@ public final class AdmissionController implements AdmissionStatistics {
 
   private double getBurstLimitNanos(Priority priority, Deadline deadline, long maxWaitNanos) {
     double reservedNanos = QUEUED_SERVICE_MARGIN * queue.getServiceNanos(priority.isCritical());
-    return limit.getMaxWaitNanos(priority, deadline, reservedNanos, maxWaitNanos);
+    // A short queue, or a mean from few samples, can be off by more than the share leaves.
+    double errorShare = Math.min(MAX_ERROR_SHARE, ERROR_MARGIN * queue.getRelativeError());
+    return Math.min(
+        limit.getMaxWaitNanos(priority, deadline, reservedNanos, maxWaitNanos),
+        Math.max(0, deadline.getRemainingNanos() - reservedNanos) / (1 + errorShare));
   }
 
   /**

@@ -84,6 +84,11 @@ final class QueueTracker {
     return waiting.getCost() * predictNanosPerCost();
   }
 
+  /** Returns the relative standard error of that time. */
+  double getRelativeError() {
+    return serviceTime.getRelativeError(waiting.count);
+  }
+
   /** Returns the part of that time which is due to critical work. */
   double predictCriticalDelayNanos() {
     return waiting.criticalCount * criticalCost.getRatio() * predictNanosPerCost();

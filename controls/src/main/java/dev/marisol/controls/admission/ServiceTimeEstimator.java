@@ -35,6 +35,12 @@ final class ServiceTimeEstimator {
     return relativeVariance;
   }
 
+  /** Returns the relative standard error of predicting the sum of {@code serviceCount} services. */
+  double getRelativeError(int serviceCount) {
+    return Math.sqrt(
+        relativeVariance * (1.0 / Math.max(1, serviceCount) + 1.0 / Math.max(1, meanSampleCount)));
+  }
+
   /** Returns whether the mean has changed within the last few samples. */
   boolean isChanging() {
     return meanSampleCount < Math.min(sampleCount, SETTLED_SAMPLE_COUNT);
