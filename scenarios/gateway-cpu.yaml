@@ -5,7 +5,7 @@ topology: {gateways: 1, booking_nodes: 2, cache_nodes: 4, store_shards: 2}
 inventory: {trains: 300}
 workload: {rate: 20000}
 rider: {cooperative: false, retries: 5}
-gateway: {cpu: 0.4}
+gateway: {cpu: 0.3}
 faults:
   - {at: 20s, type: surge, factor: 5, duration: 3s}
 expect: {controls_off: collapsed, controls_on: recovered}
