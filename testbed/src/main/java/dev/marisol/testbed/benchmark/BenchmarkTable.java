@@ -35,11 +35,13 @@ public final class BenchmarkTable {
           new Column("verdicts", false, BenchmarkTable::countVerdicts),
           createMaxColumn("lost requests", "%,.0f", RunRecord::lostRequests),
           createMaxColumn("lost bookings", "%,.0f", RunRecord::lostBookings),
+          createMaxColumn("lost after 50 ms", "%,.0f", RunRecord::slowLostRequests),
+          createMaxColumn("worst p99 ms", "%,.1f", RunRecord::maxP99LatencyMs),
           createMaxColumn("recovery s", "%.1f", RunRecord::recoverySeconds),
           createMaxColumn("late failures", "%,.0f", RunRecord::lateFailures),
           createMaxColumn("exempt", "%,.0f", RunRecord::exemptLateFailures),
           createMaxColumn("slowest refusal ms", "%,.1f", RunRecord::maxShedLatencyMs),
-          createMaxColumn("p99 ms", "%,.1f", run -> run.preTrigger().p99LatencyMs()),
+          createMaxColumn("pre-trigger p99 ms", "%,.1f", run -> run.preTrigger().p99LatencyMs()),
           createMaxColumn("CPU us/request", "%.1f", run -> run.preTrigger().cpuUsPerRequest()),
           new Column("promises not kept", false, BenchmarkTable::listUnkeptPromises));
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 public final class ResultReader {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_DEPTH = 8;
+  private static final List<String> KEYS_SINCE_0_3_0 = List.of("slow_lost_requests", "max_p99_latency_ms");
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -68,6 +70,11 @@ public final class ResultReader {
       if (root.path("format_version").asInt() != FORMAT_VERSION || root.path("runs").isEmpty()) {
         throw new HistoryFormatException(
             file + " must have format_version " + FORMAT_VERSION + " and at least one run");
+      }
+      for (JsonNode run : root.get("runs")) {
+        if (run instanceof ObjectNode entry) {
+          KEYS_SINCE_0_3_0.forEach(key -> entry.putIfAbsent(key, entry.nullNode()));
+        }
       }
       return List.of(MAPPER.treeToValue(root.get("runs"), RunRecord[].class));
     } catch (JacksonException e) {

@@ -15,6 +15,8 @@ public record RunRecord(
     @Nullable Double recoverySeconds,
     @Nullable Double lostRequests,
     @Nullable Double lostBookings,
+    @Nullable Double slowLostRequests,
+    @Nullable Double maxP99LatencyMs,
     @Nullable Double lateFailures,
     @Nullable Double exemptLateFailures,
     @Nullable Double maxShedLatencyMs,

@@ -32,6 +32,8 @@ public record CellFiles(Path outputDirectory) {
         value,
         outcomes.stream().map(Classification::region).toList(),
         Double.isNaN(worst.lossRatio()) ? null : worst.lossRatio(),
+        worst.slowLostRequests(),
+        worst.maxP99LatencyMs(),
         worst.withinLimits(),
         outcomes.stream().anyMatch(Classification::stoppedEarly),
         name,

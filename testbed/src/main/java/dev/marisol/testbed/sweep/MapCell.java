@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param value the point's position on its axis
  * @param regionsBySeed the region that each seed gave, in seed order
  * @param lossRatio the lost share of the requests in the worst run; null if that stopped early
+ * @param slowLostRequests of that run, at the simulated scale
+ * @param maxP99LatencyMs of that run
  * @param withinLimits whether every seed is stable and within its {@link LossLimits}
  * @param stoppedEarly whether any seed's run did
  * @param scenario the file of the run that decides the cell, relative to the output directory
@@ -19,6 +21,8 @@ public record MapCell(
     double value,
     List<Region> regionsBySeed,
     @Nullable Double lossRatio,
+    @Nullable Long slowLostRequests,
+    @Nullable Double maxP99LatencyMs,
     boolean withinLimits,
     boolean stoppedEarly,
     String scenario,

@@ -99,9 +99,7 @@ final class MapPage {
               + sample.regionsBySeed().stream()
                   .map(Region::getName)
                   .collect(Collectors.joining(", "))
-              + (sample.lossRatio() == null
-                  ? "; stopped early"
-                  : "; " + Formats.formatPercent(sample.lossRatio()) + " lost");
+              + "; " + MapSummary.describeLoss(sample);
       markers.append(
           "<a href=\"#cell-%d\" class=\"%s\" style=\"left:%s;--line:%d\" title=\"%s\"></a>"
               .formatted(

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
@@ -35,7 +36,8 @@ public record MapSummary(VulnerabilityMap map) {
           map.x().key());
     }
     out.printf(
-        "%n. stable   v vulnerable   # overloaded   ? invalid   On the right: the highest loss of a stable point%n%s%n",
+        "%n. stable   v vulnerable   # overloaded   ? invalid%n"
+            + "On the right, for the stable point with the highest loss: that loss, the requests lost after over 50 ms, and the p99 latency of the worst second.%n%s%n",
         describeMethod());
   }
 
@@ -119,10 +121,18 @@ public record MapSummary(VulnerabilityMap map) {
 
   /** Returns the highest loss of the stable points of {@code row}; empty if it has none. */
   static String describeLoss(Row row) {
-    return row.findWorstStableSample()
-        .map(MapCell::lossRatio)
-        .map(ratio -> Formats.formatPercent(ratio) + " lost")
-        .orElse("");
+    return row.findWorstStableSample().map(MapSummary::describeLoss).orElse("");
+  }
+
+  static String describeLoss(MapCell cell) {
+    if (cell.lossRatio() == null) {
+      return "stopped early";
+    }
+    return String.format(
+            Locale.ROOT, "%s lost, %,d slowly", Formats.formatPercent(cell.lossRatio()), cell.slowLostRequests())
+        + (cell.maxP99LatencyMs() == null
+            ? ""
+            : String.format(Locale.ROOT, ", p99 %,.0f ms", cell.maxP99LatencyMs()));
   }
 
   /** The search has a range of its own, from a very low load to the scenario's. */

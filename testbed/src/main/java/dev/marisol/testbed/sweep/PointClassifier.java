@@ -4,6 +4,7 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the region of one scenario under one control set. Implementations are thread-safe. */
 @FunctionalInterface
@@ -14,6 +15,8 @@ public interface PointClassifier {
    * @param stoppedEarly whether the run ended before the checker could check it
    * @param violatedSafety whether the checker found a safety promise violated
    * @param lossRatio the lost share of the requests; NaN if the run stopped early
+   * @param slowLostRequests as in {@code result.json}; null if the run stopped early
+   * @param maxP99LatencyMs as in {@code result.json}; null if it stopped early or answered nothing
    * @param withinLimits whether the run is stable and within its {@link LossLimits}
    */
   record Classification(
@@ -21,6 +24,8 @@ public interface PointClassifier {
       boolean stoppedEarly,
       boolean violatedSafety,
       double lossRatio,
+      @Nullable Long slowLostRequests,
+      @Nullable Double maxP99LatencyMs,
       boolean withinLimits) {
     /** From best to worst. */
     static final Comparator<Classification> ORDER =

@@ -43,7 +43,7 @@ public record RunClassifier(
     Optional<Region> earlyRegion = earlyStop.findRegion();
     Classification outcome =
         earlyRegion.isPresent()
-            ? new Classification(earlyRegion.get(), true, false, Double.NaN, false)
+            ? new Classification(earlyRegion.get(), true, false, Double.NaN, null, null, false)
             : classifyResult(RunChecker.checkRun(List.of(runDirectory)));
     if (outcome.region() != Region.INVALID && !outcome.violatedSafety()) {
       PathUtils.deleteDirectory(directory);
@@ -62,12 +62,14 @@ public record RunClassifier(
                   ? Region.OVERLOADED
                   : Region.INVALID;
         };
-
+    double maxP99LatencyMs = result.getMaxP99LatencyMs();
     return new Classification(
         region,
         false,
         result.violatesSafety(),
         LossLimits.getLossRatio(result),
+        result.loss().slowLostRequests(),
+        Double.isNaN(maxP99LatencyMs) ? null : maxP99LatencyMs,
         region == Region.STABLE && LossLimits.isWithinLimits(result, limitScale));
   }
 }

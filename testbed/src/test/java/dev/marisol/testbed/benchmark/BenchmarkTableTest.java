@@ -2,9 +2,13 @@ package dev.marisol.testbed.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BenchmarkTableTest {
   private static RunRecord createRun(
@@ -26,6 +30,8 @@ class BenchmarkTableTest {
         recoverySeconds,
         (double) lostRequests,
         (double) lostBookings,
+        lostRequests / 2.0,
+        100.0 * seed,
         0.0,
         35.0,
         12.0,
@@ -45,8 +51,29 @@ class BenchmarkTableTest {
 
     assertThat(table.replaceAll(" +", " ").lines().skip(2))
         .containsExactly(
-            "| surge | real, 43 nodes, scale 1.0 | on | 1,2 | 2 recovered | 4,000 | 7 | 0.5 | 0 | 35 | 12.0 | 9.0 | - | |",
-            "| surge | simulated, 43 nodes, scale 1.0 | on | 1,2 | 1 collapsed, 1 recovered | 900,000 | 9,000 | - | 0 | 35 | 12.0 | 9.0 | - | recovery |");
+            "| surge | real, 43 nodes, scale 1.0 | on | 1,2 | 2 recovered | 4,000 | 7 | 2,000 | 200.0 | 0.5 | 0 | 35 | 12.0 | 9.0 | - | |",
+            "| surge | simulated, 43 nodes, scale 1.0 | on | 1,2 | 1 collapsed, 1 recovered | 900,000 | 9,000 | 450,000 | 200.0 | - | 0 | 35 | 12.0 | 9.0 | - | recovery |");
+  }
+
+  @Test
+  void readsSlowLossAndLatencyWhereAResultHasThem(@TempDir Path directory) throws IOException {
+    String commonKeys =
+        """
+        "scenario": "surge", "seed": 1, "scale": 1, "node_count": 43, "simulated": true,
+        "verdict": "recovered", "recovery_seconds": 0, "lost_requests": 9, "lost_bookings": 1,
+        "late_failures": 0, "exempt_late_failures": 0, "max_shed_latency_ms": 0, "promises": {},
+        "pre_trigger": {"p99_latency_ms": 5, "cpu_us_per_request": null}
+        """;
+    Files.writeString(
+        directory.resolve("result.json"),
+        """
+        {"format_version": 1, "runs": [{%s, "controls": "off"},
+          {%s, "controls": "on", "slow_lost_requests": 4, "max_p99_latency_ms": 81.5}]}
+        """.formatted(commonKeys, commonKeys));
+
+    assertThat(
+            BenchmarkTable.formatTable(ResultReader.readRuns(List.of(directory))).replaceAll(" +", " "))
+        .contains("| off | 1 | 1 recovered | 9 | 1 | - | - |", "| on | 1 | 1 recovered | 9 | 1 | 4 | 81.5 |");
   }
 
   @Test

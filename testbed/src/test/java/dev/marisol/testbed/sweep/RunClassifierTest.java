@@ -80,5 +80,7 @@ class RunClassifierTest {
 
     assertThat(outcome.region()).isEqualTo(Region.STABLE);
     assertThat(outcome.withinLimits()).isEqualTo(expected);
+    assertThat(outcome.slowLostRequests()).isPositive();
+    assertThat(outcome.maxP99LatencyMs()).isGreaterThan(50);
   }
 }

@@ -62,6 +62,8 @@ class SweepTest {
         stopsEarly,
         false,
         stopsEarly ? Double.NaN : lossRatio,
+        stopsEarly ? null : Math.round(10_000 * lossRatio),
+        stopsEarly ? null : 240.0,
         region == Region.STABLE && lossRatio == 0);
   }
 
@@ -101,7 +103,7 @@ class SweepTest {
     assertBrackets(on.safeLoad(), 55_000);
     assertBrackets(on.lowLossLoad(), 30_000);
     assertThat(new MapPage(map).renderPage())
-        .contains("and loses under 0.1% at 29,", ">19.0% lost<");
+        .contains("and loses under 0.1% at 29,", ">19.0% lost, 1,900 slowly, p99 240 ms<");
     assertThat(on.smallestTrigger()).isEqualTo(new Boundary(10.0, null));
     assertThat(on.hiddenCapacity()).isNull();
     assertThat(off.rows()).extracting(VulnerabilityMap.Row::y).containsExactly(0.1, 5.0, 10.0);
@@ -198,6 +200,7 @@ class SweepTest {
     assertThat(points.get(2).x()).isBetween(49_500.0, 55_000.0);
     assertThat(points.get(3).x()).isBetween(55_000.0, 60_500.0);
     assertThat(json.get("format_version").asInt()).isEqualTo(1);
+    assertThat(json.at("/panels/1/rows/0/samples/0").toString()).contains("\"slow_lost_requests\":0", "\"max_p99_latency_ms\":240");
     assertThat(json.at("/confirmations/0/simulated").asText()).isEqualTo("overloaded");
     assertThat(json.at("/confirmations/0/real").asText()).isEqualTo("stable");
     assertThat(directory.resolve("sweep.html"))
