@@ -12,7 +12,7 @@ that only the fault injector raises.
 
 ## One score
 
-The score is the expected time to a successful answer; `docs/store.md` has the formula. Callers report failures and delay.
+The score is the expected time to a successful answer; `Performance` has the formula. Callers report failures and delay.
 That incident now loses nothing. On 500 searched incidents with faults on a store of 3 or 5 replicas (`--vary all`, at most 4,000
 requests/s, seeds from 150,000), the loss fell from 50,540 to 48,172 requests and from 4,667 to 4,295 bookings. Most of the rest is not the leader's.
 

@@ -6,6 +6,8 @@ package dev.marisol.runtime.simulated;
  * <p>A task takes no virtual time, except for blocking calls and CPU charges. {@link #blockTask}
  * advances the clock for the rest of that task only, so other loops still run during the blocked
  * interval.
+ *
+ * <p>Each process reads it from a seeded origin of its own, which changes at a restart.
  */
 final class EventScheduler {
   private static final long TICK_NANOS = 1_000;

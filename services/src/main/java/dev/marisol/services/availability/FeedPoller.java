@@ -25,6 +25,9 @@ import java.util.random.RandomGenerator;
  * Keeps a node's {@link ChangeFeeds} current, at a rate that load does not change. A relay polls
  * the shards' leaders, and any other node polls a relay. While a feed lags, the node tries the
  * relays in turn, and the store as often as the {@link FeedPlan} allows.
+ *
+ * <p>A poll is a linearizable read, and proves freshness as of when it was sent. A pushed heartbeat
+ * could wait in a socket buffer through a pause, and so would prove nothing.
  */
 public final class FeedPoller {
   private final EventLoop loop;

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 public final class ResultReader {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_DEPTH = 8;
-  private static final List<String> KEYS_SINCE_0_3_0 = List.of("slow_lost_requests", "max_p99_latency_ms");
+  private static final List<String> KEYS_SINCE_0_3_0 =
+      List.of("slow_lost_requests", "max_p99_latency_ms");
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

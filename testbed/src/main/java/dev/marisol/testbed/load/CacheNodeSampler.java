@@ -15,6 +15,9 @@ import java.util.stream.LongStream;
 /**
  * Samples the stationary state of a cache node under Poisson reads. Only eviction removes an entry,
  * so a node with room for all its keys holds them all, many of them expired.
+ *
+ * <p>A key read {@code r} times a second is within its TTL with probability {@code r * ttl / (1 + r
+ * * ttl)}.
  */
 record CacheNodeSampler(
     KeyDistribution distribution, double readRate, Scenario.Cache cache, RandomGenerator random) {

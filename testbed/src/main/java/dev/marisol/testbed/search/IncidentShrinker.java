@@ -11,6 +11,10 @@ import java.util.stream.IntStream;
 /**
  * Simplifies an incident step by step, for as long as it still shows the same problem.
  *
+ * <p>A step removes a fault, takes back a variation other than the rate, or halves a fault's
+ * targets, duration, latency or factor. It must preserve the severity, the broken promises and, for
+ * a plain loss, half of the avoidable loss.
+ *
  * @param parallelism the reductions tried at once, which does not change the result
  */
 record IncidentShrinker(

@@ -2,7 +2,6 @@ package dev.marisol.testbed.sweep;
 
 import static org.apache.commons.text.StringEscapeUtils.escapeHtml4;
 
-import dev.marisol.testbed.report.Formats;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Row;
 import java.io.IOException;
@@ -99,7 +98,8 @@ final class MapPage {
               + sample.regionsBySeed().stream()
                   .map(Region::getName)
                   .collect(Collectors.joining(", "))
-              + "; " + MapSummary.describeLoss(sample);
+              + "; "
+              + MapSummary.describeLoss(sample);
       markers.append(
           "<a href=\"#cell-%d\" class=\"%s\" style=\"left:%s;--line:%d\" title=\"%s\"></a>"
               .formatted(

@@ -129,7 +129,10 @@ public record MapSummary(VulnerabilityMap map) {
       return "stopped early";
     }
     return String.format(
-            Locale.ROOT, "%s lost, %,d slowly", Formats.formatPercent(cell.lossRatio()), cell.slowLostRequests())
+            Locale.ROOT,
+            "%s lost, %,d slowly",
+            Formats.formatPercent(cell.lossRatio()),
+            cell.slowLostRequests())
         + (cell.maxP99LatencyMs() == null
             ? ""
             : String.format(Locale.ROOT, ", p99 %,.0f ms", cell.maxP99LatencyMs()));

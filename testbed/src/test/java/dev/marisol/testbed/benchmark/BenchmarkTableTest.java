@@ -69,11 +69,15 @@ class BenchmarkTableTest {
         """
         {"format_version": 1, "runs": [{%s, "controls": "off"},
           {%s, "controls": "on", "slow_lost_requests": 4, "max_p99_latency_ms": 81.5}]}
-        """.formatted(commonKeys, commonKeys));
+        """
+            .formatted(commonKeys, commonKeys));
 
     assertThat(
-            BenchmarkTable.formatTable(ResultReader.readRuns(List.of(directory))).replaceAll(" +", " "))
-        .contains("| off | 1 | 1 recovered | 9 | 1 | - | - |", "| on | 1 | 1 recovered | 9 | 1 | 4 | 81.5 |");
+            BenchmarkTable.formatTable(ResultReader.readRuns(List.of(directory)))
+                .replaceAll(" +", " "))
+        .contains(
+            "| off | 1 | 1 recovered | 9 | 1 | - | - |",
+            "| on | 1 | 1 recovered | 9 | 1 | 4 | 81.5 |");
   }
 
   @Test

@@ -10,6 +10,10 @@ import java.util.List;
  * contradict each other, so a history is foreign if it contradicts that of a recovered replica, or
  * those of a majority, of which one is undamaged.
  *
+ * <p>Terms of format version 1 have no id. For those, replicas compare the bookings of terms with
+ * the same number, and those that are known to be committed. That version has no commit index, so a
+ * term's bookings count as committed only once a later term has one or a snapshot covers them.
+ *
  * @param states of the starting replica and of the members that have replied to it
  */
 record HistoryComparison(List<ProbeReply> states, int majority) {

@@ -15,7 +15,22 @@ import java.util.concurrent.TimeUnit;
  * Builds a MicroRaft node that runs on the caller's thread and has no timers of its own.
  * MicroRaft's timeouts are whole seconds and count a local stall as a silent member, so {@link
  * Elections} and {@link Followers} drive it instead, through the public methods of its {@link
- * RaftNodeImpl}. {@code docs/store.md} lists what to check before changing its version.
+ * RaftNodeImpl}.
+ *
+ * <p>That class is outside MicroRaft's stable API. Before changing its version, check these
+ * assumptions and run {@code StoreFaultsMain} with thousands of seeds:
+ *
+ * <ul>
+ *   <li>Every task passed to {@code schedule} may be dropped, and {@code submit} receives only the
+ *       log flush.
+ *   <li>The clock is used only for leader stickiness, the quorum check, leases and reports.
+ *   <li>After the start, the term, vote and role change only through a message or an outside call.
+ *   <li>A follower responds while it handles the request, after it has asked for a flush.
+ *   <li>A follower's match index and next index may be set from outside.
+ *   <li>An append request without a flow control number expects no response.
+ *   <li>An exception from the state machine is caught, and fails only that entry.
+ *   <li>A snapshot request without its chunk makes the follower ask for the chunk.
+ * </ul>
  */
 final class RaftNodeFactory {
   private RaftNodeFactory() {}
