@@ -388,3 +388,45 @@ same results. The five freshness runs, now with more restarts of caches and lead
 One more run had three runners of `up --hosts` on loopback, under the same load. Six times one was killed and started again: with its own directory,
 an empty one, or another chain's. The foreign replicas were refused and the others rejoined, with no violation in 78,541 reads and 10,453 bookings.
 Separate machines, h2c riders and generator-scale load were not part of this audit.
+
+## Sixth audit
+
+A model that wrote none of the code checked `9330b5c`, on one busy machine.
+
+### The two safety bugs of 0.2.0, on real processes
+
+| reproduction | 0.2.0 | `9330b5c` |
+|---|---|---|
+| A follower on another chain's directory: at a start, after a leader restart, and swapped live | Not run | The second sale gets 409, the first booking 200 and a foreign one 404. The files are unchanged |
+| No feed. `jdb` suspends a booking node on entry to `AvailabilityTable.putValue`, the seat is sold, and the node resumes 5.5 s later. Six trials | 1,030 of 1,366 reads show the seat as free | 0 of 1,357 |
+| No feed, `max_staleness: 200ms`, and about 530 SIGSTOPs in each 100 s run | 0 stale of 70,031 reads | 0 of 151,997, in two runs |
+
+Random SIGSTOPs missed the bug in 0.2.0, so only the breakpoint is evidence of the fix. Two earlier forms of that test missed it too, with a
+sequential client and a key that was new or still fresh. The one above uses a popular, expired key and concurrent reads.
+
+### Restored tests
+
+| test | against its old form | fails with |
+|---|---|---|
+| `ConnectionLimitsTest` | Equal | No limit on buffered bytes |
+| `FeedRelayTest` | Every old case, and more | One relay to poll |
+| `IncidentsTest` | Stricter | `ShedPolicy` admitting everything |
+| `ProcessRunnerIT`, `OwnServiceIT`, the seat example in `.ci/run` | Stricter. Each passed its only run on two cores | Not mutated |
+| `VerdictCommandTest`, amplification of at least 2 with controls off | The same bound on a run of 60 s. The run of 1 s gives 1.61 | Retry limits with controls off |
+| `WorkerStageTest.keepsItsCapacityWhen...` | Looser; see below. It left one second unchecked and passed with a drain rate of 0.15 for 0.2, so it was tightened | That drain rate |
+| Riders of silent gateways | Replaced by a stated limit and its test | Not mutated |
+
+### Tests of 0.2.0 that now fail
+
+Each follows from a changed design, and none was restored.
+
+| test | old limit | now | cause |
+|---|---|---|---|
+| Latency at the start of an overload | 500 ms, and 143 ms after 2.4 s | 620 ms, and 143 ms after 3.2 s | A longer burst queue |
+| Riders' retries for each lost request in a total outage | 1.6 | 3.3. The booking tier gets 3.6 extra calls for each | Riders share no budget, and gateways refuse retries only when they would queue |
+| Goodput with one of two gateways failing, and no retries | 97% | 49.8% | Riders share no ejections |
+| Share that a gate sheds in the first second of a stall | 40% | 0 | Its own burst allowance was deleted |
+| A slow route is limited under the default adaptive limit | Within 30 calls | Only with an initial limit of 20 | The gate starts unlimited |
+| A booking stage scales its backlog by the staleness bound; displacement of reads; upper tiers' rule for retried bookings | | | Deleted rules |
+
+`RandomIncidentsTest` keeps the variations and fault types of 0.2.0, so it does not cover CPU limits, rider variations or related faults.

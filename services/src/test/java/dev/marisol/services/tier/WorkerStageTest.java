@@ -71,17 +71,14 @@ class WorkerStageTest {
   @Test
   void keepsItsCapacityWhenTheLoopPollsLessOftenThanServicesEnd() {
     WorkerStage stage = createStage(5000, 1, createAdmission());
-    // The start of an overload cannot be told from a burst, which may use 71% of the timeout. That
-    // queue is full after 0.7 s, and shrinks by 200 ms each second.
-    pollUnderOverload(stage, 300);
-    for (int second = 0; second < 4; second++) {
-      assertThat(maxLatencyNanos)
-          .isLessThan(MILLISECONDS.toNanos(730 - 200 * Math.max(0, second - 1)));
-      maxLatencyNanos = 0;
-      pollUnderOverload(stage, 250);
-    }
+    // The start of an overload cannot be told from a burst, whose queue takes 3.2 s to drain.
+    pollUnderOverload(stage, 550);
+    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(650));
+    maxLatencyNanos = 0;
+    pollUnderOverload(stage, 250);
+    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(420));
     long burstServedCount = metrics.getValue(Metric.SERVED);
-    assertThat(burstServedCount).isCloseTo(26_000, withinPercentage(1));
+    assertThat(burstServedCount).isCloseTo(16_000, withinPercentage(1));
     maxLatencyNanos = 0;
 
     pollUnderOverload(stage, 1000);
@@ -203,10 +200,10 @@ class WorkerStageTest {
 
   /**
    * No admission on arrival can foresee a slowdown. What was queued before it may time out, at most
-   * 0.7 s of work, and nothing that arrives once it has shown does.
+   * 0.55 s of work, and nothing that arrives once it has shown does.
    */
   @ParameterizedTest
-  @CsvSource({"1.2, 0", "2, 700", "5, 700", "20, 700"})
+  @CsvSource({"1.2, 0", "2, 100", "5, 420", "20, 550"})
   void slowdownDuringABurstFailsOnlyWhatWasAlreadyQueued(double factor, int maxLateCount) {
     WorkerStage stage = createStage(1000, 5, createAdmission());
     offerLoad(stage, 500, 10 * SECOND, Priority.NORMAL);
