@@ -56,3 +56,9 @@ host monitor. TLS properties now reach them in other variables.
 Bisecting the default range, a hundredth to twice the rate, would spend three of eight runs far below the user's own
 estimate. Starting at that estimate and doubling or halving brackets any safe load from a sixteenth to twice of it
 within 11%, in a seeded test of 500 values.
+
+## The example's sweep
+
+`examples/seat-service/run sweep table-lock none` took eight runs and ten minutes, once. It tried 450, 225, 113, 56.5, 79.9, 95, 104 and 108
+requests/s, and found 104 safe. `reset` restored the service after both collapses. At `POOL_SIZE=1`, the library was safe at 150 and at 300,
+the end of the range. Without it, that size collapsed down to 37.5, and the next run was invalid because other work exhausted the host's CPU.
