@@ -82,12 +82,29 @@ Before that change, after five minutes of `retry-storm` on six such hosts, the r
 `amplification` failed. The booking nodes were out of CPU, and still busy with old calls 7 s after the switch, probably from their
 sockets. Dropping unsent calls that have expired, as the riders' client now does, would change the chain without controls. Not tried.
 
+## Times of 0.2.0
+
+Seconds from the switch to 90% goodput, on real processes at 45,000 requests/s. All six promises passed in every run.
+
+| scenario | hosts x cores | seed 1 | seed 2 | seed 3 | seed 1, after five minutes of collapse |
+|---|---|---|---|---|---|
+| `cache-restart` | 4 x 8 | 1.0 | 1.0 | 0.8 | 1.3 |
+| `store-slowdown` | 4 x 8 | 1.1 | 1.3 | 1.0 | 0.9 |
+| `surge` | 6 x 8 | 0.7 | 0.5 | 0.6 | 0.0 |
+| `retry-storm` | 1 x 32 | 1.6 | 1.7 | 1.5 | 1.4 |
+| `cold-cache` | 1 x 32 | 8.1 | 8.0 | 7.5 | 7.9 |
+
+The last column uses `--controls off` and a `set_controls` action at 331 s. `cold-cache` waits for the store to refill the
+cache. Its runs, and the last of `retry-storm`, have a recovery window of 12 s.
+
 ## The runbook
 
 A throttle alone was expected to work, and did not. Admitting 2% of attempts is still eleven times the store's capacity
 after two layers of retries. Admitting nothing for 20 s left the store at 100%, because each retry joins the booking
-tier's queue again with a new 10 s timeout. It works together with a restart of the gateways and the booking tier, and a
-release in steps.
+tier's queue again with a new 10 s timeout. A restart of the gateways and the booking tier, with a release in six steps, seemed
+to work, and 0.2.0 shipped that as `recovered`. But that run ended 26 s after the last step, less than one TTL. In 0.3.0 it returns to 100% goodput and
+collapses again at 122 s, about one TTL after the largest wave of fills. Seeds 2 to 4, run for 195 s, all end at 0% too. Nine smaller steps held
+in two of four seeds. The scenario keeps the six steps, and now expects the collapse.
 
 ## The evening release
 
