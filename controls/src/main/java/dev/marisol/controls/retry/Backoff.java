@@ -1,6 +1,5 @@
 package dev.marisol.controls.retry;
 
-import java.io.Serializable;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -13,8 +12,7 @@ import java.util.random.RandomGenerator;
  * @param maxNanos at least {@code initialNanos}
  * @param jitter how much of each delay is random
  */
-public record Backoff(long initialNanos, double multiplier, long maxNanos, Jitter jitter)
-    implements Serializable {
+public record Backoff(long initialNanos, double multiplier, long maxNanos, Jitter jitter) {
   /** Retries at once. */
   public static final Backoff NONE = fixed(Duration.ZERO);
 

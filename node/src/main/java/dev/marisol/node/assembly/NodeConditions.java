@@ -3,7 +3,6 @@ package dev.marisol.node.assembly;
 import static java.lang.Double.POSITIVE_INFINITY;
 
 import dev.marisol.runtime.fault.LinkConditions;
-import java.io.Serializable;
 
 /**
  * What is imposed on a running node from outside.
@@ -23,8 +22,7 @@ public record NodeConditions(
     long diskLatencyNanos,
     double cpuLimit,
     LinkConditions links,
-    long expiresAfterNanos)
-    implements Serializable {
+    long expiresAfterNanos) {
   public static final NodeConditions HEALTHY = ofSlowdown(1);
 
   public static NodeConditions ofSlowdown(double factor) {

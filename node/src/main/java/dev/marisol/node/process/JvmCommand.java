@@ -124,6 +124,8 @@ public final class JvmCommand {
             // Standard output carries the pipe protocol.
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable",
+            // Reflection would otherwise generate classes for each signature that it calls.
+            "-Djdk.reflect.useNativeAccessorOnly=true",
             "-Dio.netty.leakDetection.level=disabled",
             "-Dio.netty.buffer.checkAccessible=false",
             "-Dio.netty.jfr.enabled=false",

@@ -1,7 +1,6 @@
 package dev.marisol.node.process;
 
 import java.io.IOException;
-import java.io.Serializable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
@@ -13,8 +12,7 @@ import java.net.InetSocketAddress;
  * @param tierPort the rider API of a gateway or the Raft port of a store replica; other tiers
  *     ignore it
  */
-public record NodeAddress(String host, int rpcPort, int tierPort, int metricsPort)
-    implements Serializable {
+public record NodeAddress(String host, int rpcPort, int tierPort, int metricsPort) {
   public InetSocketAddress resolveTierAddress() {
     return new InetSocketAddress(host, tierPort);
   }

@@ -3,15 +3,12 @@ package dev.marisol.node.process;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.settings.ChainSettings;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.Serializable;
 
 /**
  * A line from the runner to a node. Each sets absolute state and is idempotent. The node answers
  * each with one {@link NodeEvent.Confirmed}, in order.
  */
-public sealed interface NodeCommand extends Serializable {
+public sealed interface NodeCommand {
   /** Calls the method of {@code handler} for this command. */
   void applyTo(Handler handler);
 
@@ -62,16 +59,6 @@ public sealed interface NodeCommand extends Serializable {
 
   /** Replaces the contents of the node's caches. */
   record PreloadCache(WarmState state) implements NodeCommand {
-    /** Copies the lists into ones that serialize without boxing. */
-    public PreloadCache {
-      state =
-          new WarmState(
-              new IntArrayList(state.keys()),
-              new LongArrayList(state.remainingTtlNanos()),
-              new IntArrayList(state.countedKeys()),
-              new IntArrayList(state.readCounts()));
-    }
-
     @Override
     public void applyTo(Handler handler) {
       handler.preloadCache(this);

@@ -1,7 +1,6 @@
 package dev.marisol.node.process;
 
 import dev.marisol.services.settings.ChainSettings;
-import java.io.Serializable;
 import java.util.List;
 
 /**
@@ -23,8 +22,7 @@ public record NodeLaunch(
     String token,
     String dataDirectory,
     boolean selfWarmUp,
-    List<NodeCommand> initialCommands)
-    implements Serializable {
+    List<NodeCommand> initialCommands) {
 
   public NodeLaunch {
     addresses = List.copyOf(addresses);

@@ -5,10 +5,10 @@ import java.util.List;
 
 /** The codecs of the lines on a node's standard input and output. */
 public final class NodeProtocol {
-  public static final SerializedLineCodec<NodeLaunch> LAUNCH =
-      new SerializedLineCodec<>(NodeLaunch.class);
-  public static final SerializedLineCodec<NodeCommand> COMMANDS =
-      new SerializedLineCodec<>(NodeCommand.class);
+  public static final RecordLineCodec<NodeLaunch> LAUNCH =
+      new RecordLineCodec<>(NodeLaunch.class);
+  public static final RecordLineCodec<NodeCommand> COMMANDS =
+      new RecordLineCodec<>(NodeCommand.class);
 
   private static final String READY = "ready";
   private static final String CONFIRMED = "confirmed";

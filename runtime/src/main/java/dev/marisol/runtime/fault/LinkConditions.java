@@ -1,6 +1,5 @@
 package dev.marisol.runtime.fault;
 
-import java.io.Serializable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,8 +14,7 @@ import java.util.stream.Collectors;
  * @param blockedDestinations nodes to which this node's messages are silently dropped
  */
 public record LinkConditions(
-    long delayNanos, Map<Integer, Long> delayNanosByDestination, Set<Integer> blockedDestinations)
-    implements Serializable {
+    long delayNanos, Map<Integer, Long> delayNanosByDestination, Set<Integer> blockedDestinations) {
   public static final LinkConditions HEALTHY = ofDelay(0);
 
   public LinkConditions {

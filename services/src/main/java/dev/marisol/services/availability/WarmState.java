@@ -1,7 +1,6 @@
 package dev.marisol.services.availability;
 
 import dev.marisol.controls.cache.PopularityEstimator;
-import java.io.Serializable;
 import java.util.List;
 
 /**
@@ -15,8 +14,7 @@ public record WarmState(
     List<Integer> keys,
     List<Long> remainingTtlNanos,
     List<Integer> countedKeys,
-    List<Integer> readCounts)
-    implements Serializable {
+    List<Integer> readCounts) {
   public static final WarmState EMPTY = new WarmState(List.of(), List.of(), List.of(), List.of());
 
   /** Replaces the counts of {@code popularity}, if this state has any. */

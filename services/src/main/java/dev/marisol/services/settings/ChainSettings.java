@@ -1,7 +1,6 @@
 package dev.marisol.services.settings;
 
 import dev.marisol.controls.retry.Backoff;
-import java.io.Serializable;
 import java.util.Map;
 
 /**
@@ -22,11 +21,10 @@ public record ChainSettings(
     Stage storeStage,
     Cache cache,
     ControlSet controls,
-    Map<String, String> controlParameters)
-    implements Serializable {
+    Map<String, String> controlParameters) {
 
   /** The calls that a tier makes to the next one. {@code timeoutNanos} is per attempt. */
-  public record Calls(long timeoutNanos, int retries, Backoff backoff) implements Serializable {}
+  public record Calls(long timeoutNanos, int retries, Backoff backoff) {}
 
   /**
    * The queue and workers of each node in a tier.
@@ -40,8 +38,7 @@ public record ChainSettings(
       long serviceTimeNanos,
       int maxConcurrency,
       long queueTimeoutNanos,
-      CostModel costs)
-      implements Serializable {
+      CostModel costs) {
     public Stage(
         double capacity, long serviceTimeNanos, int maxConcurrency, long queueTimeoutNanos) {
       this(capacity, serviceTimeNanos, maxConcurrency, queueTimeoutNanos, CostModel.DEFAULT);
@@ -61,8 +58,7 @@ public record ChainSettings(
       boolean changeFeed,
       int maxEntries,
       Eviction eviction,
-      long recoveryWindowNanos)
-      implements Serializable {}
+      long recoveryWindowNanos) {}
 
   public Stage getStage(Tier tier) {
     return switch (tier) {

@@ -1,6 +1,5 @@
 package dev.marisol.services.settings;
 
-import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -17,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the entry as it was written
  * @param peer the library whose limiter stands in for {@code admission}, if any
  */
-public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimiter peer)
-    implements Serializable {
+public record ControlSet(String name, Set<Control> controls, @Nullable PeerLimiter peer) {
   public static final ControlSet OFF = new ControlSet("off", Set.of(), null);
   public static final ControlSet ON =
       new ControlSet("on", EnumSet.complementOf(EnumSet.of(Control.STALE_WHILE_REVALIDATE)), null);

@@ -1,13 +1,11 @@
 package dev.marisol.services.settings;
 
-import java.io.Serializable;
 
 /**
  * What work costs a stage. Each cost is a multiple of a read's service time. No control reads it.
  */
 public record CostModel(
-    ServiceTimeDistribution distribution, double bookingCost, double refusalCost, double pollCost)
-    implements Serializable {
+    ServiceTimeDistribution distribution, double bookingCost, double refusalCost, double pollCost) {
   public static final CostModel DEFAULT = new CostModel(ServiceTimeDistribution.UNIFORM, 1, 0, 0);
 
   public double getCost(Operation operation) {

@@ -1,12 +1,11 @@
 package dev.marisol.services.settings;
 
-import java.io.Serializable;
 
 /**
  * What is on sale. Keys from {@link #countKeys()} up to twice that belong to shadow trains, which
  * exist only during warm-up, so twice the key count must fit an {@code int}.
  */
-public record Inventory(int trains, int days, int seats) implements Serializable {
+public record Inventory(int trains, int days, int seats) {
   public int countKeys() {
     return trains * days;
   }

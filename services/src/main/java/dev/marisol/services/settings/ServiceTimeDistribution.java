@@ -1,6 +1,5 @@
 package dev.marisol.services.settings;
 
-import java.io.Serializable;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,8 +9,7 @@ import java.util.random.RandomGenerator;
  * @param share for {@code BIMODAL}, the share of slow requests
  * @param factor for {@code BIMODAL}, how many times as long a slow request takes
  */
-public record ServiceTimeDistribution(Type type, double sigma, double share, double factor)
-    implements Serializable {
+public record ServiceTimeDistribution(Type type, double sigma, double share, double factor) {
   public static final ServiceTimeDistribution UNIFORM =
       new ServiceTimeDistribution(Type.UNIFORM, 0, 0, 1);
 

@@ -1,6 +1,5 @@
 package dev.marisol.services.settings;
 
-import java.io.Serializable;
 
 /**
  * Node counts. Node indexes run through the tiers in order, and through the store shard by shard.
@@ -11,8 +10,7 @@ public record Topology(
     int cacheNodes,
     int storeShards,
     int replicas,
-    CachePlacement cachePlacement)
-    implements Serializable {
+    CachePlacement cachePlacement) {
   public Topology(int gateways, int bookingNodes, int cacheNodes, int storeShards, int replicas) {
     this(gateways, bookingNodes, cacheNodes, storeShards, replicas, CachePlacement.INDEPENDENT);
   }

@@ -1,0 +1,158 @@
+package dev.marisol.node.process;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a tree of public records as one Base64 line, for the private pipe from the runner to a
+ * node of the same build. Jackson and Java's serialization both generate classes, which is over a
+ * third of a node's start; see journal/cost-of-a-run.md. Thread-safe.
+ */
+public record RecordLineCodec<T>(Class<T> type) {
+  private static final Map<String, Constructor<?>> CONSTRUCTORS_BY_CLASS_NAME =
+      new ConcurrentHashMap<>();
+
+  /** Returns the line for {@code value}, without a line terminator. */
+  public String encode(T value) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      writeValue(new DataOutputStream(bytes), value);
+    } catch (IOException | ReflectiveOperationException exception) {
+      throw new IllegalArgumentException("cannot encode a " + type.getSimpleName(), exception);
+    }
+    return Base64.getEncoder().encodeToString(bytes.toByteArray());
+  }
+
+  public T decode(String line) {
+    try {
+      byte[] bytes = Base64.getDecoder().decode(line);
+      Object value = readValue(new DataInputStream(new ByteArrayInputStream(bytes)));
+      return type.cast(Objects.requireNonNull(value));
+    } catch (IOException | ReflectiveOperationException exception) {
+      throw new IllegalArgumentException("line is not a " + type.getSimpleName(), exception);
+    }
+  }
+
+  private static void writeValue(DataOutputStream output, @Nullable Object value)
+      throws IOException, ReflectiveOperationException {
+    if (value == null) {
+      output.write('0');
+    } else if (value instanceof Boolean flag) {
+      output.write(flag ? 'T' : 'F');
+    } else if (value instanceof Integer number) {
+      output.write('I');
+      output.writeInt(number);
+    } else if (value instanceof Long number) {
+      output.write('J');
+      output.writeLong(number);
+    } else if (value instanceof Double number) {
+      output.write('D');
+      output.writeDouble(number);
+    } else if (value instanceof String text) {
+      output.write('"');
+      output.writeUTF(text);
+    } else if (value instanceof Enum<?> constant) {
+      output.write('E');
+      output.writeUTF(constant.getDeclaringClass().getName());
+      output.writeUTF(constant.name());
+    } else if (value instanceof Collection<?> elements) {
+      output.write(value instanceof Set ? 'S' : 'L');
+      writeValues(output, elements);
+    } else if (value instanceof Map<?, ?> map) {
+      output.write('M');
+      output.writeInt(map.size());
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        writeValue(output, entry.getKey());
+        writeValue(output, entry.getValue());
+      }
+    } else if (value instanceof Record) {
+      output.write('R');
+      output.writeUTF(value.getClass().getName());
+      List<@Nullable Object> components = new ArrayList<>();
+      for (RecordComponent component : value.getClass().getRecordComponents()) {
+        // Unlike getAccessor(), getMethod() keeps the linked method between calls.
+        components.add(value.getClass().getMethod(component.getName()).invoke(value));
+      }
+      writeValues(output, components);
+    } else {
+      throw new IOException("unsupported type " + value.getClass().getName());
+    }
+  }
+
+  private static void writeValues(DataOutputStream output, Collection<?> values)
+      throws IOException, ReflectiveOperationException {
+    output.writeInt(values.size());
+    for (Object value : values) {
+      writeValue(output, value);
+    }
+  }
+
+  private static @Nullable Object readValue(DataInputStream input)
+      throws IOException, ReflectiveOperationException {
+    int tag = input.readByte();
+    return switch (tag) {
+      case '0' -> null;
+      case 'T', 'F' -> tag == 'T';
+      case 'I' -> input.readInt();
+      case 'J' -> input.readLong();
+      case 'D' -> input.readDouble();
+      case '"' -> input.readUTF();
+      case 'E' -> Class.forName(input.readUTF()).getField(input.readUTF()).get(null);
+      case 'L' -> readValues(input);
+      case 'S' -> new LinkedHashSet<>(readValues(input));
+      case 'M' -> readMap(input);
+      case 'R' -> findConstructor(input.readUTF()).newInstance(readValues(input).toArray());
+      default -> throw new IOException("unknown tag " + tag);
+    };
+  }
+
+  private static List<@Nullable Object> readValues(DataInputStream input)
+      throws IOException, ReflectiveOperationException {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      values.add(readValue(input));
+    }
+    return values;
+  }
+
+  private static Map<?, ?> readMap(DataInputStream input)
+      throws IOException, ReflectiveOperationException {
+    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      map.put(readValue(input), readValue(input));
+    }
+    return map;
+  }
+
+  private static Constructor<?> findConstructor(String className)
+      throws ReflectiveOperationException {
+    Constructor<?> constructor = CONSTRUCTORS_BY_CLASS_NAME.get(className);
+    if (constructor == null) {
+      Class<?> recordType = Class.forName(className).asSubclass(Record.class);
+      constructor =
+          recordType.getConstructor(
+              Arrays.stream(recordType.getRecordComponents())
+                  .map(RecordComponent::getType)
+                  .toArray(Class<?>[]::new));
+      CONSTRUCTORS_BY_CLASS_NAME.put(className, constructor);
+    }
+    return constructor;
+  }
+}
