@@ -121,6 +121,11 @@ public final class RunningNode implements RiderHandler {
     stage.getStage().setSlowdown(conditions.slowdownFactor());
   }
 
+  /** Refuses the requests that wait for the node's static pool. */
+  public void expireQueue() {
+    staticPool.expireQueue();
+  }
+
   /** Empties the node's caches, if it has any. */
   public void flushCache() {
     preloadCache(WarmState.EMPTY);

@@ -20,6 +20,8 @@ public sealed interface NodeCommand {
 
     void setWarmUp(SetWarmUp command);
 
+    void expireQueue();
+
     void flushCache();
 
     void preloadCache(PreloadCache command);
@@ -46,6 +48,14 @@ public sealed interface NodeCommand {
     @Override
     public void applyTo(Handler handler) {
       handler.setWarmUp(this);
+    }
+  }
+
+  /** Refuses the requests that wait for the node's static pool. */
+  record ExpireQueue() implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.expireQueue();
     }
   }
 

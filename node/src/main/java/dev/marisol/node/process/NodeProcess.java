@@ -107,6 +107,11 @@ final class NodeProcess implements NodeCommand.Handler {
   }
 
   @Override
+  public void expireQueue() {
+    loop.runAndWait(node::expireQueue);
+  }
+
+  @Override
   public void flushCache() {
     loop.runAndWait(node::flushCache);
   }

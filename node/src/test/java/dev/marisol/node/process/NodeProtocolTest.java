@@ -22,6 +22,7 @@ class NodeProtocolTest {
                 NodeConditions.ofLinks(LinkConditions.ofPartition(Set.of(1)))),
             new NodeCommand.SetControls(SmallChain.createSettings(ControlSet.parse("netflix"))),
             new NodeCommand.SetWarmUp(true),
+            new NodeCommand.ExpireQueue(),
             new NodeCommand.FlushCache(),
             new NodeCommand.PreloadCache(new WarmState(List.of(7), List.of(Long.MAX_VALUE), List.of(7, 8), List.of(1, 2))));
     List<NodeAddress> addresses =

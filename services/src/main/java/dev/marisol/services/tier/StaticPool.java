@@ -47,6 +47,11 @@ public final class StaticPool implements ConcurrencyPool {
     }
   }
 
+  /** Refuses every queued request, as if its queue timeout had passed. */
+  public void expireQueue() {
+    drainQueue(loop.nanoTime() + settings.queueTimeoutNanos() + 1);
+  }
+
   @Override
   public RequestHandler wrap(RequestHandler handler) {
     return (request, context, responder) ->

@@ -201,6 +201,11 @@ public final class ProcessCluster implements ClusterControl {
   }
 
   @Override
+  public void expireQueue(int node, Runnable onExpired) {
+    sendCommand(node, new NodeCommand.ExpireQueue(), onExpired);
+  }
+
+  @Override
   public void flushCache(int node, Runnable onFlushed) {
     sendCommand(node, new NodeCommand.FlushCache(), onFlushed);
   }

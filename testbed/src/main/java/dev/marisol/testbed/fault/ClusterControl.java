@@ -43,6 +43,9 @@ public interface ClusterControl {
   /** Empties a node's caches. */
   void flushCache(int node, Runnable onFlushed);
 
+  /** Makes a node refuse the requests that wait for its static pool. */
+  void expireQueue(int node, Runnable onExpired);
+
   /** Replaces the contents of a node's caches by its seeded steady state. */
   void preloadCache(int node, Runnable onLoaded);
 

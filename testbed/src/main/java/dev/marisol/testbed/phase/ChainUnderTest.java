@@ -151,9 +151,12 @@ public final class ChainUnderTest implements SystemUnderTest {
         .thenCompose(done -> context.hosts().waitForHosts("start"));
   }
 
+  /** Every rider has finished, so no caller waits for a request that is still queued. */
   private CompletableFuture<?> drainQueues() {
     return nodes
         .setSlowdown(NodeBroadcast.DRAIN_SLOWDOWN_FACTOR)
+        .thenCompose(done -> nodes.commandTier(Tier.GATEWAY, cluster::expireQueue))
+        .thenCompose(done -> nodes.commandTier(Tier.BOOKING, cluster::expireQueue))
         .thenCompose(done -> drain.waitUntilIdle("drain"));
   }
 

@@ -139,6 +139,11 @@ final class SimulatedCluster implements ClusterControl {
   }
 
   @Override
+  public void expireQueue(int node, Runnable onExpired) {
+    runCommand(node, RunningNode::expireQueue, onExpired);
+  }
+
+  @Override
   public void flushCache(int node, Runnable onFlushed) {
     runCommand(node, RunningNode::flushCache, onFlushed);
   }

@@ -93,6 +93,11 @@ public final class FakeCluster implements ClusterControl {
   }
 
   @Override
+  public void expireQueue(int node, Runnable onExpired) {
+    confirmCommand(node, onExpired);
+  }
+
+  @Override
   public void flushCache(int node, Runnable onFlushed) {
     operations.add("flush " + node);
     confirmCommand(node, onFlushed);
