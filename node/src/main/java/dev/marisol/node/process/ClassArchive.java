@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * share one copy of the classes. It lives in a temporary directory until this JVM exits.
  */
 public final class ClassArchive {
+  /** An AOT cache also holds linked classes and call sites; see journal/cost-of-a-run.md. */
+  private static final boolean IS_AOT_CACHE = Runtime.version().feature() >= 25;
+
   private static final Queue<Runnable> DELETIONS = new ConcurrentLinkedQueue<>();
 
   private ClassArchive() {}
@@ -47,8 +50,9 @@ public final class ClassArchive {
     try {
       Path directory = Files.createTempDirectory("marisol-classes");
       Path archive = directory.resolve("node.jsa");
+      String option = IS_AOT_CACHE ? "-XX:AOTCacheOutput=" : "-XX:ArchiveClassesAtExit=";
       Process training =
-          new ProcessBuilder(buildCommand.apply("-XX:ArchiveClassesAtExit=" + archive))
+          new ProcessBuilder(buildCommand.apply(option + archive))
               .directory(directory.toFile())
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.DISCARD)
@@ -67,10 +71,15 @@ public final class ClassArchive {
           .warn("nodes start without a class archive: its training ended with {}", exitStatus);
       return List.of();
     }
-    return List.of("-XX:SharedArchiveFile=" + archive);
+    // Replaying the training would compile the code of all four tiers in every node.
+    return IS_AOT_CACHE
+        ? List.of("-XX:AOTCache=" + archive, "-XX:-AOTReplayTraining")
+        : List.of("-XX:SharedArchiveFile=" + archive);
   }
 
   private static void deleteFiles(Process training, Path directory) {
+    // The training JVM writes an AOT cache in a child process.
+    training.descendants().forEach(ProcessHandle::destroyForcibly);
     training.destroyForcibly().onExit().join();
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

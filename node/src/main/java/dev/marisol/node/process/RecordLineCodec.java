@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a tree of public records as one Base64 line, for the private pipe from the runner to a
- * node of the same build. Jackson and Java's serialization both generate classes, which is over a
- * third of a node's start; see journal/cost-of-a-run.md. Thread-safe.
+ * node of the same build. Jackson and Java's serialization both generate classes, which no class
+ * archive can hold; see journal/cost-of-a-run.md. Thread-safe.
  */
 public record RecordLineCodec<T>(Class<T> type) {
   private static final Map<String, Constructor<?>> CONSTRUCTORS_BY_CLASS_NAME =
