@@ -43,3 +43,48 @@ At 20,000 requests/s on one gateway, a period of 10 ms lost 1,009 requests. A lo
 
 The first change is kept. It gained less than Jackson's 40%, because deserializing records generates method handles. The lower thresholds stay, since they
 save a sixth of that tier's CPU during a run. The overload warm-up also stays: only gateways and booking nodes run it, and any run can stall.
+
+A second attempt, on a busier host. Four alternating starts each; every row adds to the last:
+
+| one compact cache node | CPU, mean and worst | private memory | outcome |
+|---|--:|--:|---|
+| Java serialization, dynamic class archive | 1,042; 1,151 ms | 34 MiB | |
+| `RecordLineCodec` | 1,047; 1,205 ms | 34 MiB | Kept. No gain alone, since reflection generates method handles too |
+| Reflection through native accessors | 916; 987 ms | 33 MiB | Kept |
+| A fixed Netty machine id and SLF4J provider | 877; 962 ms | 33 MiB | Dropped: within the noise |
+| An AOT cache without replayed training | 670; 710 ms | 32 MiB | Kept on JDK 25. Training takes 6 s instead of 2.4 |
+
+With Java serialization the AOT cache gained only 10%, and with replayed training it lost 14%. C1 is still nearly half of the CPU.
+Of the memory, 9 MiB are written pages of the archive, 8 the heap and 6 the compiler's arenas.
+
+## Draining a collapsed chain
+
+The drain took 10.0 s, exactly the queue timeout: the booking nodes' pools held more abandoned requests than even the accelerated store
+could serve. The runner now expires those queues once every rider has finished. Work that holds a pool slot still completes before the read-back.
+
+## Longer polls and JIT options, again
+
+Eight quarter chains ran side by side on four reserved cores each, for three rounds. Figures are µs per request without compilation,
+which was 2.5 to 4.7 unless stated. No run lost a request.
+
+| variant | rounds 1, 2, 3 | p99, round 3 | outcome |
+|---|--:|--:|---|
+| As shipped | 54.2, 41.0, 41.1 | 20.2 ms | |
+| Caches poll every 8 ms | 49.5, 38.0, 39.1 | 24.4 ms | Rejected, see below |
+| Replicas poll every 4 ms | 52.9, 39.9, 40.5 | 25.1 ms | Rejected, see below |
+| Compile thresholds × 0.1 in light nodes | 53.0, 40.5, 40.9 | 21.0 ms | No gain |
+| Twice the C1 inlining size | 52.9, 40.4, 40.8 | 21.1 ms | No gain |
+| Huge pages in light nodes | 50.7, 40.8, 39.2 | 21.2 ms | Still off |
+| Trap limits of 1 in busy nodes | 50.5, 39.2, 38.0 | 20.7 ms | Rejected: compiling took 5.2 to 9.5 |
+| Both polls, the thresholds, and huge pages in all nodes | 46.8, 37.7, 36.4 | 27.6 ms | 0.89 times, far from 0.6 |
+
+Longer polls cost requests. `search --vary all --scale 0.1 --seed 770000 --incidents 200 --controls on` lost 308,049 as shipped, 310,350 with 8 ms
+in the caches, and 313,455 with both. Incidents that lost nothing fell from 133 to 128 and 130.
+The same quarter chain took 89 µs on a shared host, so the host matters more than any variant.
+
+## The soak
+
+`random-faults` ran for 20 minutes at 9,000 requests/s on 14 nodes, and lost 91 of 11.0 million requests with no safety violation. Other work filled
+the host at 1,166 s, so its verdict is `invalid`. In the second half the runner grew from 611 to 626 MiB, and by 3 in the last 400 s. Generators grew by 1 to
+2 MiB, and the two replicas that never restarted by 1 and 2. Cache and booking nodes grew by up to 0.9 MiB a minute between their restarts, the longest-lived cache from 37 to
+47 MiB in 12 minutes. A run does not collect their old generation, so they do not level off within it.

@@ -5,8 +5,7 @@ import java.util.List;
 
 /** The codecs of the lines on a node's standard input and output. */
 public final class NodeProtocol {
-  public static final RecordLineCodec<NodeLaunch> LAUNCH =
-      new RecordLineCodec<>(NodeLaunch.class);
+  public static final RecordLineCodec<NodeLaunch> LAUNCH = new RecordLineCodec<>(NodeLaunch.class);
   public static final RecordLineCodec<NodeCommand> COMMANDS =
       new RecordLineCodec<>(NodeCommand.class);
 

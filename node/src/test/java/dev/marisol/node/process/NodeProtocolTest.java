@@ -24,7 +24,8 @@ class NodeProtocolTest {
             new NodeCommand.SetWarmUp(true),
             new NodeCommand.ExpireQueue(),
             new NodeCommand.FlushCache(),
-            new NodeCommand.PreloadCache(new WarmState(List.of(7), List.of(Long.MAX_VALUE), List.of(7, 8), List.of(1, 2))));
+            new NodeCommand.PreloadCache(
+                new WarmState(List.of(7), List.of(Long.MAX_VALUE), List.of(7, 8), List.of(1, 2))));
     List<NodeAddress> addresses =
         Collections.nCopies(settings.topology().countNodes(), new NodeAddress("::1", 1, 2, 3));
     NodeLaunch launch = new NodeLaunch(settings, 1, addresses, "::", "t", "a\nb", true, commands);

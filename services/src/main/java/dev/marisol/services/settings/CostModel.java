@@ -1,6 +1,5 @@
 package dev.marisol.services.settings;
 
-
 /**
  * What work costs a stage. Each cost is a multiple of a read's service time. No control reads it.
  */

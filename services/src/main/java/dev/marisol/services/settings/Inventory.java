@@ -1,6 +1,5 @@
 package dev.marisol.services.settings;
 
-
 /**
  * What is on sale. Keys from {@link #countKeys()} up to twice that belong to shadow trains, which
  * exist only during warm-up, so twice the key count must fit an {@code int}.

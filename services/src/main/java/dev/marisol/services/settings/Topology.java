@@ -1,6 +1,5 @@
 package dev.marisol.services.settings;
 
-
 /**
  * Node counts. Node indexes run through the tiers in order, and through the store shard by shard.
  */
