@@ -10,7 +10,7 @@ public enum CacheEvent {
   COALESCED,
   /** A lookup was answered by an entry past its TTL. */
   EXPIRY_DEFERRED,
-  /** The reload of an expired entry failed, so the entry stays in use. */
+  /** The reload of an expired entry failed. Only a transient failure leaves it in use. */
   REFRESH_FAILED,
   /** A load was withheld because of the source's backlog. */
   LOAD_PACED,

@@ -39,7 +39,7 @@ final class CacheFiller<K, V> {
   private final RandomGenerator random;
   private final Consumer<CacheEvent> listener;
   private final FreshnessFloors<K> floors;
-  private final Predicate<? super Throwable> isAbsence;
+  private final Predicate<? super Throwable> isTransient;
   private final AtomicBoolean isRefreshFailing = new AtomicBoolean();
   private final Set<K> refreshingKeys = ConcurrentHashMap.newKeySet();
 
@@ -48,7 +48,7 @@ final class CacheFiller<K, V> {
     BacklogSource measured = new MeasuredBacklog(builder.scheduler);
     this.store = store;
     this.floors = floors;
-    this.isAbsence = builder.isAbsence;
+    this.isTransient = builder.isTransient;
     this.loader = builder.loader;
     this.backlogs = builder.backlogs == null ? key -> measured : builder.backlogs;
     this.configuredLimit = builder.queueDelayLimit;
@@ -90,9 +90,10 @@ final class CacheFiller<K, V> {
         failure -> {
           refreshingKeys.remove(key);
           try {
-            if (meansAbsence(failure)) {
+            if (mayMeanAbsence(failure)) {
               store.invalidate(key);
-            } else {
+            }
+            if (!(failure instanceof NoSuchElementException)) {
               reportFailedRefresh(failure);
             }
           } finally {
@@ -102,9 +103,9 @@ final class CacheFiller<K, V> {
     return recorded;
   }
 
-  /** Returns whether {@code failure} is the source's answer that the key has no value. */
-  boolean meansAbsence(Throwable failure) {
-    return failure instanceof NoSuchElementException || isAbsence.test(failure);
+  /** Returns whether {@code failure} could be the source's answer that the key has no value. */
+  boolean mayMeanAbsence(Throwable failure) {
+    return failure instanceof NoSuchElementException || !isTransient.test(failure);
   }
 
   /**
@@ -128,7 +129,7 @@ final class CacheFiller<K, V> {
         Stages.start(() -> startLoad(key, context)),
         value -> loaded.complete(storeValue(key, value, startNanos)),
         failure -> {
-          if (meansAbsence(failure)) {
+          if (mayMeanAbsence(failure)) {
             floors.recordValue(key, startNanos);
           }
           loaded.completeExceptionally(failure);
@@ -148,7 +149,7 @@ final class CacheFiller<K, V> {
           recorded.complete(entry);
         },
         failure -> {
-          call.recordEnd(meansAbsence(failure));
+          call.recordEnd(failure instanceof NoSuchElementException);
           recorded.completeExceptionally(failure);
         });
     return recorded;
@@ -179,8 +180,9 @@ final class CacheFiller<K, V> {
   private void reportFailedRefresh(Throwable failure) {
     listener.accept(CacheEvent.REFRESH_FAILED);
     if (!(failure instanceof ShedException) && !isRefreshFailing.getAndSet(true)) {
+      String outcome = mayMeanAbsence(failure) ? "was removed" : "stays in use";
       System.getLogger(LookAsideCache.class.getName())
-          .log(System.Logger.Level.WARNING, "a refresh failed; serving the expired entry", failure);
+          .log(System.Logger.Level.WARNING, "a refresh failed; the expired entry " + outcome, failure);
     }
   }
 

@@ -166,7 +166,7 @@ final class CacheRead<K, V> {
         refresh,
         entry -> choice.complete(new Result<>(entry, false)),
         failure -> {
-          if (shared.filler().meansAbsence(failure)) {
+          if (shared.filler().mayMeanAbsence(failure)) {
             choice.completeExceptionally(failure);
           } else {
             serveExpired.run();

@@ -31,7 +31,7 @@ public final class LookAsideCacheBuilder<K, V> {
   final CacheLoader<K, V> loader;
   @Nullable ToLongFunction<? super V> ttlNanos;
   @Nullable ToLongFunction<? super V> currentAtNanos;
-  Predicate<? super Throwable> isAbsence = failure -> false;
+  Predicate<? super Throwable> isTransient = TransientFailures::isTransient;
   double ttlJitter = 0.15;
   boolean isPaced = true;
   @Nullable Function<? super K, ? extends BacklogSource> backlogs;
@@ -97,11 +97,12 @@ public final class LookAsideCacheBuilder<K, V> {
   }
 
   /**
-   * Sets which of the loader's exceptions mean that the key has no value, as null and {@link
-   * java.util.NoSuchElementException} do. They remove an expired entry; others leave it in use.
+   * Sets which of the loader's exceptions leave an expired entry in use, besides sheds, timeouts and
+   * connection failures. Any other exception removes the entry, since its row may be deleted.
    */
-  public LookAsideCacheBuilder<K, V> absentOn(Predicate<? super Throwable> isAbsence) {
-    this.isAbsence = requireNonNull(isAbsence, "isAbsence");
+  public LookAsideCacheBuilder<K, V> staleOn(Predicate<? super Throwable> isTransient) {
+    requireNonNull(isTransient, "isTransient");
+    this.isTransient = failure -> TransientFailures.isTransient(failure) || isTransient.test(failure);
     return this;
   }
 

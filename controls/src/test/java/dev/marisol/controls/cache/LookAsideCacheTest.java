@@ -11,7 +11,12 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
+import java.io.EOFException;
 import java.io.FileNotFoundException;
+import java.net.SocketTimeoutException;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -154,7 +159,7 @@ class LookAsideCacheTest {
 
     assertThat(readKey("a")).isCompletedWithValue("old");
     assertThat(readKey("a")).isCompletedWithValue("old");
-    loads.get(0).value().completeExceptionally(new IOException());
+    loads.get(0).value().completeExceptionally(new SocketTimeoutException());
     assertThat(readKey("a")).isCompletedWithValue("old");
     assertThat(loads).hasSize(2);
   }
@@ -245,7 +250,7 @@ class LookAsideCacheTest {
     assertThat(store.getCount).isEqualTo(1);
     clock.advance(TTL);
     CompletableFuture<String> read = readKey("a");
-    loads.get(0).value().completeExceptionally(new IOException());
+    loads.get(0).value().completeExceptionally(new SocketTimeoutException());
     assertThat(read).isCompletedWithValue("old");
   }
 
@@ -265,7 +270,7 @@ class LookAsideCacheTest {
   @ParameterizedTest
   @MethodSource("listAbsences")
   void deletedRowEndsItsExpiredEntry(Consumer<CompletableFuture<String>> answer) {
-    builder.nearCache(local).absentOn(FileNotFoundException.class::isInstance);
+    builder.nearCache(local);
     putExpiredEntry();
 
     CompletableFuture<String> read = readKey("a");
@@ -280,16 +285,49 @@ class LookAsideCacheTest {
   static List<Consumer<CompletableFuture<String>>> listAbsences() {
     return List.of(
         load -> load.complete(null),
-        load -> load.completeExceptionally(new NoSuchElementException()),
-        load -> load.completeExceptionally(new FileNotFoundException()));
+        load -> load.completeExceptionally(new NoSuchElementException()));
   }
 
-  @Test
-  void reportsAFailedRefresh() {
+  @ParameterizedTest
+  @MethodSource("listUnknownFailures")
+  void unknownFailureEndsTheExpiredEntry(Exception failure) {
+    builder.nearCache(local);
     putExpiredEntry();
 
     CompletableFuture<String> read = readKey("a");
-    loads.get(0).value().completeExceptionally(new IOException());
+    loads.get(0).value().completeExceptionally(failure);
+
+    assertThatThrownBy(() -> read.getNow("pending")).cause().isSameAs(failure);
+    assertThat(events).containsExactly(CacheEvent.REFRESH_FAILED, CacheEvent.MISS);
+    assertThat(store.findEntry("a")).isNull();
+    assertThat(local.findEntry("a")).isNull();
+  }
+
+  static List<Exception> listUnknownFailures() {
+    return List.of(
+        new IllegalStateException("expected 1 row, got 0"),
+        new FileNotFoundException(),
+        new SQLException("no data", "02000"),
+        new SQLException("no SQLSTATE"));
+  }
+
+  static List<Exception> listTransientFailures() {
+    return List.of(
+        new ShedException(ShedReason.QUEUE_FULL),
+        new IllegalStateException(new SQLTransientConnectionException()),
+        new SQLException("statement timeout", "57014"),
+        new SocketTimeoutException(),
+        new EOFException());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTransientFailures")
+  void transientFailureIsReportedAndKeepsTheExpiredEntry(Exception failure) {
+    builder.staleOn(EOFException.class::isInstance);
+    putExpiredEntry();
+
+    CompletableFuture<String> read = readKey("a");
+    loads.get(0).value().completeExceptionally(failure);
 
     assertThat(read).isCompletedWithValue("old");
     assertThat(events).containsOnlyOnce(CacheEvent.REFRESH_FAILED);
