@@ -46,11 +46,10 @@ public final class MeasuredBacklog implements BacklogSource {
 
   private int slowCallCount;
   private int inFlightCount;
-  private int openUnloadedCount;
   private boolean isProbing;
   private long progressAtNanos;
 
-  /** Twice the unloaded latency. Until a call has ended, no call counts as slow. */
+  /** Twice the unloaded latency. Until that is measured, no call counts as slow. */
   private long slowNanos = Long.MAX_VALUE;
 
   /** Creates a source that has measured nothing yet. */
@@ -82,7 +81,6 @@ public final class MeasuredBacklog implements BacklogSource {
       interval.weight = 0;
     }
     isProbing = true;
-    openUnloadedCount += isUnloaded ? 1 : 0;
     countSlowCalls(startNanos);
     startTimes.add(startNanos);
     return isAnswered -> recordEnd(startNanos, isUnloaded, isProbe, isAnswered);
@@ -93,7 +91,6 @@ public final class MeasuredBacklog implements BacklogSource {
     long nowNanos = clock.nanoTime();
     long latencyNanos = nowNanos - startNanos;
     inFlightCount--;
-    openUnloadedCount -= isUnloaded ? 1 : 0;
     isProbing &= !isProbe;
     if (latencyNanos <= slowNanos) {
       slowCallCount = 0;
@@ -102,8 +99,8 @@ public final class MeasuredBacklog implements BacklogSource {
       }
     }
     if (!isAnswered) {
-      if (unloadedLatency.weight == 0 && inFlightCount >= EVIDENCE_CALL_COUNT) {
-        // The server has answered nothing, so its calls are timing out.
+      if (unloadedLatency.weight < MIN_CONCURRENCY && inFlightCount >= EVIDENCE_CALL_COUNT) {
+        // The server has answered almost nothing, so its calls are timing out.
         slowNanos = latencyNanos / 2;
       }
       return;
@@ -121,8 +118,8 @@ public final class MeasuredBacklog implements BacklogSource {
       // The factor keeps a run of fast probes from lowering it for good.
       unloadedLatency.nanos = Math.min(unloadedLatency.nanos, 2 * probeLatency.nanos);
     }
-    // The first of several calls to end is the fastest, and no sample of them.
-    if (unloadedLatency.weight >= (openUnloadedCount == 0 ? 1 : MIN_CONCURRENCY)) {
+    // One call can be fast by chance, and the first of several to end is the fastest.
+    if (unloadedLatency.weight == MIN_CONCURRENCY) {
       slowNanos = (long) (2 * unloadedLatency.nanos);
     }
   }

@@ -61,9 +61,7 @@ class MeasuredBacklogTest {
 
   @Test
   void reportsAStallBeforeAnyOfItsCallsHasEnded() {
-    BacklogSource.Call first = backlog.recordStart();
-    clock.advance(Duration.ofMillis(250));
-    first.recordEnd(true);
+    IntStream.range(0, 4).forEach(index -> completeCall(Duration.ofMillis(250)));
     IntStream.range(0, 32).forEach(index -> backlog.recordStart());
     clock.advance(Duration.ofSeconds(1));
 
@@ -79,6 +77,39 @@ class MeasuredBacklogTest {
     first.recordEnd(false);
 
     assertThat(backlog.getBacklogNanos()).isEqualTo(MILLISECONDS.toNanos(500));
+  }
+
+  @Test
+  void takesNoBaselineFromOneFastCall() {
+    completeCall(Duration.ofMillis(1));
+    IntStream.range(0, 100).forEach(index -> backlog.recordStart());
+    clock.advance(Duration.ofSeconds(1));
+
+    assertThat(backlog.getBacklogNanos()).isZero();
+  }
+
+  @Test
+  void boundsTheCallsToAStalledServer() {
+    addWorkers(10);
+    sendCalls(0.5, 20, 1000);
+    clock.advance(Duration.ofSeconds(1));
+
+    int startedCount = 0;
+    for (int call = 0; call < 1000; call++) {
+      if (limiter.hasHeadroom(Priority.NORMAL, Deadline.NONE)) {
+        backlog.recordStart();
+        startedCount++;
+      }
+      clock.advance(Duration.ofMillis(4));
+    }
+
+    assertThat(startedCount).isLessThan(50);
+  }
+
+  private void completeCall(Duration latency) {
+    BacklogSource.Call call = backlog.recordStart();
+    clock.advance(latency);
+    call.recordEnd(true);
   }
 
   private void addWorkers(int workerCount) {
