@@ -58,7 +58,7 @@ final class AdaptiveLimit {
   }
 
   void recordCompletion(int runningCount, long nowNanos) {
-    detectContention(runningCount, nowNanos);
+    recordContention(detector.findContention(runningCount, nowNanos), nowNanos);
   }
 
   void recordStart(LatencySample sample) {
@@ -66,7 +66,9 @@ final class AdaptiveLimit {
       return;
     }
     detector.addSample(sample);
-    detectContention(sample.concurrency, sample.startNanos);
+    long nowNanos = sample.startNanos;
+    recordContention(detector.findContention(sample.concurrency, nowNanos), nowNanos);
+    recordContention(sample.partition.slowdownDetector.findContention(nowNanos), nowNanos);
     // A raised limit that ends the queue may only have moved it into the service, so it is judged
     // once half of the increase is in use.
     if (sample.concurrency >= Math.min(limit, (limit + baselineLimit + 1L) / 2)) {
@@ -77,8 +79,7 @@ final class AdaptiveLimit {
     }
   }
 
-  private void detectContention(int runningCount, long nowNanos) {
-    int concurrency = detector.findContention(runningCount, nowNanos);
+  private void recordContention(int concurrency, long nowNanos) {
     if (concurrency > 0 && MAX_STEP * concurrency < limit) {
       // The first limit errs on the high side, where it costs only latency.
       startSearch(MIN_STEP * concurrency + 2, nowNanos);
@@ -90,7 +91,7 @@ final class AdaptiveLimit {
    * detector misses if the scheduler starves a few of them and not the others.
    */
   void recordFullServer(int runningCount, long nowNanos) {
-    if (limit == bounds.max()) {
+    if (!bounds.isFixed() && runningCount < limit) {
       startSearch(runningCount / (MAX_STEP * MAX_STEP), nowNanos);
     }
   }

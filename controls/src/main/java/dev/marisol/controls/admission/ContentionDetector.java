@@ -2,7 +2,6 @@ package dev.marisol.controls.admission;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Finds out, without delaying a request, whether latency rises with concurrency. Not thread-safe.
@@ -58,7 +57,8 @@ final class ContentionDetector {
       int lagFactor = size < LatencySample.BLOCK_SIZE * MIN_WINDOW_SIZE ? 1 : LAG_FACTORS[turn];
       int end = history.size() - lagFactor * runningCount + overlap;
       if (end >= size && isContended(history.subList(end - size, end), nowNanos)) {
-        List<LatencySample> sorted = sortSamples(history.subList(end - size, end));
+        List<LatencySample> sorted =
+            LatencySample.sortByConcurrency(history.subList(end - size, end));
         history.clear();
         return sorted.get(size / 2).concurrency;
       }
@@ -78,12 +78,12 @@ final class ContentionDetector {
     }
     // Many routes on one resource have too few samples each, so they are also tested together.
     // A burst of one route counts twice, or three bursts of ever slower routes would be evidence.
-    List<LatencySample> mixedSamples =
-        IntStream.range(0, window.size())
-            .filter(index -> index < 2 || !isInBurst(window, index))
-            .mapToObj(window::get)
-            .filter(sample -> !sample.isIgnored)
-            .toList();
+    List<LatencySample> mixedSamples = new ArrayList<>();
+    for (int index = 0; index < window.size(); index++) {
+      if ((index < 2 || !isInBurst(window, index)) && !window.get(index).isIgnored) {
+        mixedSamples.add(window.get(index));
+      }
+    }
     return Math.max(separateScore, computeScore(mixedSamples, nowNanos)) > MIN_LOG_LIKELIHOOD_RATIO;
   }
 
@@ -95,10 +95,11 @@ final class ContentionDetector {
 
   /** Returns the log likelihood ratio, if {@code samples} are contended with probability 1/2. */
   private static double computeScore(List<LatencySample> samples, long nowNanos) {
-    List<LatencySample> sorted = sortSamples(samples);
+    List<LatencySample> sorted =
+        samples.size() < 3 ? samples : LatencySample.sortByConcurrency(samples);
     List<LatencySample> slowest =
         LatencySample.findSlowest(sorted, LatencySample.BLOCK_SIZE, nowNanos);
-    return StrictMath.log(
+    return Math.log(
         (1 + Math.max(computeRatio(sorted, nowNanos), computeRatio(slowest, nowNanos))) / 2);
   }
 
@@ -121,9 +122,5 @@ final class ContentionDetector {
       LatencySample low, LatencySample high, double elasticity, long nowNanos) {
     return low.concurrency < high.concurrency
         && high.isSlowerThan(low, low.latencyNanos * low.computeRise(high, elasticity), nowNanos);
-  }
-
-  private static List<LatencySample> sortSamples(List<LatencySample> samples) {
-    return samples.stream().sorted(LatencySample.BY_CONCURRENCY).toList();
   }
 }

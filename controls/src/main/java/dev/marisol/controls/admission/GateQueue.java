@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -38,6 +39,7 @@ final class GateQueue {
   private final ShedPolicy serverQueuePolicy;
   private final CallbackRunner callbacks;
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
+  private final RetryingLock lock = new RetryingLock();
   private long admittedCount;
 
   GateQueue(
@@ -60,8 +62,12 @@ final class GateQueue {
     this.callbacks = new CallbackRunner(scheduler);
   }
 
+  CompletableFuture<Permit> submitRequest(AdmissionRequest request) {
+    return lock.callLocked(() -> decideRequest(request));
+  }
+
   /** No caller has the returned future yet, so completing it under the lock runs no callback. */
-  synchronized CompletableFuture<Permit> submitRequest(AdmissionRequest request) {
+  private CompletableFuture<Permit> decideRequest(AdmissionRequest request) {
     long nowNanos = scheduler.nanoTime();
     RequestContext context = request.context();
     Partition partition = partitions.getPartition(request.partition());
@@ -76,6 +82,9 @@ final class GateQueue {
         limit.recordFullServer(partitions.getWorkerCount(), nowNanos);
       }
       return refuseRequest(ShedReason.QUEUE_FULL);
+    }
+    if (partition.slowdownDetector.isStalled(context.deadline().getTimeoutNanos(), nowNanos)) {
+      return refuseRequest(ShedReason.DEADLINE_UNREACHABLE);
     }
     boolean canStart =
         partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, limit.getLimit());
@@ -117,6 +126,7 @@ final class GateQueue {
           partitions.setRunning(permit, false);
           LatencySample sample = Objects.requireNonNull(permit.sample);
           sample.isIgnored |= !isMeasured;
+          permit.partition.slowdownDetector.recordEnd(sample);
           if (isMeasured) {
             permit.controllerPermit.close();
             long nowNanos = scheduler.nanoTime();
@@ -143,20 +153,20 @@ final class GateQueue {
         });
   }
 
-  synchronized int getLimit() {
-    return limit.getLimit();
+  int getLimit() {
+    return lock.callLocked(limit::getLimit);
   }
 
-  synchronized long getAdmittedCount() {
-    return admittedCount;
+  long getAdmittedCount() {
+    return lock.callLocked(() -> admittedCount);
   }
 
-  synchronized long getShedCount(ShedReason reason) {
-    return shedCounts.getOrDefault(reason, 0L);
+  long getShedCount(ShedReason reason) {
+    return lock.callLocked(() -> shedCounts.getOrDefault(reason, 0L));
   }
 
-  synchronized List<AdmissionController> getControllers() {
-    return partitions.getControllers();
+  List<AdmissionController> getControllers() {
+    return lock.callLocked(partitions::getControllers);
   }
 
   /** Refusals are fast, so they drain the server's queue, which the gate cannot bound. */
@@ -206,6 +216,7 @@ final class GateQueue {
     partitions.setRunning(permit, true);
     permit.sample =
         new LatencySample(permit.partition, partitions.getWorkerCount(), scheduler.nanoTime());
+    permit.partition.slowdownDetector.recordStart(permit.sample);
     limit.recordStart(permit.sample);
     admittedCount++;
   }
@@ -216,7 +227,9 @@ final class GateQueue {
         scheduler.schedule(
             Math.min(MAX_WAIT_NANOS, permit.deadline.getRemainingNanos()),
             () -> expirePermit(permit));
-    var unused = permit.decision.whenComplete((result, failure) -> removeWaiter(permit));
+    var unused =
+        permit.decision.whenComplete(
+            (result, failure) -> lock.callLocked(() -> removeWaiter(permit)));
   }
 
   private void dequeuePermit(GatePermit permit) {
@@ -227,7 +240,7 @@ final class GateQueue {
   }
 
   /** Returns whether {@code permit} was still waiting. */
-  private synchronized boolean removeWaiter(GatePermit permit) {
+  private boolean removeWaiter(GatePermit permit) {
     if (permit.state != State.WAITING) {
       return false;
     }
@@ -238,30 +251,32 @@ final class GateQueue {
   }
 
   private void expirePermit(GatePermit permit) {
-    Permit refusal;
-    synchronized (this) {
-      if (!removeWaiter(permit)) {
-        return;
-      }
-      refusal =
-          recordShed(
-              permit.deadline.isExpired() ? ShedReason.DEADLINE_EXPIRED : ShedReason.QUEUE_DELAY);
-    }
-    permit.decision.complete(refusal);
+    ShedReason reason =
+        permit.deadline.isExpired() ? ShedReason.DEADLINE_EXPIRED : ShedReason.QUEUE_DELAY;
+    Optional<Permit> refusal =
+        lock.callLocked(
+            () -> removeWaiter(permit) ? Optional.of(recordShed(reason)) : Optional.empty());
+    refusal.ifPresent(permit.decision::complete);
   }
 
   /** Runs {@code update} under the lock, and then grants the workers that are free. */
   private void updateState(Runnable update) {
+    lock.callLocked(
+            () -> {
+              update.run();
+              return decideWaiters();
+            })
+        .forEach(callbacks::runCallback);
+  }
+
+  private List<Runnable> decideWaiters() {
     List<Runnable> notifications = new ArrayList<>();
-    synchronized (this) {
-      update.run();
-      for (GatePermit next = partitions.findNextWaiter(limit.getLimit());
-          next != null;
-          next = partitions.findNextWaiter(limit.getLimit())) {
-        notifications.add(decideWaiter(next));
-      }
+    for (GatePermit next = partitions.findNextWaiter(limit.getLimit());
+        next != null;
+        next = partitions.findNextWaiter(limit.getLimit())) {
+      notifications.add(decideWaiter(next));
     }
-    notifications.forEach(callbacks::runCallback);
+    return notifications;
   }
 
   /** Starts or refuses {@code permit}, and returns the task that tells its caller. */

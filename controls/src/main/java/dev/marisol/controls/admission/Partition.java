@@ -11,6 +11,7 @@ final class Partition {
   private static final int CRITICAL_WEIGHT = 64;
 
   final AdmissionController controller;
+  final SlowdownDetector slowdownDetector = new SlowdownDetector();
 
   /** In arrival order. A set, so that a cancellation takes constant time. */
   final Set<GatePermit> waiters = new LinkedHashSet<>();

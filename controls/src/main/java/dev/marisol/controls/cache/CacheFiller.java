@@ -182,7 +182,10 @@ final class CacheFiller<K, V> {
     if (!(failure instanceof ShedException) && !isRefreshFailing.getAndSet(true)) {
       String outcome = mayMeanAbsence(failure) ? "was removed" : "stays in use";
       System.getLogger(LookAsideCache.class.getName())
-          .log(System.Logger.Level.WARNING, "a refresh failed; the expired entry " + outcome, failure);
+          .log(
+              System.Logger.Level.WARNING,
+              "a refresh failed; the expired entry " + outcome,
+              failure);
     }
   }
 

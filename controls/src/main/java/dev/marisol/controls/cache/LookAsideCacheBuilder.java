@@ -97,12 +97,13 @@ public final class LookAsideCacheBuilder<K, V> {
   }
 
   /**
-   * Sets which of the loader's exceptions leave an expired entry in use, besides sheds, timeouts and
-   * connection failures. Any other exception removes the entry, since its row may be deleted.
+   * Sets which of the loader's exceptions leave an expired entry in use, besides sheds, timeouts
+   * and connection failures. Any other exception removes the entry, since its row may be deleted.
    */
   public LookAsideCacheBuilder<K, V> staleOn(Predicate<? super Throwable> isTransient) {
     requireNonNull(isTransient, "isTransient");
-    this.isTransient = failure -> TransientFailures.isTransient(failure) || isTransient.test(failure);
+    this.isTransient =
+        failure -> TransientFailures.isTransient(failure) || isTransient.test(failure);
     return this;
   }
 

@@ -145,6 +145,42 @@ class AdaptiveLimitTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsMostOfTheCapacityInASuddenTenfoldSlowdown(long seed) {
+    SimulatedService service = new SimulatedService(Model.POOL, seed);
+    service.offerLoad(0.7, 5);
+
+    service.slowdownFactor = 10;
+
+    assertThat(service.offerLoad(0.7, 20).answeredCount / 20.0)
+        .isGreaterThan(0.83 * Model.POOL.capacity / 10);
+  }
+
+  @Test
+  void admitsOnlyProbesOnceAStallOutlastsTheTimeout() {
+    SimulatedService service = new SimulatedService(Model.UNLIMITED, 1);
+    service.offerLoad(0.25, 5);
+
+    service.slowdownFactor = 100_000;
+    service.offerLoad(0.25, 10);
+    assertThat(service.gate.getRunningCount()).isLessThan(150);
+
+    service.slowdownFactor = 1;
+    service.offerLoad(0.25, 2);
+    assertThat(service.offerLoad(0.25, 5).shedCount).isZero();
+  }
+
+  @Test
+  void doesNotTakeASlowdownWithinTheTimeoutForAStall() {
+    SimulatedService service = new SimulatedService(Model.UNLIMITED, 1);
+    service.offerLoad(1, 5);
+
+    service.slowdownFactor = 36;
+
+    assertThat(service.offerLoad(1, 5).shedCount).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 30})
   void findsThePeakOfARetrogradeService(int routeCount) {
     SimulatedService service = new SimulatedService(Model.RETROGRADE, 1);

@@ -114,6 +114,23 @@ class WorkerGateTest {
   }
 
   @Test
+  void lowersALimitThatLetsFastRequestsUseEveryServerThread() {
+    WorkerGate shared =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 260, 10_000)).scheduler(clock).build();
+    Permit first = shared.acquireAsync(DEFAULT).join();
+    clock.advance(Duration.ofMillis(5));
+    first.close();
+    for (int index = 0; index < 180; index++) {
+      assertThat(shared.acquireAsync(DEFAULT)).isCompletedWithValueMatching(Permit::isGranted);
+    }
+    clock.advance(Duration.ofSeconds(1));
+
+    shared.acquireAsync(new AdmissionRequest(DEFAULT, "", 0, /* isServerFull= */ true)).join();
+
+    assertThat(shared.getLimit()).isEqualTo(45);
+  }
+
+  @Test
   void interruptedWaiterHoldsNothing() throws Exception {
     gate.acquire(DEFAULT);
 
