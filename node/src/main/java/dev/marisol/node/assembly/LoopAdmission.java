@@ -80,6 +80,11 @@ final class LoopAdmission implements RequestHandler {
     return true;
   }
 
+  /** An answer takes up to three iterations, and should come before the rider hedges. */
+  long getMaxAcceptLagNanos() {
+    return riderTimeoutNanos / Integer.getInteger("div", 8);
+  }
+
   long getBacklogNanos() {
     return queue.getBacklogNanos();
   }

@@ -8,6 +8,11 @@ import dev.marisol.runtime.rpc.Responder;
 /** A gateway as its HTTP server sees it, real or simulated. By default it has no admission. */
 @FunctionalInterface
 public interface RiderHandler extends RequestHandler {
+  /** Returns the lag of the event loop past which the server limits new connections. */
+  default long getMaxAcceptLagNanos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns true if the caller must refuse the next read as shed, instead of decoding it. */
   default boolean tryShedRead(boolean isRetry) {
     return false;

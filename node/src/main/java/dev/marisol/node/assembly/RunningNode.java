@@ -70,6 +70,11 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
+  public long getMaxAcceptLagNanos() {
+    return admission == null ? Long.MAX_VALUE : admission.getMaxAcceptLagNanos();
+  }
+
+  @Override
   public boolean tryShedRead(boolean isRetry) {
     return admission != null && admission.tryShedRead(isRetry);
   }

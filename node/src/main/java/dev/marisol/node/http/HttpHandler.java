@@ -17,6 +17,11 @@ public interface HttpHandler {
     handle(request, startNanos, responder);
   }
 
+  /** Returns the lag of the event loop past which the server limits new connections. */
+  default long getMaxAcceptLagNanos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns true if the server must refuse the next availability read as shed, undecoded. */
   default boolean tryShedRead(boolean isRetry) {
     return false;

@@ -1,5 +1,6 @@
 package dev.marisol.node.http;
 
+import org.jspecify.annotations.Nullable;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.InputState;
 import dev.marisol.runtime.netty.NettyEventLoop;
@@ -23,6 +24,7 @@ public final class HttpServer {
   private final HttpHandler handler;
   private final long requestTimeoutNanos;
   private final ConnectionTable connections;
+  private @Nullable AcceptQueueLimit acceptLimit;
   private long acceptedCount;
 
   /** Creates a server whose responses are subject to the delay of {@code faults}. */
@@ -59,8 +61,16 @@ public final class HttpServer {
     return acceptedCount;
   }
 
-  private void buildPipeline(Channel channel) {
+  private void recordAccept(Channel listener) {
+    if (acceptLimit == null) {
+      acceptLimit = new AcceptQueueLimit(loop, handler::getMaxAcceptLagNanos, length -> Sockets.setAcceptQueueLength(listener, length));
+    }
+    acceptLimit.recordAccept();
     acceptedCount++;
+  }
+
+  private void buildPipeline(Channel channel) {
+    recordAccept(channel.parent());
     if (loop.getLagNanos() > ServerConnection.MAX_NORMAL_LAG_NANOS
         && ServerConnection.isAbandoned(InputState.readFrom(channel))) {
       Sockets.close(channel);

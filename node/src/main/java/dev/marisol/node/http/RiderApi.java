@@ -51,6 +51,11 @@ public final class RiderApi implements HttpHandler {
   }
 
   @Override
+  public long getMaxAcceptLagNanos() {
+    return gateway.getMaxAcceptLagNanos();
+  }
+
+  @Override
   public boolean tryShedRead(boolean isRetry) {
     return gateway.tryShedRead(isRetry);
   }

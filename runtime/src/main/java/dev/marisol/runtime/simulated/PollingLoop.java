@@ -21,9 +21,6 @@ final class PollingLoop extends SimulatedLoop {
   /** One read of 64 KiB, in frames of 64 bytes. */
   private static final int MAX_FRAMES_PER_READ = 1024;
 
-  /** Linux's default {@code somaxconn}. It drops further connection attempts. */
-  private static final int MAX_ACCEPT_QUEUE_LENGTH = 4096;
-
   /** How far the loop's clock may run ahead of the world's before other loops get their turn. */
   private static final long MAX_CLOCK_LEAD_NANOS = MICROSECONDS.toNanos(200);
 
@@ -45,6 +42,7 @@ final class PollingLoop extends SimulatedLoop {
   private final Queue<Event> tasksAfterPoll = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private final Queue<Input> readInput = new ArrayDeque<>();
+  private int acceptQueueLength = Sockets.MAX_ACCEPT_QUEUE_LENGTH;
   private Phase phase = Phase.FLUSH;
   private LoopPacer.Wait wait = LoopPacer.Wait.NONE;
 
@@ -105,6 +103,10 @@ final class PollingLoop extends SimulatedLoop {
     return isExecuting;
   }
 
+  void setAcceptQueueLength(int length) {
+    acceptQueueLength = length;
+  }
+
   void addFlush(Runnable flush) {
     flushes.add(flush);
   }
@@ -136,7 +138,7 @@ final class PollingLoop extends SimulatedLoop {
     }
     boolean isBlocked = phase == Phase.WAIT && wait == LoopPacer.Wait.BLOCK;
     if (event instanceof Input input) {
-      if (input.opensConnection() && input.socketBuffer.size() >= MAX_ACCEPT_QUEUE_LENGTH) {
+      if (input.opensConnection() && input.socketBuffer.size() >= acceptQueueLength) {
         return;
       }
       if (input.socketBuffer.isEmpty()) {

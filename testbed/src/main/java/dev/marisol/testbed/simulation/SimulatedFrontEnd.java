@@ -1,5 +1,6 @@
 package dev.marisol.testbed.simulation;
 
+import dev.marisol.node.http.AcceptQueueLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
@@ -11,7 +12,7 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 
 /** Stands for a gateway's HTTP server: it takes the same decisions, and pays for the same work. */
-record SimulatedFrontEnd(RunningNode node, CpuMeter meter) implements RequestHandler {
+record SimulatedFrontEnd(RunningNode node, CpuMeter meter, AcceptQueueLimit acceptLimit) implements RequestHandler {
   /** The server asks whether the client has closed a connection only of input this old. */
   private static final long MIN_ABANDONED_AGE_NANOS = MILLISECONDS.toNanos(50);
 
@@ -25,6 +26,9 @@ record SimulatedFrontEnd(RunningNode node, CpuMeter meter) implements RequestHan
         decodeRequest(node, message, context, responder);
       }
       return;
+    }
+    if (request.opensConnection()) {
+      acceptLimit.recordAccept();
     }
     if (context.deadline().getRemainingNanos() <= 0
         && context.deadline().getElapsedNanos() > MIN_ABANDONED_AGE_NANOS) {

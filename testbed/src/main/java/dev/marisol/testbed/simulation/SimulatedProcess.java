@@ -1,5 +1,6 @@
 package dev.marisol.testbed.simulation;
 
+import dev.marisol.node.http.AcceptQueueLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.node.assembly.NodeAssembly;
@@ -67,7 +68,7 @@ final class SimulatedProcess {
                 settings,
                 nodeIndex,
                 MeteredEnvironment.decorate(environment, tier, meter),
-                running -> tier == Tier.GATEWAY ? new SimulatedFrontEnd(running, meter) : running);
+                running -> tier == Tier.GATEWAY ? new SimulatedFrontEnd(running, meter, new AcceptQueueLimit(environment.loop(), running::getMaxAcceptLagNanos, meter.getHost()::setAcceptQueueLength)) : running);
     nodeLoop.execute(this::reportSample);
   }
 
