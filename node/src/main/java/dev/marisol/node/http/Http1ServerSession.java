@@ -1,5 +1,11 @@
 package dev.marisol.node.http;
 
+import dev.marisol.runtime.netty.WriteBatcher;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import static dev.marisol.node.http.HttpLimits.MAX_REQUEST_BODY_BYTES;
 import static dev.marisol.node.http.HttpLimits.MAX_REQUEST_LINE_BYTES;
 
@@ -34,8 +40,7 @@ import org.jspecify.annotations.Nullable;
  * One HTTP/1.1 connection, until it closes or becomes HTTP/2. Pipelined requests are executed one
  * at a time, so that each sees the effects of those before it.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
+final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     implements ServerConnection.Session {
   /** The scheme and authority, which a request target may include (RFC 9112, section 3.2.2). */
   private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("^(?i)https?://[^/?]*");
@@ -44,7 +49,9 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
   private final Channel channel;
   private final RequestDispatcher dispatcher;
   private final long requestTimeoutNanos;
-  private final Http2ServerSession http2;
+  private final WriteBatcher batcher;
+  private final Http1ResponseWriter writer;
+  private final Supplier<Http2ServerSession> http2Factory;
 
   /** The first element is executing. */
   private final Queue<Exchange> exchanges = new ArrayDeque<>();
@@ -64,22 +71,16 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
       Channel channel,
       RequestDispatcher dispatcher,
       long requestTimeoutNanos,
-      Http2ServerSession http2) {
+WriteBatcher batcher, Http1ResponseWriter writer, Supplier<Http2ServerSession> http2Factory) {
     this.loop = loop;
     this.channel = channel;
     this.dispatcher = dispatcher;
     this.requestTimeoutNanos = requestTimeoutNanos;
-    this.http2 = http2;
+    this.batcher = batcher;
+this.writer = writer;
+this.http2Factory = http2Factory;
     idleSinceNanos = loop.nanoTime();
     timer = loop.schedule(requestTimeoutNanos, this::checkTimeout);
-  }
-
-  /** A request with a body, or behind another request, is answered in HTTP/1.1. */
-  boolean canUpgrade(HttpRequest request) {
-    return exchanges.isEmpty()
-        && request.decoderResult().isSuccess()
-        && HttpUtil.getContentLength(request, 0L) == 0
-        && !HttpUtil.isTransferEncodingChunked(request);
   }
 
   @Override
@@ -93,25 +94,21 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+  protected void channelRead0(ChannelHandlerContext context, Object message) {
     if (inputRejected) {
       return;
     }
-    try {
-      readMessage(message);
-    } catch (ProblemException exception) {
-      rejectInput(exception.getResponse());
-    }
-  }
-
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof UpgradeEvent upgrade) {
-      timer.cancel();
-      http2.dispatchUpgradeRequest(convertRequest(upgrade.upgradeRequest()));
-      upgrade.release();
-    } else if (event instanceof PriorKnowledgeUpgradeEvent) {
-      timer.cancel();
+    if (message instanceof Request request) {
+      addRequest(request, /* keepAlive= */ true);
+    } else if (message == Http1RequestDecoder.Signal.HTTP2_PREFACE) {
+      addHttp2Session(context, http2Factory.get());
+      context.pipeline().remove(Http1RequestDecoder.class);
+    } else {
+      try {
+        readMessage(context, (HttpObject) message);
+      } catch (ProblemException exception) {
+        rejectInput(exception.getResponse());
+      }
     }
   }
 
@@ -130,17 +127,16 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
     Sockets.closeOnException(loop, channel, cause);
   }
 
-  private void readMessage(HttpObject message) throws ProblemException {
+  private void readMessage(ChannelHandlerContext context, HttpObject message) throws ProblemException {
     if (message.decoderResult().isFailure()) {
       throw describeDecoderFailure(message.decoderResult().cause());
     }
     if (message instanceof HttpRequest newHead) {
-      HttpLimits.checkBodyLength(HttpUtil.getContentLength(newHead, 0L), MAX_REQUEST_BODY_BYTES);
       head = newHead;
+      HttpLimits.checkBodyLength(HttpUtil.getContentLength(newHead, 0L), MAX_REQUEST_BODY_BYTES);
       body = Request.NO_BODY;
       if (HttpUtil.is100ContinueExpected(newHead) && exchanges.isEmpty()) {
-        channel.writeAndFlush(
-            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+ByteBufUtil.writeAscii(batcher.getBuffer(), "HTTP/1.1 100 Continue\r\n\r\n");
       }
     }
     if (message instanceof HttpContent chunk) {
@@ -148,23 +144,54 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
     }
     if (message instanceof LastHttpContent && head != null) {
       Request request = convertRequest(head).withBody(body);
-      boolean keepAlive = HttpUtil.isKeepAlive(head);
+      if (!tryUpgrade(context, head, request)) {
+        addRequest(request, HttpUtil.isKeepAlive(head));
+      }
       head = null;
-      addExchange(
-          new Exchange(
-              () ->
-                  dispatcher.dispatch(
-                      request, /* isHttp1= */ true, response -> sendResponse(response, keepAlive)),
-              request.estimateHeapBytes()));
     }
+  }
+
+  /** A request with a body, or behind another request, is answered in HTTP/1.1. */
+  private boolean tryUpgrade(ChannelHandlerContext context, HttpRequest requestHead, Request request) {
+    if (!exchanges.isEmpty() || request.body().length > 0 || !Http2Upgrade.isRequested(requestHead.headers())) {
+      return false;
+    }
+    Http2ServerSession http2 = http2Factory.get();
+    if (!Http2Upgrade.tryApplySettings(context, requestHead.headers(), http2)) {
+      return false;
+    }
+    ByteBufUtil.writeAscii(batcher.getBuffer(), Http2Upgrade.RESPONSE);
+    addHttp2Session(context, http2);
+    http2.dispatchUpgradeRequest(request);
+    context.pipeline().remove(Http1RequestDecoder.class);
+    return true;
+  }
+
+  private void addHttp2Session(ChannelHandlerContext context, Http2ServerSession http2) {
+    timer.cancel();
+    context.pipeline().addBefore(context.name(), null, http2);
+  }
+
+  private void addRequest(Request request, boolean keepAlive) {
+    Consumer<Response> responder = response -> sendResponse(response, request.isHead(), keepAlive);
+    addExchange(
+        new Exchange(
+            () -> dispatcher.dispatch(request, /* isHttp1= */ true, responder),
+            request.estimateHeapBytes()));
   }
 
   private void rejectInput(Response response) {
     inputRejected = true;
-    addExchange(new Exchange(() -> sendResponse(response, false), 0));
+    boolean isHead = head != null && head.method().equals(HttpMethod.HEAD);
+    addExchange(new Exchange(() -> sendResponse(response, isHead, /* keepAlive= */ false), 0));
   }
 
   private void addExchange(Exchange exchange) {
+    if (exchanges.size() == HttpLimits.MAX_PIPELINE_DEPTH) {
+      inputRejected = true;
+      Sockets.close(channel);
+      return;
+    }
     queuedBytes += exchange.byteCount();
     exchanges.add(exchange);
     if (exchanges.size() == 1) {
@@ -173,18 +200,10 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject>
     updateAutoRead();
   }
 
-  private void sendResponse(Response response, boolean keepAlive) {
-    FullHttpResponse message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, response.status(), Unpooled.wrappedBuffer(response.body()));
-    response.headers().forEach(message.headers()::set);
-    message
-        .headers()
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
-        .set(
-            HttpHeaderNames.CONNECTION,
-            keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-    channel.writeAndFlush(message);
+  private void sendResponse(Response response, boolean isHead, boolean keepAlive) {
+    ByteBuf output = batcher.getBuffer();
+    writer.writeHead(output, response, keepAlive);
+    output.writeBytes(isHead ? Request.NO_BODY : response.body());
     if (!keepAlive || !channel.isOpen()) {
       Sockets.close(channel);
       return;

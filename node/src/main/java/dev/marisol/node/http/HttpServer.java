@@ -1,5 +1,6 @@
 package dev.marisol.node.http;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.InputState;
@@ -24,6 +25,8 @@ public final class HttpServer {
   private final HttpHandler handler;
   private final long requestTimeoutNanos;
   private final ConnectionTable connections;
+  private final PlainGetParser parser = new PlainGetParser();
+  private final Http1ResponseWriter responseWriter = new Http1ResponseWriter();
   private @Nullable AcceptQueueLimit acceptLimit;
   private long acceptedCount;
 
@@ -83,7 +86,7 @@ public final class HttpServer {
       return;
     }
     var dispatcher = new RequestDispatcher(loop, faults, handler, connection);
-    var http2 =
+    Supplier<Http2ServerSession> http2Factory = () ->
         new Http2ServerSession(
             loop,
             channel,
@@ -92,31 +95,8 @@ public final class HttpServer {
             dispatcher,
             requestTimeoutNanos,
             new RequestHeadersDecoder());
-    var http1 = new Http1ServerSession(loop, channel, dispatcher, requestTimeoutNanos, http2);
+    var http1 = new Http1ServerSession(loop, channel, dispatcher, requestTimeoutNanos, batcher, responseWriter, http2Factory);
     connection.setSession(http1);
-    HttpServerCodec codec =
-        new HttpServerCodec(
-            new HttpDecoderConfig()
-                .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES),
-            HttpLimits.MAX_PIPELINE_DEPTH);
-    HttpServerUpgradeHandler upgradeHandler =
-        new HttpServerUpgradeHandler(
-            codec,
-            protocol ->
-                AsciiString.contentEquals(Http2CodecUtil.HTTP_UPGRADE_PROTOCOL_NAME, protocol)
-                    ? new Http2UpgradeCodec(http2)
-                    : null) {
-          @Override
-          protected boolean shouldHandleUpgradeRequest(HttpRequest request) {
-            return http1.canUpgrade(request);
-          }
-        };
-    channel
-        .pipeline()
-        .addLast(
-            connection,
-            new CleartextHttp2ServerUpgradeHandler(codec, upgradeHandler, http2),
-            http1);
+    channel.pipeline().addLast(connection, new Http1RequestDecoder(parser), http1);
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.node.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import static io.netty.handler.codec.http2.Http2CodecUtil.HTTP_UPGRADE_SETTINGS_HEADER;
 
 import io.netty.buffer.ByteBuf;
@@ -19,20 +20,26 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 
-/** Hands a connection to {@code session} on {@code Upgrade: h2c} with valid settings. */
-record Http2UpgradeCodec(Http2ServerSession session)
-    implements HttpServerUpgradeHandler.UpgradeCodec {
-  @Override
-  public Collection<CharSequence> requiredUpgradeHeaders() {
-    return List.of(HTTP_UPGRADE_SETTINGS_HEADER);
+/** The headers with which an HTTP/1.1 request asks for h2c (RFC 7540, section 3.2). */
+final class Http2Upgrade {
+  static final String RESPONSE =
+      "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: h2c\r\n\r\n";
+
+  private Http2Upgrade() {}
+
+  static boolean isRequested(HttpHeaders headers) {
+    return headers.containsValue(HttpHeaderNames.UPGRADE, Http2CodecUtil.HTTP_UPGRADE_PROTOCOL_NAME, false)
+        && headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderNames.UPGRADE, true)
+        && headers.containsValue(HttpHeaderNames.CONNECTION, HTTP_UPGRADE_SETTINGS_HEADER, true)
+        && headers.getAll(HTTP_UPGRADE_SETTINGS_HEADER).size() == 1;
   }
 
-  @Override
-  public boolean prepareUpgradeResponse(
-      ChannelHandlerContext context, FullHttpRequest request, HttpHeaders responseHeaders) {
+  /** Applies the request's {@code HTTP2-Settings} to {@code session}, unless they are invalid. */
+  static boolean tryApplySettings(
+      ChannelHandlerContext context, HttpHeaders headers, Http2ServerSession session) {
     try (DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader()) {
       byte[] payload =
-          Base64.getUrlDecoder().decode(request.headers().get(HTTP_UPGRADE_SETTINGS_HEADER));
+          Base64.getUrlDecoder().decode(headers.get(HTTP_UPGRADE_SETTINGS_HEADER));
       ByteBuf frame = Unpooled.buffer();
       Http2CodecUtil.writeFrameHeader(
           frame, payload.length, Http2FrameTypes.SETTINGS, new Http2Flags(), 0);
@@ -50,10 +57,5 @@ record Http2UpgradeCodec(Http2ServerSession session)
     } catch (Http2Exception | IllegalArgumentException invalidSettings) {
       return false;
     }
-  }
-
-  @Override
-  public void upgradeTo(ChannelHandlerContext context, FullHttpRequest request) {
-    context.pipeline().addAfter(context.name(), null, session);
   }
 }

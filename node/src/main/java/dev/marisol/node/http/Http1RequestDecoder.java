@@ -1,0 +1,59 @@
+package dev.marisol.node.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import java.util.List;
+
+/**
+ * Netty's decoder, except that it emits a {@link Request} for what {@link PlainGetParser} accepts,
+ * and {@link Signal#HTTP2_PREFACE} for a connection that begins as HTTP/2.
+ */
+final class Http1RequestDecoder extends HttpRequestDecoder {
+  private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
+  private static final HttpDecoderConfig CONFIG =
+      new HttpDecoderConfig()
+          .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
+          .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES);
+
+  enum Signal {
+    /** The receiver must replace this decoder, which has left the preface unread. */
+    HTTP2_PREFACE
+  }
+
+  private final PlainGetParser parser;
+  private boolean mayBePreface = true;
+  private boolean isBetweenRequests = true;
+
+  Http1RequestDecoder(PlainGetParser parser) {
+    super(CONFIG);
+    this.parser = parser;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws Exception {
+    if (mayBePreface) {
+      int length = Math.min(input.readableBytes(), PREFACE.readableBytes());
+      if (ByteBufUtil.equals(PREFACE, 0, input, input.readerIndex(), length)) {
+        if (length == PREFACE.readableBytes()) {
+          context.fireChannelRead(Signal.HTTP2_PREFACE);
+        }
+        return;
+      }
+      mayBePreface = false;
+    }
+    Request request = isBetweenRequests ? parser.tryParseRequest(input) : null;
+    if (request != null) {
+      output.add(request);
+      return;
+    }
+    super.decode(context, input, output);
+    isBetweenRequests =
+        !output.isEmpty() && output.get(output.size() - 1) instanceof LastHttpContent;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.marisol.node.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.util.AsciiString;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the usual HTTP/1.1 read without building a header map: a short, complete GET in printable
+ * ASCII, with no header that affects its framing or its connection. It rejects nothing, and leaves
+ * all other input to Netty's decoder. Confined to one thread.
+ */
+final class PlainGetParser {
+  private static final byte[] LINE_PREFIX = "GET /".getBytes(ISO_8859_1);
+  private static final byte[] LINE_SUFFIX = " HTTP/1.1\r\n".getBytes(ISO_8859_1);
+  private static final byte[] SEPARATOR = ": ".getBytes(ISO_8859_1);
+  private static final byte[] LINE_END = "\r\n".getBytes(ISO_8859_1);
+  private static final int LOWER_CASE_BIT = 0x20;
+
+  /** Within every limit on a request's size. */
+  private static final int MAX_REQUEST_BYTES = 1024;
+
+  /** The input, followed by a zero that ends every scan. */
+  private final byte[] text = new byte[MAX_REQUEST_BYTES + 1];
+
+  private int length;
+  private int position;
+  private @Nullable CharSequence timeoutMillis;
+  private @Nullable CharSequence sentMillis;
+  private @Nullable CharSequence retryAttempt;
+
+  /** Consumes the request at the start of {@code input}, or returns null and consumes nothing. */
+  @Nullable Request tryParseRequest(ByteBuf input) {
+    length = Math.min(input.readableBytes(), MAX_REQUEST_BYTES);
+    input.getBytes(input.readerIndex(), text, 0, length);
+    text[length] = 0;
+    position = 0;
+    timeoutMillis = null;
+    sentMillis = null;
+    retryAttempt = null;
+    if (!trySkipText(LINE_PREFIX)) {
+      return null;
+    }
+    int targetStart = position - 1;
+    int targetEnd = skipPrintable('!');
+    if (!trySkipText(LINE_SUFFIX)) {
+      return null;
+    }
+    while (!trySkipText(LINE_END)) {
+      if (!tryParseHeader()) {
+        return null;
+      }
+    }
+    input.skipBytes(position);
+    return new Request(
+        "GET", copyText(targetStart, targetEnd), timeoutMillis, sentMillis, retryAttempt, Request.NO_BODY);
+  }
+
+  private boolean tryParseHeader() {
+    int nameStart = position;
+    while (isNameCharacter(text[position])) {
+      position++;
+    }
+    int nameEnd = position;
+    if (nameEnd == nameStart || !trySkipText(SEPARATOR)) {
+      return false;
+    }
+    int valueStart = position;
+    int valueEnd = skipPrintable(' ');
+    if (text[valueStart] == ' ' || text[valueEnd - 1] == ' ' || !trySkipText(LINE_END)) {
+      return false;
+    }
+    if (timeoutMillis == null && matchesToken(nameStart, nameEnd, RequestCodec.TIMEOUT_HEADER)) {
+      timeoutMillis = copyText(valueStart, valueEnd);
+    } else if (sentMillis == null && matchesToken(nameStart, nameEnd, RequestCodec.SENT_HEADER)) {
+      sentMillis = copyText(valueStart, valueEnd);
+    } else if (retryAttempt == null && matchesToken(nameStart, nameEnd, RequestCodec.RETRY_HEADER)) {
+      retryAttempt = copyText(valueStart, valueEnd);
+    } else if (matchesToken(nameStart, nameEnd, HttpHeaderNames.CONNECTION)) {
+      return matchesToken(valueStart, valueEnd, HttpHeaderValues.KEEP_ALIVE);
+    }
+    return !matchesToken(nameStart, nameEnd, HttpHeaderNames.CONTENT_LENGTH)
+        && !matchesToken(nameStart, nameEnd, HttpHeaderNames.TRANSFER_ENCODING)
+        && !matchesToken(nameStart, nameEnd, HttpHeaderNames.EXPECT);
+  }
+
+  private boolean trySkipText(byte[] expected) {
+    int end = position + expected.length;
+    if (end > length || !Arrays.equals(text, position, end, expected, 0, expected.length)) {
+      return false;
+    }
+    position = end;
+    return true;
+  }
+
+  /** Skips the characters from {@code minCharacter} to the tilde, and returns the new position. */
+  private int skipPrintable(char minCharacter) {
+    while (text[position] >= minCharacter && text[position] <= '~') {
+      position++;
+    }
+    return position;
+  }
+
+  /** The range must be printable, and {@code token} only lower-case letters and hyphens. */
+  private boolean matchesToken(int start, int end, AsciiString token) {
+    if (end - start != token.length()) {
+      return false;
+    }
+    for (int index = start; index < end; index++) {
+      if ((text[index] | LOWER_CASE_BIT) != token.byteAt(index - start)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private String copyText(int start, int end) {
+    return new String(text, start, end - start, ISO_8859_1);
+  }
+
+  private static boolean isNameCharacter(byte value) {
+    int letter = value | LOWER_CASE_BIT;
+    return (letter >= 'a' && letter <= 'z') || value == '-' || (value >= '0' && value <= '9');
+  }
+}
