@@ -21,6 +21,9 @@ import dev.marisol.services.tier.Metrics;
  * the loop is saturated. Health checks, fills and the change feed never wait.
  */
 final class LoopAdmission implements RequestHandler {
+  /** An answer takes several iterations, and should come before the rider hedges. */
+  private static final int ACCEPT_LAGS_PER_TIMEOUT = 16;
+
   private final EventLoopQueue queue;
   private final boolean isGateway;
   private final long riderTimeoutNanos;
@@ -80,9 +83,8 @@ final class LoopAdmission implements RequestHandler {
     return true;
   }
 
-  /** An answer takes up to three iterations, and should come before the rider hedges. */
   long getMaxAcceptLagNanos() {
-    return riderTimeoutNanos / Integer.getInteger("div", 8);
+    return riderTimeoutNanos / ACCEPT_LAGS_PER_TIMEOUT;
   }
 
   long getBacklogNanos() {

@@ -43,8 +43,8 @@ public final class AcceptQueueLimit {
   private void updateLength(long periodNanos) {
     length =
         hasAcceptedLate
-            ? Math.max(Integer.getInteger("minq", 1), length / 2)
-            : Math.min(Sockets.MAX_ACCEPT_QUEUE_LENGTH, 2 * length + 1);
+            ? Math.max(1, length / 2)
+            : Math.min(Sockets.MAX_ACCEPT_QUEUE_LENGTH, 2 * length);
     hasAcceptedLate = false;
     isUpdateScheduled = false;
     lengthListener.accept(length);

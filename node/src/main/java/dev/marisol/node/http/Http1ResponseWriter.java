@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes HTTP/1.1 responses, reusing the previous one's head. Confined to one thread. */
 final class Http1ResponseWriter {
-  private static final byte[] KEEP_ALIVE = "\r\nconnection: keep-alive\r\n\r\n".getBytes(ISO_8859_1);
+  private static final byte[] KEEP_ALIVE =
+      "\r\nconnection: keep-alive\r\n\r\n".getBytes(ISO_8859_1);
   private static final byte[] CLOSE = "\r\nconnection: close\r\n\r\n".getBytes(ISO_8859_1);
 
   private @Nullable Response previous;
@@ -31,7 +32,9 @@ final class Http1ResponseWriter {
 
   private static byte[] encodeHeadPrefix(Response response) {
     StringBuilder text = new StringBuilder("HTTP/1.1 ").append(response.status()).append("\r\n");
-    response.headers().forEach((name, value) -> text.append(name).append(": ").append(value).append("\r\n"));
+    response
+        .headers()
+        .forEach((name, value) -> text.append(name).append(": ").append(value).append("\r\n"));
     return text.append("content-length: ").toString().getBytes(ISO_8859_1);
   }
 }

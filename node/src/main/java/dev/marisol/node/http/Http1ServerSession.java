@@ -1,38 +1,29 @@
 package dev.marisol.node.http;
 
-import dev.marisol.runtime.netty.WriteBatcher;
-import io.netty.handler.codec.http.HttpMethod;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.ByteBuf;
 import static dev.marisol.node.http.HttpLimits.MAX_REQUEST_BODY_BYTES;
 import static dev.marisol.node.http.HttpLimits.MAX_REQUEST_LINE_BYTES;
 
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.Sockets;
-import io.netty.buffer.Unpooled;
+import dev.marisol.runtime.netty.WriteBatcher;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerUpgradeHandler.UpgradeEvent;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
-import io.netty.handler.codec.http2.CleartextHttp2ServerUpgradeHandler.PriorKnowledgeUpgradeEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -71,14 +62,16 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
       Channel channel,
       RequestDispatcher dispatcher,
       long requestTimeoutNanos,
-WriteBatcher batcher, Http1ResponseWriter writer, Supplier<Http2ServerSession> http2Factory) {
+      WriteBatcher batcher,
+      Http1ResponseWriter writer,
+      Supplier<Http2ServerSession> http2Factory) {
     this.loop = loop;
     this.channel = channel;
     this.dispatcher = dispatcher;
     this.requestTimeoutNanos = requestTimeoutNanos;
     this.batcher = batcher;
-this.writer = writer;
-this.http2Factory = http2Factory;
+    this.writer = writer;
+    this.http2Factory = http2Factory;
     idleSinceNanos = loop.nanoTime();
     timer = loop.schedule(requestTimeoutNanos, this::checkTimeout);
   }
@@ -127,7 +120,8 @@ this.http2Factory = http2Factory;
     Sockets.closeOnException(loop, channel, cause);
   }
 
-  private void readMessage(ChannelHandlerContext context, HttpObject message) throws ProblemException {
+  private void readMessage(ChannelHandlerContext context, HttpObject message)
+      throws ProblemException {
     if (message.decoderResult().isFailure()) {
       throw describeDecoderFailure(message.decoderResult().cause());
     }
@@ -136,7 +130,7 @@ this.http2Factory = http2Factory;
       HttpLimits.checkBodyLength(HttpUtil.getContentLength(newHead, 0L), MAX_REQUEST_BODY_BYTES);
       body = Request.NO_BODY;
       if (HttpUtil.is100ContinueExpected(newHead) && exchanges.isEmpty()) {
-ByteBufUtil.writeAscii(batcher.getBuffer(), "HTTP/1.1 100 Continue\r\n\r\n");
+        ByteBufUtil.writeAscii(batcher.getBuffer(), "HTTP/1.1 100 Continue\r\n\r\n");
       }
     }
     if (message instanceof HttpContent chunk) {
@@ -152,8 +146,11 @@ ByteBufUtil.writeAscii(batcher.getBuffer(), "HTTP/1.1 100 Continue\r\n\r\n");
   }
 
   /** A request with a body, or behind another request, is answered in HTTP/1.1. */
-  private boolean tryUpgrade(ChannelHandlerContext context, HttpRequest requestHead, Request request) {
-    if (!exchanges.isEmpty() || request.body().length > 0 || !Http2Upgrade.isRequested(requestHead.headers())) {
+  private boolean tryUpgrade(
+      ChannelHandlerContext context, HttpRequest requestHead, Request request) {
+    if (!exchanges.isEmpty()
+        || request.body().length > 0
+        || !Http2Upgrade.isRequested(requestHead.headers())) {
       return false;
     }
     Http2ServerSession http2 = http2Factory.get();

@@ -1,22 +1,15 @@
 package dev.marisol.node.http;
 
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.InputState;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerUpgradeHandler;
-import io.netty.handler.codec.http2.CleartextHttp2ServerUpgradeHandler;
-import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP/1.1 and h2c, by prior knowledge or upgrade, on one port. Confined to its loop. */
 public final class HttpServer {
@@ -66,7 +59,11 @@ public final class HttpServer {
 
   private void recordAccept(Channel listener) {
     if (acceptLimit == null) {
-      acceptLimit = new AcceptQueueLimit(loop, handler::getMaxAcceptLagNanos, length -> Sockets.setAcceptQueueLength(listener, length));
+      acceptLimit =
+          new AcceptQueueLimit(
+              loop,
+              handler::getMaxAcceptLagNanos,
+              length -> Sockets.setAcceptQueueLength(listener, length));
     }
     acceptLimit.recordAccept();
     acceptedCount++;
@@ -86,16 +83,19 @@ public final class HttpServer {
       return;
     }
     var dispatcher = new RequestDispatcher(loop, faults, handler, connection);
-    Supplier<Http2ServerSession> http2Factory = () ->
-        new Http2ServerSession(
-            loop,
-            channel,
-            batcher,
-            connection,
-            dispatcher,
-            requestTimeoutNanos,
-            new RequestHeadersDecoder());
-    var http1 = new Http1ServerSession(loop, channel, dispatcher, requestTimeoutNanos, batcher, responseWriter, http2Factory);
+    Supplier<Http2ServerSession> http2Factory =
+        () ->
+            new Http2ServerSession(
+                loop,
+                channel,
+                batcher,
+                connection,
+                dispatcher,
+                requestTimeoutNanos,
+                new RequestHeadersDecoder());
+    var http1 =
+        new Http1ServerSession(
+            loop, channel, dispatcher, requestTimeoutNanos, batcher, responseWriter, http2Factory);
     connection.setSession(http1);
     channel.pipeline().addLast(connection, new Http1RequestDecoder(parser), http1);
   }

@@ -57,7 +57,12 @@ final class PlainGetParser {
     }
     input.skipBytes(position);
     return new Request(
-        "GET", copyText(targetStart, targetEnd), timeoutMillis, sentMillis, retryAttempt, Request.NO_BODY);
+        "GET",
+        copyText(targetStart, targetEnd),
+        timeoutMillis,
+        sentMillis,
+        retryAttempt,
+        Request.NO_BODY);
   }
 
   private boolean tryParseHeader() {
@@ -78,7 +83,8 @@ final class PlainGetParser {
       timeoutMillis = copyText(valueStart, valueEnd);
     } else if (sentMillis == null && matchesToken(nameStart, nameEnd, RequestCodec.SENT_HEADER)) {
       sentMillis = copyText(valueStart, valueEnd);
-    } else if (retryAttempt == null && matchesToken(nameStart, nameEnd, RequestCodec.RETRY_HEADER)) {
+    } else if (retryAttempt == null
+        && matchesToken(nameStart, nameEnd, RequestCodec.RETRY_HEADER)) {
       retryAttempt = copyText(valueStart, valueEnd);
     } else if (matchesToken(nameStart, nameEnd, HttpHeaderNames.CONNECTION)) {
       return matchesToken(valueStart, valueEnd, HttpHeaderValues.KEEP_ALIVE);

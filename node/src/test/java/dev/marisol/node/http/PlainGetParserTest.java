@@ -44,21 +44,33 @@ class PlainGetParserTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Content-Length: 1", "TRANSFER-ENCODING: chunked", "Expect: 100-continue", "Connection: close"})
+  @ValueSource(
+      strings = {
+        "Content-Length: 1",
+        "TRANSFER-ENCODING: chunked",
+        "Expect: 100-continue",
+        "Connection: close"
+      })
   void leavesFramingAndConnectionHeadersToNetty(String header) {
-    assertThat(parser.tryParseRequest(encodeText("GET / HTTP/1.1\r\n" + header + "\r\n\r\n"))).isNull();
+    assertThat(parser.tryParseRequest(encodeText("GET / HTTP/1.1\r\n" + header + "\r\n\r\n")))
+        .isNull();
   }
 
   @Test
   void neverParsesABodyAsARequestWhereverTheInputIsSplit() {
     String body = "GET /body HTTP/1.1\r\n\r\n";
-    String text = READ + "PUT / HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body + READ;
+    String text =
+        READ + "PUT / HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body + READ;
     for (int index = 1; index < text.length(); index++) {
       EmbeddedChannel channel = new EmbeddedChannel(new Http1RequestDecoder(parser));
       channel.writeInbound(encodeText(text.substring(0, index)), encodeText(text.substring(index)));
       assertThat(channel.inboundMessages())
           .filteredOn(message -> message instanceof Request || message instanceof HttpRequest)
-          .map(message -> message instanceof Request request ? request.target() : ((HttpRequest) message).uri())
+          .map(
+              message ->
+                  message instanceof Request request
+                      ? request.target()
+                      : ((HttpRequest) message).uri())
           .containsExactly("/a?b", "/", "/a?b");
       channel.finishAndReleaseAll();
     }
@@ -75,6 +87,12 @@ class PlainGetParserTest {
     assertThat(head.decoderResult().isSuccess() && HttpUtil.isKeepAlive(head)).isTrue();
     assertThat(channel.inboundMessages()).containsExactly(LastHttpContent.EMPTY_LAST_CONTENT);
     HttpHeaders headers = head.headers();
-    return new Request(head.method().name(), head.uri(), headers.get(RequestCodec.TIMEOUT_HEADER), headers.get(RequestCodec.SENT_HEADER), headers.get(RequestCodec.RETRY_HEADER), Request.NO_BODY);
+    return new Request(
+        head.method().name(),
+        head.uri(),
+        headers.get(RequestCodec.TIMEOUT_HEADER),
+        headers.get(RequestCodec.SENT_HEADER),
+        headers.get(RequestCodec.RETRY_HEADER),
+        Request.NO_BODY);
   }
 }

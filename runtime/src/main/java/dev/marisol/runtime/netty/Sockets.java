@@ -1,8 +1,5 @@
 package dev.marisol.runtime.netty;
 
-import java.io.UncheckedIOException;
-import io.netty.channel.unix.UnixChannel;
-import io.netty.channel.unix.Socket;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -29,8 +26,11 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -210,11 +210,14 @@ public final class Sockets {
 
   /** Resizes the accept queue of the listening {@code server}. No effect without epoll. */
   public static void setAcceptQueueLength(Channel server, int length) {
-    if (server.isOpen() && server instanceof UnixChannel channel && channel.fd() instanceof Socket socket) {
+    if (server.isOpen()
+        && server instanceof UnixChannel channel
+        && channel.fd() instanceof Socket socket) {
       try {
         socket.listen(length);
       } catch (IOException exception) {
-        throw new UncheckedIOException("cannot set the accept queue's length to " + length, exception);
+        throw new UncheckedIOException(
+            "cannot set the accept queue's length to " + length, exception);
       }
     }
   }

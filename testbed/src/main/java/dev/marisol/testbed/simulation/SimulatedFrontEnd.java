@@ -1,10 +1,10 @@
 package dev.marisol.testbed.simulation;
 
-import dev.marisol.node.http.AcceptQueueLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.node.assembly.RunningNode;
+import dev.marisol.node.http.AcceptQueueLimit;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
@@ -12,7 +12,8 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 
 /** Stands for a gateway's HTTP server: it takes the same decisions, and pays for the same work. */
-record SimulatedFrontEnd(RunningNode node, CpuMeter meter, AcceptQueueLimit acceptLimit) implements RequestHandler {
+record SimulatedFrontEnd(RunningNode node, CpuMeter meter, AcceptQueueLimit acceptLimit)
+    implements RequestHandler {
   /** The server asks whether the client has closed a connection only of input this old. */
   private static final long MIN_ABANDONED_AGE_NANOS = MILLISECONDS.toNanos(50);
 

@@ -1,10 +1,10 @@
 package dev.marisol.testbed.simulation;
 
-import dev.marisol.node.http.AcceptQueueLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.node.assembly.NodeAssembly;
 import dev.marisol.node.assembly.RunningNode;
+import dev.marisol.node.http.AcceptQueueLimit;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.settings.ChainSettings;
@@ -68,7 +68,16 @@ final class SimulatedProcess {
                 settings,
                 nodeIndex,
                 MeteredEnvironment.decorate(environment, tier, meter),
-                running -> tier == Tier.GATEWAY ? new SimulatedFrontEnd(running, meter, new AcceptQueueLimit(environment.loop(), running::getMaxAcceptLagNanos, meter.getHost()::setAcceptQueueLength)) : running);
+                running ->
+                    tier == Tier.GATEWAY
+                        ? new SimulatedFrontEnd(
+                            running,
+                            meter,
+                            new AcceptQueueLimit(
+                                environment.loop(),
+                                running::getMaxAcceptLagNanos,
+                                meter.getHost()::setAcceptQueueLength))
+                        : running);
     nodeLoop.execute(this::reportSample);
   }
 
