@@ -49,9 +49,26 @@ and shortens the kernel's accept queue to what it can accept in time. But the co
 With one, 13 incidents lost 132,059 requests against 134,948, and a real gateway at 8,000 requests/s answered 1,900 to 2,300 a second
 against 1,800 to 2,500. Accepting only 32 connections in a poll already favours the established ones, so it was removed.
 
+That holds only while 4,096 connections can be accepted within the timeout. With timeouts near 100 ms, two incidents of
+`search --vary all --scale 1` stayed collapsed. `AcceptQueueLimit` therefore halves the queue while the loop lags. Simulated lost requests:
+
+| lag that shortens the queue | shortest queue | seed 5000771 | seed 5001694 |
+|---|--:|--:|--:|
+| None | 4,096 | 100,292 | 1,190,318 |
+| 1/8 of the timeout | 1 | 743 | 558,288 |
+| 1/8 | 0, which needs a pause of accepting | 728 | 558,769 |
+| **1/16** | **1** | 603 | 506,925 |
+| 1/16 | 0 | 603 | 479,431 |
+| 1/32 | 0 | 697 | 518,363 |
+
+On 100 other HTTP/1.1 incidents at scale 0.2 it is neutral: 44,020 lost against 43,651, and 12 violations in both.
+
+Seed 5001694 still ends at 68% goodput, up from 25%. Its gateways now answer 30,000 attempts a second for 21,000 requests, but after
+70 ms, with the booking tier 97% busy. Riders hedge after 36 ms, so duplicates probably sustain that latency. Closing established
+connections was not tried. The starved chain of `CpuLimitsTest`, with controls on over HTTP/1.1, also ends degraded; the cause is unknown.
+
 ## Not built
 
-- A parser and writer of our own for HTTP/1.1. The kernel takes 44% of such a read, and Netty's response encoder about a tenth.
 - Retrying at another gateway after a shed by one gateway's own loop. It needs a refusal that says so, and would multiply the
   attempts when the whole tier is out of CPU.
 - Undecoded refusals assume the scenario's timeout. Requests with a much shorter `Request-Timeout-Ms` are refused after decoding.

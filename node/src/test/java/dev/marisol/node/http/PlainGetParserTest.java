@@ -18,8 +18,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PlainGetParserTest {
   private static final String READ =
-      "GET /a?b HTTP/1.1\r\nHost: a\r\nRequest-Timeout-Ms: 25\r\nrequest-sent-ms: 77\r\n"
-          + "Retry-Attempt: 1\r\nRetry-Attempt: 2\r\nConnection: Keep-Alive\r\n\r\n";
+      String.join(
+          "\r\n",
+          "GET /a?b HTTP/1.1",
+          "Host: a",
+          "Request-Timeout-Ms: 25",
+          "request-sent-ms: 77",
+          "Retry-Attempt: 1",
+          "Retry-Attempt: 2",
+          "Connection: Keep-Alive",
+          "\r\n");
 
   private final PlainGetParser parser = new PlainGetParser();
 
