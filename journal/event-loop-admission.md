@@ -67,6 +67,13 @@ Seed 5001694 still ends at 68% goodput, up from 25%. Its gateways now answer 30,
 70 ms, with the booking tier 97% busy. Riders hedge after 36 ms, so duplicates probably sustain that latency. Closing established
 connections was not tried. The starved chain of `CpuLimitsTest`, with controls on over HTTP/1.1, also ends degraded; the cause is unknown.
 
+## HTTP/1.1 without header maps
+
+`PlainGetParser` and `Http1ResponseWriter` bypass Netty's codec for plain reads. In three alternating runs on a noisy host, a read cost
+30.0, 33.2 and 37.2 µs with them, 30.4, 37.7 and 50.8 without, and 50.7, 28.2 and 36.9 in HAProxy. The gain is within the noise.
+h2spec 2.6 in strict mode passes all 147 cases. On a quieter host, before this change, h2c gave 210,000 to 249,000 answers a second in a
+closed loop and 216,000 to 254,000 at 500,000/s, where 0.2.0 gave 10,000 to 13,000.
+
 ## Not built
 
 - Retrying at another gateway after a shed by one gateway's own loop. It needs a refusal that says so, and would multiply the
