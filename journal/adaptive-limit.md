@@ -155,3 +155,31 @@ what arrived meanwhile queues inside the pool. Over 20 s, a fivefold slowdown ha
 against 0.83, and one of 24 times 0.05 against 0.16. The same slowdowns without a bottleneck shed 0%, 0% and 0% against 0%, 4% and 34%.
 A full stall gives no evidence at all, so the server's last tenth of threads is kept from the route that holds the rest. That spares
 other routes (`SharedThreadsTest`), but not at rates that take every thread within 350 ms.
+
+## Sudden slowdowns, stalls and a lock convoy
+
+A trace showed that the triples fired 1.7 s into a tenfold slowdown, with 400 requests in the pool. `SlowdownDetector` adds a rank test
+of the first slow completions against the requests that started after them. Goodput as a share of the capacity over 20 s, simulated, 16 seeds:
+
+| service, slowdown | 0.2.0 | triples alone | with the rank test |
+|---|--:|--:|--:|
+| Pool of ten, 5 times | 0.99 | 0.91 | 0.93 |
+| Pool of ten, 10 times | 0.82 | 0.46 | 0.88 |
+| Pool of ten, 24 times | 0.68 | 0.04 | 0.24 |
+| Pool of 200, 10 times | 0.69 | 0.21 | 0.77 |
+| Exponential, 10 times | 0.78 | 0.37 | 0.72 |
+| Heavy-tailed, 10 times | 0.84 | 0.60 | 0.73 |
+
+None of 3,000 random healthy services shed over 0.1%. A healthy one at 280/s that slows fourfold, and fourfold again a second later,
+sheds 723 to 917 requests in five of eight seeds, with or without the rank test. That is not fixed.
+
+**Stalls.** 0.2.0 shed 40% in a stall's first second. A healthy slowdown to 900 ms looks the same for 900 ms, so that test cannot return.
+A stall is now refused once 24 consecutive requests have outlasted the timeout, except for one probe a second.
+
+**Virtual threads.** A thread dump in the overload showed 480 threads blocked on the gate's monitor. Each handoff waits in the scheduler's queue.
+With `RetryingLock`, the same seed recovered in 0 s instead of 4, and answered 332/s instead of 296: one run each, on a busy machine. That run also had
+a detector without streams and `StrictMath`, which took a simulated request from 23 to 8 µs. The two were not measured apart.
+
+**CPU-bound.** Trials had raised the limit to 262, above the thread count, where a full server no longer restarted the search. Restarting it there
+gained nothing by itself (269 to 273/s). With the cheaper detector and the lock it answered 341/s, against 348 for a fixed 16. One run each, on a busy machine.
+The published run gave 306.

@@ -64,3 +64,12 @@ and up to 2,000 concurrent loads:
 | From four calls; lowered to twice the mean of probes | 2 |
 
 Those two have exponential latencies, and lost 53 and 434 of 4,000 loads. The likely cause is a first sample that is fast by chance.
+
+A search of 6,000 further sources found one such case, whose first call took under a thousandth of the mean. The unloaded latency now always
+needs four calls, and none of the 2,000 sheds over 0.1%.
+
+## Which failures keep an expired entry
+
+At first every exception but `NoSuchElementException` did, unless `absentOn` named it. So a loader on Spring's `JdbcClient` served a deleted row by
+default. Removing the entry on every failure would end the bridge over an outage. Now only known transient failures keep it, and `staleOn` adds
+others: a missing setting costs availability, not a wrong answer. The chain's loaders fail only with `ShedException`.
