@@ -32,18 +32,13 @@ public final class AdmissionController implements AdmissionStatistics {
 
   private static final double MAX_ERROR_SHARE = 0.35;
 
-  private static final double DOWNSTREAM_DECAY = 0.999;
-
   private final QueueDelayLimit limit;
   private final QueueTracker queue;
   private final ShedPolicy policy;
+  private final DownstreamMonitor downstream;
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
   private long admittedCount;
   private boolean isSoleQueue = true;
-
-  /** A decaying maximum of the downstream latency while nothing waits here. */
-  private double usualDownstreamNanos;
-
   private volatile Mode mode = Mode.ENFORCE;
 
   /** Creates a controller with the default limit and the system clock. */
@@ -56,6 +51,7 @@ public final class AdmissionController implements AdmissionStatistics {
     this.limit = limit;
     this.queue = new QueueTracker(clock);
     this.policy = new ShedPolicy(limit, clock);
+    this.downstream = new DownstreamMonitor(limit.promptShedTime().toNanos());
   }
 
   /** Decides on a first attempt, without blocking. Close the permit on every path. */
@@ -165,12 +161,8 @@ public final class AdmissionController implements AdmissionStatistics {
    * time.
    */
   public synchronized void recordDownstreamCall(long latencyNanos, boolean wasRefused) {
-    if (queue.waiting.count == 0) {
-      usualDownstreamNanos =
-          Math.max((double) latencyNanos, DOWNSTREAM_DECAY * usualDownstreamNanos);
-    }
-    if (wasRefused
-        || (double) latencyNanos > 2 * (usualDownstreamNanos + limit.promptShedTime().toNanos())) {
+    downstream.recordCall(latencyNanos, wasRefused, queue.waiting.count == 0);
+    if (downstream.isOverloaded()) {
       policy.recordDownstreamOverload();
     }
   }

@@ -76,7 +76,12 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
     @Override
     public boolean canRetry(long backoffNanos) {
-      return policy.hasTimeLeft(call, backoffNanos) && next.getHealth() != Health.DOWN;
+      // A HoldFilter keeps such a retry until the server returns.
+      boolean awaitsRecovery =
+          call.context().priority().isCritical()
+              && call.context().deadline().getElapsedNanos() > policy.getRefusalBoundNanos();
+      return policy.hasTimeLeft(call, backoffNanos)
+          && (awaitsRecovery || next.getHealth() != Health.DOWN);
     }
 
     @Override

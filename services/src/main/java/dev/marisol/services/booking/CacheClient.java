@@ -1,5 +1,7 @@
 package dev.marisol.services.booking;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.Health;
@@ -11,6 +13,9 @@ import dev.marisol.services.call.FailoverTimes;
 
 /** Calls one cache node. Calls made while it is suspect wait until it recovers or is down. */
 final class CacheClient implements Destination {
+  /** Shorter round trips are ordinary on a busy host. */
+  private static final long SLOW_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(30);
+
   private final Endpoint endpoint;
   private final Destination filtered;
   private final long maxRoundTripNanos;
@@ -26,6 +31,12 @@ final class CacheClient implements Destination {
 
   Endpoint getEndpoint() {
     return endpoint;
+  }
+
+  /** Returns whether the node is silent, or so slow that an idle store would answer sooner. */
+  boolean isSlow() {
+    return endpoint.getHealth() != Health.HEALTHY
+        || endpoint.getRoundTripNanos() > SLOW_ROUND_TRIP_NANOS;
   }
 
   /** A node whose every reply takes longer than a silent one is waited for counts as down. */

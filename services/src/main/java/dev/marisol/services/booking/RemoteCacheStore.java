@@ -73,11 +73,11 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
       return completedFuture(new CacheLookup.Unavailable<>());
     }
     CacheClient cache = downstream.getCache(key);
-    return switch (cache.getHealth()) {
-      case HEALTHY -> new PendingGet(key, context).send().promptResult;
-      case SUSPECT -> completedFuture(new PendingGet(key, context).describeSilence());
-      case DOWN -> completedFuture(new CacheLookup.Unavailable<>());
-    };
+    if (cache.getHealth() == Health.DOWN) {
+      return completedFuture(new CacheLookup.Unavailable<>());
+    }
+    PendingGet lookup = new PendingGet(key, context);
+    return cache.isSlow() ? completedFuture(lookup.describeSilence()) : lookup.send().promptResult;
   }
 
   @Override

@@ -200,8 +200,7 @@ final class LeaderQueries {
   private final class Query implements ServiceStage.Work, ReadBarrier.Read {
     private final Message request;
     private final Deadline deadline;
-    private final long receivedAtNanos = queryLoop.nanoTime();
-    private final long round = barrier.getNextRound();
+    private long round = barrier.getNextRound();
     private Responder responder;
     private @Nullable LongConsumer onServiceFinished;
     private boolean isAnswered;
@@ -247,6 +246,7 @@ final class LeaderQueries {
       }
       responder = stage.trackDownstream(responder);
       if (!(request instanceof BookSeat booking)) {
+        round = barrier.isRoundOld() ? barrier.getNextRound() : round;
         barrier.awaitRound(this);
       } else if (pendingBookings.size() < Leader.MAX_PENDING_BOOKINGS) {
         replicateBooking(booking, this);
@@ -259,7 +259,7 @@ final class LeaderQueries {
     public void onConfirmed() {
       BookingLedger ledger = leader.getLedger();
       if (request instanceof ReadAvailability read) {
-        sendReply(ledger.readAvailability(read.key(), receivedAtNanos));
+        sendReply(ledger.readAvailability(read.key(), barrier.getConfirmedStartNanos()));
       } else if (request instanceof ReadBooking read) {
         sendReply(ledger.readBooking(read.key(), read.bookingId()));
       } else {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes reads linearizable with ReadIndex rounds that they share. A read needs any round that
  * starts after its arrival. A round starts when a served read lacks one, and so covers every read
- * still in the stage: the longer the queue, the fewer the rounds. Confined to the query loop.
+ * that is served soon after: a queue means fewer rounds. Confined to the query loop.
  */
 final class ReadBarrier {
   /** Bounds the rate of rounds, each of which wakes a majority of the replicas. */
@@ -21,6 +21,9 @@ final class ReadBarrier {
 
   /** Rounds slower than this overlap, so that a read waits for one round trip and not for two. */
   private static final long MAX_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
+  /** The age of a read's round counts against {@code max_staleness}. */
+  private static final long MAX_ROUND_AGE_NANOS = MILLISECONDS.toNanos(100);
 
   /** Bounds memory while the replication loop is blocked. */
   private static final int MAX_WAITING_READS = 65_536;
@@ -49,6 +52,7 @@ final class ReadBarrier {
   private long startedRound;
   private long confirmedRound;
   private long lastStartNanos;
+  private long confirmedStartNanos;
   private long roundNanos;
   private long waitStartNanos;
 
@@ -63,6 +67,16 @@ final class ReadBarrier {
   /** Returns the round that a read arriving now must wait for. */
   long getNextRound() {
     return startedRound + 1;
+  }
+
+  /** Returns whether the newest round is too old to date a read that is served now. */
+  boolean isRoundOld() {
+    return loop.nanoTime() - lastStartNanos > MAX_ROUND_AGE_NANOS;
+  }
+
+  /** Returns a time before which every acknowledged booking is in the leader's ledger. */
+  long getConfirmedStartNanos() {
+    return confirmedStartNanos;
   }
 
   /** Returns the duration of the last confirmed round, or the longer wait for the next. */
@@ -143,6 +157,7 @@ final class ReadBarrier {
       return;
     }
     confirmedRound = round;
+    confirmedStartNanos = startNanos;
     waitStartNanos = loop.nanoTime();
     roundNanos = loop.nanoTime() - startNanos;
     onRoundMeasured.accept(roundNanos);
