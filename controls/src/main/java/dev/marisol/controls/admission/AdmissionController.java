@@ -161,8 +161,8 @@ public final class AdmissionController implements AdmissionStatistics {
    * time.
    */
   public synchronized void recordDownstreamCall(long latencyNanos, boolean wasRefused) {
-    downstream.recordCall(latencyNanos, wasRefused, queue.waiting.count == 0);
-    if (downstream.isOverloaded()) {
+    downstream.recordCall(latencyNanos, queue.waiting.count == 0);
+    if (wasRefused || downstream.hasSlowed()) {
       policy.recordDownstreamOverload();
     }
   }

@@ -3,11 +3,12 @@ package dev.marisol.controls.client;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.routing.Health;
 import dev.marisol.controls.routing.HoldQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
  * Keeps calls in a {@link HoldQueue} while their server is suspect, as during an election, and
- * refuses them once it is down. A critical call that can no longer be refused in time instead waits
+ * refuses them once it is down. A critical call that began before then instead waits
  * for the server until its timeout. Thread-safe.
  *
  * @param <Q> the type of the requests
@@ -15,20 +16,17 @@ import java.util.function.Supplier;
  */
 public final class HoldFilter<Q, R> implements CallFilter<Q, R> {
   private final Supplier<Health> health;
-  private final long refusalBoundNanos;
   private final Protocol<R> protocol;
   private final HoldQueue heldUntilDown;
   private final HoldQueue heldUntilTimeout;
 
-  /**
-   * Creates the filter of one server.
-   *
-   * @param refusalBoundNanos as in {@link RetryPolicy#getRefusalBoundNanos}
-   */
+  /** Of the critical calls that arrived while the server was not down. */
+  private final AtomicLong latestStartNanos = new AtomicLong(Long.MIN_VALUE);
+
+  /** Creates the filter of the server whose current health {@code health} supplies. */
   public HoldFilter(
-      Supplier<Health> health, long refusalBoundNanos, Protocol<R> protocol, Scheduler scheduler) {
+      Supplier<Health> health, Protocol<R> protocol, Scheduler scheduler) {
     this.health = health;
-    this.refusalBoundNanos = refusalBoundNanos;
     this.protocol = protocol;
     this.heldUntilDown = new HoldQueue(health, scheduler);
     this.heldUntilTimeout =
@@ -39,14 +37,15 @@ public final class HoldFilter<Q, R> implements CallFilter<Q, R> {
   @Override
   public void filterCall(Call<Q> call, ReplyListener<R> listener, Client<Q, R> next) {
     Health current = health.get();
+    long startNanos = call.context().deadline().getStartNanos();
+    if (current != Health.DOWN && call.context().priority().isCritical()) {
+      latestStartNanos.accumulateAndGet(startNanos, Math::max);
+    }
     if (current == Health.HEALTHY) {
       next.sendCall(call, listener);
       return;
     }
-    boolean awaitsRecovery =
-        call.context().priority().isCritical()
-            && (current == Health.SUSPECT
-                || call.context().deadline().getElapsedNanos() > refusalBoundNanos);
+    boolean awaitsRecovery = call.context().priority().isCritical() && startNanos <= latestStartNanos.get();
     (awaitsRecovery ? heldUntilTimeout : heldUntilDown)
         .holdCall(
             call.timeoutNanos(),

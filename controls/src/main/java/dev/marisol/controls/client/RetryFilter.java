@@ -79,7 +79,7 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
       // A HoldFilter keeps such a retry until the server returns.
       boolean awaitsRecovery =
           call.context().priority().isCritical()
-              && call.context().deadline().getElapsedNanos() > policy.getRefusalBoundNanos();
+              && mayHaveExecuted;
       return policy.hasTimeLeft(call, backoffNanos)
           && (awaitsRecovery || next.getHealth() != Health.DOWN);
     }
@@ -153,9 +153,11 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
       /**
        * Waiting for a silent attempt whose hedge was denied or refused would make the refusal late.
+       * One that is late already waits, since the server may only be slow.
        */
       private void abandon() {
-        if (policy.getRefusalBoundNanos() != Deadline.NEVER && executor.getMaxRetries() > 0) {
+        long boundNanos = policy.getRefusalBoundNanos();
+        if (boundNanos != Deadline.NEVER && call.context().deadline().getElapsedNanos() < boundNanos && executor.getMaxRetries() > 0) {
           onReply(
               protocol.createRefusal(
                   policy.isReadOnly(call.request()) ? Outcome.FAILED : Outcome.UNKNOWN));

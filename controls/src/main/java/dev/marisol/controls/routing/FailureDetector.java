@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * EndpointSelector}.
  *
  * <p>For 2 s after a late reply, a probe may be twice as late, up to a quarter of the hold time,
- * and is sent later too. Further probes back off, to at most 50 ms.
+ * and is sent later too. Further probes back off to 50 ms, or to that allowance.
  *
  * <p>The hold time is for a silence that has just begun. An endpoint that was not heard recently,
  * as after a restart of this process, gets none.
@@ -266,7 +266,7 @@ public final class FailureDetector {
         silenceNanos > holdNanos || nowNanos - heardNanos > holdNanos + KEEP_ALIVE_NANOS;
     health = isHoldOver || health == Health.DOWN ? Health.DOWN : Health.SUSPECT;
     // Probes back off, since an endpoint that is out of CPU has to answer every one.
-    return nowNanos - probedNanos >= Math.min(silenceNanos / 2, DOWN_CHECK_NANOS);
+    return nowNanos - probedNanos >= Math.max(getPauseAllowanceNanos(nowNanos), Math.min(silenceNanos / 2, DOWN_CHECK_NANOS));
   }
 
   /** A busy host pauses again and again, and hedging each time would make it busier. */

@@ -13,37 +13,30 @@ class DownstreamMonitorTest {
   void learnUsualLatency() {
     for (int index = 0; index < 1000; index++) {
       monitor.recordCall(
-          MILLISECONDS.toNanos(5), /* wasRefused= */ false, /* isCallerQueueEmpty= */ true);
+          MILLISECONDS.toNanos(5), /* isCallerQueueEmpty= */ true);
     }
   }
 
   @Test
-  void ignoresOneSlowRefusal() {
-    recordQueuedCalls(1, 500, /* wasRefused= */ true);
+  void ignoresOneSlowCall() {
+    recordQueuedCalls(1, 500);
 
-    assertThat(monitor.isOverloaded()).isFalse();
+    assertThat(monitor.hasSlowed()).isFalse();
   }
 
   @Test
   void detectsLastingSlowdownAndItsEnd() {
-    recordQueuedCalls(30, 100, /* wasRefused= */ false);
-    assertThat(monitor.isOverloaded()).isTrue();
+    recordQueuedCalls(30, 100);
+    assertThat(monitor.hasSlowed()).isTrue();
 
-    recordQueuedCalls(100, 5, /* wasRefused= */ false);
-    assertThat(monitor.isOverloaded()).isFalse();
+    recordQueuedCalls(100, 5);
+    assertThat(monitor.hasSlowed()).isFalse();
   }
 
-  @Test
-  void detectsRepeatedRefusals() {
-    recordQueuedCalls(4, 1, /* wasRefused= */ true);
-
-    assertThat(monitor.isOverloaded()).isTrue();
-  }
-
-  private void recordQueuedCalls(int callCount, int latencyMillis, boolean wasRefused) {
+  private void recordQueuedCalls(int callCount, int latencyMillis) {
     for (int index = 0; index < callCount; index++) {
       monitor.recordCall(
-          MILLISECONDS.toNanos(latencyMillis), wasRefused, /* isCallerQueueEmpty= */ false);
+          MILLISECONDS.toNanos(latencyMillis), /* isCallerQueueEmpty= */ false);
     }
   }
 }

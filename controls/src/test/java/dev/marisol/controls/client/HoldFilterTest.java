@@ -33,7 +33,7 @@ class HoldFilterTest {
   private final List<String> replies = new ArrayList<>();
   private Health health = Health.SUSPECT;
   private final HoldFilter<String, Outcome> filter =
-      new HoldFilter<>(() -> health, MILLISECONDS.toNanos(50), new OutcomeProtocol(), clock);
+      new HoldFilter<>(() -> health, new OutcomeProtocol(), clock);
 
   @Test
   void holdsOnlyCriticalCallsThroughAnOutage() {
@@ -47,9 +47,12 @@ class HoldFilterTest {
 
   @Test
   void refusesNewCriticalCallAtOnceAndOldOneAtItsTimeout() {
-    health = Health.DOWN;
-    sendCall("old", Priority.CRITICAL, 60);
-    sendCall("new", Priority.CRITICAL, 40);
+    health = Health.HEALTHY;
+    sendCall("first attempt", Priority.CRITICAL, 0);
+    setHealth(Health.DOWN, Duration.ofMillis(700));
+    replies.clear();
+    sendCall("old", Priority.CRITICAL, 700);
+    sendCall("new", Priority.CRITICAL, 110);
     clock.advance(Duration.ofMillis(1));
     assertThat(replies).containsExactly("new NOT_FORWARDED");
     clock.advance(Duration.ofSeconds(6));

@@ -126,14 +126,14 @@ public final class CallStacks {
     Supplier<Health> health =
         () -> bookingTier.getHealth() == Health.DOWN ? Health.DOWN : Health.HEALTHY;
     return Destination.of(
-        new ClientStack<Message, Message>().add(retries).add(timeout).add(endpoints.failover() == null ? null : createHoldFilter(health, loop)).build(bookingTier));
+        new ClientStack<Message, Message>().add(retries).add(timeout).add(endpoints.failover() == null ? null : new HoldFilter<>(health, ChainProtocol.INSTANCE, loop)).build(bookingTier));
   }
 
   public Destination wrapCache(Endpoint cache) {
     return Destination.of(
         new ClientStack<Message, Message>()
             .add(timeout)
-            .add(createHoldFilter(cache::getHealth, loop))
+            .add(new HoldFilter<>(cache::getHealth, ChainProtocol.INSTANCE, loop))
             .build(cache));
   }
 
@@ -159,11 +159,6 @@ public final class CallStacks {
 
   public EndpointFactory getEndpoints() {
     return endpoints;
-  }
-
-  static HoldFilter<Message, Message> createHoldFilter(Supplier<Health> health, EventLoop loop) {
-    return new HoldFilter<>(
-        health, ChainRetryPolicy.REFUSAL_BOUND_NANOS, ChainProtocol.INSTANCE, loop);
   }
 
   private RetryExecutor createExecutor(boolean isGateway) {

@@ -27,7 +27,7 @@ record ChainRetryPolicy(
     EventLoop loop)
     implements RetryPolicy<Message> {
   /** The bound of the promise {@code shed_latency}. */
-  static final long REFUSAL_BOUND_NANOS = MILLISECONDS.toNanos(50);
+  private static final long REFUSAL_BOUND_NANOS = MILLISECONDS.toNanos(50);
 
   @Override
   public boolean isRetryable(Call<Message> call, Outcome outcome) {

@@ -75,7 +75,7 @@ public final class ShardClient implements Destination {
   private ShardClient(int shard, Topology topology, Tier clientTier, EndpointFactory endpoints) {
     this.loop = endpoints.environment().loop();
     this.shard = shard;
-    this.hold = CallStacks.createHoldFilter(this::getHealth, loop);
+    this.hold = new HoldFilter<>(this::getHealth, ChainProtocol.INSTANCE, loop);
     this.replicas = new Endpoint[topology.replicas()];
     Endpoint.Observer observer =
         new Endpoint.Observer() {
