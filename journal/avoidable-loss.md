@@ -84,3 +84,25 @@ its own checker, and the later one is stricter.
 | 4648bcd | 1,879 | 47.2 | 20 | 594,163 |
 
 That is 9% fewer requests, against 20% on the seeds that were tuned on, with that cache on.
+
+## After the redesign
+
+1,000 incidents of `search --vary all --scale 0.2 --seed 320000`, one run each. CPU limits are drawn from a run of the same build, so about
+five incidents change sides between any two builds. The base loses 511 requests and 8.83 bookings above the bound, and 169 break a promise.
+
+| change | requests | bookings | broken | kept |
+|---|--:|--:|--:|---|
+| A store read is dated by its ReadIndex round, not its arrival | 511 | 8.84 | 170 | Yes: a wait counted twice against `max_staleness`. No measurable gain |
+| With that, longer queues below the gateway | 526 | 8.98 | 170 | No: refills lose more |
+| The next tier's mean latency, not one slow call, shortens a queue | 506 | 8.82 | 167 | Yes. Seeds 320346 and 320572 fall from about 1,500 to 0 |
+| With that, 5% of refusals instead of one | 503 | 8.84 | 168 | No: a stage's test had late refusals |
+| No rule for the next tier at all | 505 | 8.80 | 176 | No: 10% more slow losses |
+| A fill token outlasts a silence | 512 | 8.81 | 170 | No |
+| Failure detectors share one 10 ms tick | 516 | 8.79 | 166 | No |
+| Calls that are too old to refuse in time wait through an outage | 500 | 7.91 | 178 | No: released reads are shed or stale |
+| Only such bookings do (from 503, 8.76 and 166) | 503 | 8.07 | 166 | No: two forms each failed a fault test with late refusals |
+| A read races the store against a cache node over 30 ms away (the same base, with the token change) | 499 | 8.78 | 144 | Yes |
+| An old call is not abandoned, and pings back off further (together; from 500, 8.08 and 147) | 495 | 7.81 | 140 | Yes |
+
+Both forms of the hold are in the two commits before the one that added this table. The largest remaining losses that were examined are
+refills with the store fully busy, for which the bound is 0, and gateways out of CPU.

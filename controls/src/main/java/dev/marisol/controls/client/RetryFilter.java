@@ -76,12 +76,7 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
     @Override
     public boolean canRetry(long backoffNanos) {
-      // A HoldFilter keeps such a retry until the server returns.
-      boolean awaitsRecovery =
-          call.context().priority().isCritical()
-              && mayHaveExecuted;
-      return policy.hasTimeLeft(call, backoffNanos)
-          && (awaitsRecovery || next.getHealth() != Health.DOWN);
+      return policy.hasTimeLeft(call, backoffNanos) && next.getHealth() != Health.DOWN;
     }
 
     @Override
@@ -157,7 +152,9 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
        */
       private void abandon() {
         long boundNanos = policy.getRefusalBoundNanos();
-        if (boundNanos != Deadline.NEVER && call.context().deadline().getElapsedNanos() < boundNanos && executor.getMaxRetries() > 0) {
+        if (boundNanos != Deadline.NEVER
+            && call.context().deadline().getElapsedNanos() < boundNanos
+            && executor.getMaxRetries() > 0) {
           onReply(
               protocol.createRefusal(
                   policy.isReadOnly(call.request()) ? Outcome.FAILED : Outcome.UNKNOWN));

@@ -266,7 +266,8 @@ public final class FailureDetector {
         silenceNanos > holdNanos || nowNanos - heardNanos > holdNanos + KEEP_ALIVE_NANOS;
     health = isHoldOver || health == Health.DOWN ? Health.DOWN : Health.SUSPECT;
     // Probes back off, since an endpoint that is out of CPU has to answer every one.
-    return nowNanos - probedNanos >= Math.max(getPauseAllowanceNanos(nowNanos), Math.min(silenceNanos / 2, DOWN_CHECK_NANOS));
+    return nowNanos - probedNanos
+        >= Math.max(getPauseAllowanceNanos(nowNanos), Math.min(silenceNanos / 2, DOWN_CHECK_NANOS));
   }
 
   /** A busy host pauses again and again, and hedging each time would make it busier. */

@@ -12,8 +12,7 @@ class DownstreamMonitorTest {
   @BeforeEach
   void learnUsualLatency() {
     for (int index = 0; index < 1000; index++) {
-      monitor.recordCall(
-          MILLISECONDS.toNanos(5), /* isCallerQueueEmpty= */ true);
+      monitor.recordCall(MILLISECONDS.toNanos(5), /* isCallerQueueEmpty= */ true);
     }
   }
 
@@ -35,8 +34,7 @@ class DownstreamMonitorTest {
 
   private void recordQueuedCalls(int callCount, int latencyMillis) {
     for (int index = 0; index < callCount; index++) {
-      monitor.recordCall(
-          MILLISECONDS.toNanos(latencyMillis), /* isCallerQueueEmpty= */ false);
+      monitor.recordCall(MILLISECONDS.toNanos(latencyMillis), /* isCallerQueueEmpty= */ false);
     }
   }
 }

@@ -11,7 +11,7 @@ import dev.marisol.controls.client.RetryFilter;
 import dev.marisol.controls.retry.AmplificationLimiter;
 import dev.marisol.controls.retry.RetryBudget;
 import dev.marisol.controls.retry.RetryExecutor;
-import dev.marisol.controls.routing.Health;
+import dev.marisol.controls.routing.HoldQueue;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -25,7 +25,6 @@ import dev.marisol.services.tier.DeadlinePolicy;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.time.Duration;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,18 +121,15 @@ public final class CallStacks {
   }
 
   public Destination wrapBookingTier(Client<Message, Message> bookingTier) {
-    // A silence of every node may be latency, so calls are sent until the tier is down.
-    Supplier<Health> health =
-        () -> bookingTier.getHealth() == Health.DOWN ? Health.DOWN : Health.HEALTHY;
     return Destination.of(
-        new ClientStack<Message, Message>().add(retries).add(timeout).add(endpoints.failover() == null ? null : new HoldFilter<>(health, ChainProtocol.INSTANCE, loop)).build(bookingTier));
+        new ClientStack<Message, Message>().add(retries).add(timeout).build(bookingTier));
   }
 
   public Destination wrapCache(Endpoint cache) {
     return Destination.of(
         new ClientStack<Message, Message>()
             .add(timeout)
-            .add(new HoldFilter<>(cache::getHealth, ChainProtocol.INSTANCE, loop))
+            .add(new HoldFilter<>(new HoldQueue(cache::getHealth, loop), ChainProtocol.INSTANCE))
             .build(cache));
   }
 

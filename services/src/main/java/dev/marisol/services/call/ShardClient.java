@@ -12,6 +12,7 @@ import dev.marisol.controls.client.HoldFilter;
 import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.Health;
+import dev.marisol.controls.routing.HoldQueue;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -75,7 +76,7 @@ public final class ShardClient implements Destination {
   private ShardClient(int shard, Topology topology, Tier clientTier, EndpointFactory endpoints) {
     this.loop = endpoints.environment().loop();
     this.shard = shard;
-    this.hold = new HoldFilter<>(this::getHealth, ChainProtocol.INSTANCE, loop);
+    this.hold = new HoldFilter<>(new HoldQueue(this::getHealth, loop), ChainProtocol.INSTANCE);
     this.replicas = new Endpoint[topology.replicas()];
     Endpoint.Observer observer =
         new Endpoint.Observer() {
