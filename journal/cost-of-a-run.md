@@ -10,7 +10,7 @@ estimate for the peak load with every surge. The thread that starts a run is con
 judged on the run's own cores. A scenario that restarts many nodes stays sequential, since fewer cores would lengthen its outage.
 
 Three runs took 137.5, 136.6 and 137.5 s, with the usual verdicts and each half of the machine at most 49% busy: 7 s to start, 14 to warm up,
-100 measured, 10 to drain the collapsed chain, and 6 to read back and check. The target is missed by 7 s.
+100 measured, 10 to drain the collapsed chain, and 6 to read back and check. That missed the target by 7 s, until the drain was shortened.
 
 ## CPU per request
 
@@ -61,6 +61,7 @@ Of the memory, 9 MiB are written pages of the archive, 8 the heap and 6 the comp
 
 The drain took 10.0 s, exactly the queue timeout: the booking nodes' pools held more abandoned requests than even the accelerated store
 could serve. The runner now expires those queues once every rider has finished. Work that holds a pool slot still completes before the read-back.
+In one run on 32 reserved cores the drain then took 2.1 s, and the whole command 129 s.
 
 ## Longer polls and JIT options, again
 
@@ -88,3 +89,11 @@ The same quarter chain took 89 µs on a shared host, so the host matters more th
 the host at 1,166 s, so its verdict is `invalid`. In the second half the runner grew from 611 to 626 MiB, and by 3 in the last 400 s. Generators grew by 1 to
 2 MiB, and the two replicas that never restarted by 1 and 2. Cache and booking nodes grew by up to 0.9 MiB a minute between their restarts, the longest-lived cache from 37 to
 47 MiB in 12 minutes. A run does not collect their old generation, so they do not level off within it.
+
+## High rates and 1,000 nodes
+
+One run each on 32 reserved cores. `steady --controls on --scale 18`, with 8 gateways, 8 booking nodes, 8 caches and 3 shards, served 810,000 requests/s for 30 s and
+lost none. That was before the AOT cache. Nodes took 12.6 µs per request and generators 10.6, so 1,200,000/s would need 28 cores. At 990,000/s the run did not finish
+within 100 s, nor did 0.2.0 at 810,000/s. In a saturated booking node, about 15% of the samples allocate lambdas through a native call, and 8% read the clock.
+
+`thousand-nodes` with controls on and a recovery window of 12 s started in 30 s, lost nothing, and took 149 µs per request and 35.8 GiB.
