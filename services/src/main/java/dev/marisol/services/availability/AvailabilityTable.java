@@ -13,6 +13,8 @@ import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
   private final EvictionPolicy eviction;
   private final long maxAgeNanos;
   private final Int2ObjectOpenHashMap<CacheRow> rows = new Int2ObjectOpenHashMap<>();
+  private final Deque<CacheRow> freeRows = new ArrayDeque<>();
 
   public AvailabilityTable(
       ChainSettings settings, NanoClock clock, ChangeFeeds feeds, EvictionPolicy eviction) {
@@ -61,18 +64,23 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
     }
     long version =
         row.feed.tryTrack(key, row) ? Math.max(row.version, row.feed.getVersion()) : row.version;
-    return new SeatSnapshot(row.sold, version, currentAtNanos, row.expiryNanos);
+    return new SeatSnapshot(row.copySeats(), version, currentAtNanos, row.expiryNanos);
   }
 
   /** Stores {@code value}, unless a more recent one exists. */
   public void putValue(int key, SeatSnapshot value) {
-    CacheRow row = new CacheRow(value, getFeed(key));
+    CacheRow row =
+        freeRows.isEmpty()
+            ? new CacheRow(value, getFeed(key))
+            : freeRows.pop().assignValue(value, getFeed(key));
     CacheRow existing = rows.get(key);
     if (existing == null) {
       addRow(key, row);
     } else if (row.version >= existing.version
         && findCurrentAtNanos(key, row) >= findCurrentAtNanos(key, existing)) {
-      existing.copyFrom(row);
+      freeRows.push(rows.put(key, row));
+    } else {
+      freeRows.push(row);
     }
   }
 
@@ -103,6 +111,7 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
 
   /** Replaces all rows by those of {@code state}. The caller must know that no seat is sold. */
   public void reset(WarmState state) {
+    freeRows.addAll(rows.values());
     rows.clear();
     eviction.clear();
     long nowNanos = clock.nanoTime();
@@ -134,8 +143,12 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
 
   private void addRow(int key, CacheRow row) {
     int evictedKey = eviction.addKey(key);
-    if (evictedKey != key) {
-      rows.remove(evictedKey);
+    if (evictedKey == key) {
+      freeRows.push(row);
+    } else {
+      if (evictedKey != EvictionPolicy.NO_KEY) {
+        freeRows.push(rows.remove(evictedKey));
+      }
       rows.put(key, row);
       // Replays now, while the sales since the row's version are few and still retained.
       row.feed.tryTrack(key, row);
@@ -145,7 +158,7 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
   private void applySale(Sale sale) {
     CacheRow row = rows.get(sale.key());
     if (row != null) {
-      row.sold = row.sold.withSold(sale.seat());
+      row.markSold(sale.seat());
     }
   }
 

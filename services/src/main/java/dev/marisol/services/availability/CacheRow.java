@@ -2,8 +2,12 @@ package dev.marisol.services.availability;
 
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.SeatSnapshot;
+import java.util.Arrays;
 
-/** The cached seats of one key. */
+/**
+ * The cached seats of one key. A row outlives the young generation, so it is updated in place and
+ * reused: each replaced object would stay in the old generation; see journal/node-memory.md.
+ */
 final class CacheRow {
   /** The shard's version at the store read that produced this entry. */
   long version;
@@ -12,31 +16,36 @@ final class CacheRow {
   long readAtNanos;
 
   long expiryNanos;
-  final ChangeFeed feed;
-  SeatMap sold;
+  ChangeFeed feed;
 
   /** The epoch of the feed in which this entry was last brought up to date. */
-  int feedEpoch = -1;
+  int feedEpoch;
+
+  /** In the layout of {@link SeatMap}. Never shared. */
+  private final byte[] soldBits;
 
   CacheRow(SeatSnapshot value, ChangeFeed feed) {
-    this.sold = value.sold();
-    this.version = value.version();
-    this.readAtNanos = value.currentAtNanos();
-    this.expiryNanos = value.expiresAtNanos();
+    this.soldBits = new byte[value.sold().getBytes().length];
     this.feed = feed;
+    assignValue(value, feed);
   }
 
-  /**
-   * Takes the values of {@code newer}. An entry outlives the young generation, so replacing it at
-   * each fill would grow the heap until a full collection.
-   */
-  void copyFrom(CacheRow newer) {
-    version = newer.version;
-    readAtNanos = newer.readAtNanos;
-    expiryNanos = newer.expiryNanos;
-    feedEpoch = newer.feedEpoch;
-    if (!sold.equals(newer.sold)) {
-      sold = newer.sold;
-    }
+  /** Replaces all fields. {@code value} must have the seat count of the constructor's value. */
+  CacheRow assignValue(SeatSnapshot value, ChangeFeed valueFeed) {
+    System.arraycopy(value.sold().getBytes(), 0, soldBits, 0, soldBits.length);
+    version = value.version();
+    readAtNanos = value.currentAtNanos();
+    expiryNanos = value.expiresAtNanos();
+    feed = valueFeed;
+    feedEpoch = -1;
+    return this;
+  }
+
+  void markSold(int seat) {
+    SeatMap.markSold(soldBits, seat);
+  }
+
+  SeatMap copySeats() {
+    return SeatMap.wrap(Arrays.copyOf(soldBits, soldBits.length));
   }
 }

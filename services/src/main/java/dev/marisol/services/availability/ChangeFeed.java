@@ -103,7 +103,7 @@ final class ChangeFeed {
     }
     for (long next = row.version; next < version; next++) {
       if (recentKeys.getInt(getSlot(next)) == key) {
-        row.sold = row.sold.withSold(recentSeats.getInt(getSlot(next)));
+        row.markSold(recentSeats.getInt(getSlot(next)));
       }
     }
     row.feedEpoch = epoch;

@@ -32,8 +32,13 @@ public final class SeatMap {
 
   public SeatMap withSold(int seat) {
     byte[] copy = bits.clone();
-    copy[seat >>> 3] |= (byte) (1 << (seat & 7));
+    markSold(copy, seat);
     return new SeatMap(copy);
+  }
+
+  /** Sets the bit of {@code seat} in {@code bits}, which no {@code SeatMap} may own. */
+  public static void markSold(byte[] bits, int seat) {
+    bits[seat >>> 3] |= (byte) (1 << (seat & 7));
   }
 
   public int countSold() {
