@@ -18,8 +18,11 @@ final class Booking {
   /** Whether an attempt ended with neither an answer nor a 503, and so may have been executed. */
   boolean hasIndefiniteAttempt;
 
-  /** The first attempt that got a 2xx, or else the first that got a 409. */
-  @Nullable Attempt answer;
+  /** The outcome of the first attempt that got a 2xx, or else of the first that got a 409. */
+  @Nullable Outcome answer;
+
+  /** When that attempt ended. */
+  long answerNanos;
 
   int acknowledgedSeat = Attempt.NO_SEAT;
   @Nullable ReadBack readBack;
@@ -33,7 +36,7 @@ final class Booking {
   }
 
   boolean isAcknowledged() {
-    return answer != null && answer.outcome() == Outcome.BOOKED;
+    return answer == Outcome.BOOKED;
   }
 
   /** Returns whether nothing says if the booking holds a seat. */

@@ -27,7 +27,8 @@ final class DoubleSaleCheck {
       addViolation(booking, "has seats " + booking.acknowledgedSeat + " and " + bookedSeat);
     }
     if (booking.answer == null || (booked && !booking.isAcknowledged())) {
-      booking.answer = answer;
+      booking.answer = answer.outcome();
+      booking.answerNanos = answer.endNanos();
       booking.acknowledgedSeat = booked ? bookedSeat : Attempt.NO_SEAT;
     }
   }
@@ -73,18 +74,17 @@ final class DoubleSaleCheck {
 
   /** Checks the 409 of {@code booking}, if it got one. All seats must have been assigned. */
   void checkConflict(Booking booking) {
-    Attempt answer = booking.answer;
-    if (answer == null || booking.isAcknowledged()) {
+    if (booking.answer == null || booking.isAcknowledged()) {
       return;
     }
     conflictCount++;
     SeatLedger ledger = booking.ledger;
-    boolean seatTaken = answer.outcome() == Outcome.SEAT_TAKEN;
+    boolean seatTaken = booking.answer == Outcome.SEAT_TAKEN;
     long soldNanos =
         seatTaken
             ? ledger.getSeat(booking.requestedSeat).getEarliestSaleNanos()
             : ledger.getEarliestSellOutNanos(seatCount);
-    if (soldNanos <= answer.endNanos()) {
+    if (soldNanos <= booking.answerNanos) {
       return;
     }
     if (ledger.hasUnresolvedBooking) {
@@ -95,7 +95,7 @@ final class DoubleSaleCheck {
           "got %s at %s, when %s was free"
               .formatted(
                   seatTaken ? "seat_taken" : "sold_out",
-                  Nanos.formatTime(answer.endNanos()),
+                  Nanos.formatTime(booking.answerNanos),
                   booking.requestedSeat >= 0 && seatTaken
                       ? "seat " + booking.requestedSeat
                       : "a seat"));

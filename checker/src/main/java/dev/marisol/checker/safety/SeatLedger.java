@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The seats of one (train, day) that were ever booked or shown as sold. */
 final class SeatLedger {
   static final long NEVER = Long.MAX_VALUE;
+  private static final long NOT_COMPUTED = -1;
 
   /** One seat's record. */
   static final class Seat {
@@ -38,6 +39,8 @@ final class SeatLedger {
   /** Of {@link #omittedSeats}, the first to be acknowledged: all that a read is compared with. */
   private @Nullable Seat oldestOmittedSeat;
 
+  private long earliestSellOutNanos = NOT_COMPUTED;
+
   /** Whether a booking with no known outcome may hold one of the seats. */
   boolean hasUnresolvedBooking;
 
@@ -58,13 +61,16 @@ final class SeatLedger {
     return oldestOmittedSeat;
   }
 
-  /** Returns the earliest time at which every seat can have been sold. */
+  /** Returns the earliest time at which every seat can have been sold. All owners must be final. */
   long getEarliestSellOutNanos(int seatCount) {
-    long timeNanos = 0;
-    for (int number = 0; number < seatCount && timeNanos != NEVER; number++) {
-      timeNanos = Math.max(timeNanos, getSeat(number).getEarliestSaleNanos());
+    if (earliestSellOutNanos == NOT_COMPUTED) {
+      earliestSellOutNanos = 0;
+      for (int number = 0; number < seatCount && earliestSellOutNanos != NEVER; number++) {
+        earliestSellOutNanos =
+            Math.max(earliestSellOutNanos, getSeat(number).getEarliestSaleNanos());
+      }
     }
-    return timeNanos;
+    return earliestSellOutNanos;
   }
 
   void acknowledgeSeat(int number, long timeNanos) {

@@ -4,12 +4,14 @@ import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Nanos;
 import java.util.Arrays;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.PackedHistogram;
 import org.jspecify.annotations.Nullable;
 
 /** A latency histogram for each second of the run, in microseconds, accurate to 1%. */
 final class BinnedLatencies {
   private static final int SIGNIFICANT_DIGITS = 2;
   private static final int NANOS_PER_MICROSECOND = 1000;
+  private static final int UNPACKED_SECONDS = 128;
 
   private @Nullable Histogram[] histograms = new Histogram[128];
 
@@ -50,7 +52,18 @@ final class BinnedLatencies {
     if (histogram == null) {
       histogram = new Histogram(SIGNIFICANT_DIGITS);
       histograms[second] = histogram;
+      packHistogram(second - UNPACKED_SECONDS);
     }
     return histogram;
+  }
+
+  /** A packed histogram has the same counts in a fraction of the memory, but records slowly. */
+  private void packHistogram(int second) {
+    Histogram histogram = second < 0 ? null : histograms[second];
+    if (histogram != null) {
+      Histogram packed = new PackedHistogram(SIGNIFICANT_DIGITS);
+      packed.add(histogram);
+      histograms[second] = packed;
+    }
   }
 }
