@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +39,17 @@ public record RecordLineCodec<T>(Class<T> type) {
     return Base64.getEncoder().encodeToString(bytes.toByteArray());
   }
 
+  /** Returns the value of {@code line}, or throws {@link IllegalArgumentException}. */
   public T decode(String line) {
     try {
       byte[] bytes = Base64.getDecoder().decode(line);
-      Object value = readValue(new DataInputStream(new ByteArrayInputStream(bytes)));
-      return type.cast(Objects.requireNonNull(value));
-    } catch (IOException | ReflectiveOperationException exception) {
+      DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes));
+      Object value = readValue(input);
+      if (value == null || input.available() > 0) {
+        throw new IOException("expected one record and no trailing bytes");
+      }
+      return type.cast(value);
+    } catch (IOException | ReflectiveOperationException | ClassCastException exception) {
       throw new IllegalArgumentException("line is not a " + type.getSimpleName(), exception);
     }
   }
