@@ -78,10 +78,9 @@ public final class JvmCommand {
   /** Returns whether the nodes of {@code tier} use the C2 compiler, when all run on one host. */
   public static boolean usesOptimizingCompiler(
       ChainSettings settings, Tier tier, double requestRate) {
-    return !JvmProfile.selectProfile(
+    return JvmProfile.selectProfile(
             settings, tier, requestRate, settings.topology().countNodes(), /* isRescued= */ false)
-        .listOptions()
-        .contains("-XX:TieredStopAtLevel=1");
+        .usesOptimizingCompiler();
   }
 
   /** Returns the command that starts a load generator with {@code loopCount} event loops. */
@@ -124,8 +123,12 @@ public final class JvmCommand {
             // Standard output carries the pipe protocol.
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable",
+            "-XX:CompileCommand=quiet",
             // Reflection would otherwise generate classes for each signature that it calls.
             "-Djdk.reflect.useNativeAccessorOnly=true",
+            // Netty would otherwise set up an unused pool, and list the network interfaces.
+            "-Dio.netty.allocator.type=unpooled",
+            "-Dio.netty.machineId=02:00:00:00:00:01",
             "-Dio.netty.leakDetection.level=disabled",
             "-Dio.netty.buffer.checkAccessible=false",
             "-Dio.netty.jfr.enabled=false",

@@ -7,9 +7,15 @@ import java.util.List;
 
 /** The collector and compiler of a child JVM. journal/jvm-options.md has the measurements. */
 enum JvmProfile {
-  /** One of hundreds of nodes, where memory per node matters most. */
+  /**
+   * One of hundreds of nodes, where memory per node matters most. Its few requests would stay
+   * interpreted for minutes, so their code is compiled early. The JDK's start-up code is not.
+   */
   COMPACT(
-      "-XX:+UseSerialGC -Xms24m -Xmn4m -XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.1"),
+      "-XX:+UseSerialGC -Xms24m -Xmn2m -XX:TieredStopAtLevel=1"
+          + " -XX:CompileCommand=CompileThresholdScaling,dev.marisol.*::*,0.1"
+          + " -XX:CompileCommand=CompileThresholdScaling,io.netty.*::*,0.1"
+          + " -XX:CompileCommand=CompileThresholdScaling,it.unimi.*::*,0.1"),
 
   /** A node with too few requests to repay the seconds of CPU that C2 takes to compile it. */
   LIGHT("-XX:+UseSerialGC -Xms256m -Xmn4m -XX:MaxTenuringThreshold=2 -XX:TieredStopAtLevel=1"),
@@ -39,6 +45,16 @@ enum JvmProfile {
   private static final double MIN_BUSY_REQUEST_RATE = 4000;
   private static final double MIN_VERY_BUSY_REQUEST_RATE = 40_000;
   private static final double STORE_QUERIES_PER_REQUEST = 0.1;
+
+  /**
+   * With trap limits of 0, C2 of JDK 25 allocates each capturing lambda through a native call,
+   * unless this method has no profile. These options keep C1 and the interpreter from creating one,
+   * and let C2 inline the method.
+   */
+  private static final String LAMBDA_ALLOCATION_OPTIONS =
+      (" -XX:CompileCommand=exclude,%1$s -XX:CompileCommand=inline,%1$s"
+              + " -XX:CompileCommand=CompileThresholdScaling,%1$s,1000000000.0")
+          .formatted("java.lang.invoke.DirectMethodHandle::allocateInstance");
 
   private final String options;
 
@@ -70,7 +86,12 @@ enum JvmProfile {
     return isBusy ? BUSY : tier == Tier.STORE ? REPLICA : LIGHT;
   }
 
+  boolean usesOptimizingCompiler() {
+    return !options.contains("-XX:TieredStopAtLevel=1");
+  }
+
   List<String> listOptions() {
-    return List.of(options.split(" "));
+    return List.of(
+        (usesOptimizingCompiler() ? options + LAMBDA_ALLOCATION_OPTIONS : options).split(" "));
   }
 }

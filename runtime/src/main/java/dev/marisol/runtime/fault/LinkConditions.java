@@ -22,6 +22,11 @@ public record LinkConditions(
     blockedDestinations = Set.copyOf(blockedDestinations);
   }
 
+  /** Unlike the first call of a record's {@code equals}, this generates no classes at start-up. */
+  boolean isHealthy() {
+    return delayNanos == 0 && delayNanosByDestination.isEmpty() && blockedDestinations.isEmpty();
+  }
+
   public static LinkConditions ofDelay(long delayNanos) {
     return new LinkConditions(delayNanos, Map.of(), Set.of());
   }

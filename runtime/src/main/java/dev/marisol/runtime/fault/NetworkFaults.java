@@ -48,7 +48,7 @@ public final class NetworkFaults {
       expiryTimer.cancel();
     }
     conditions = newConditions;
-    healthy = conditions.equals(LinkConditions.HEALTHY);
+    healthy = conditions.isHealthy();
     links.forEach(Link::applyConditions);
   }
 
