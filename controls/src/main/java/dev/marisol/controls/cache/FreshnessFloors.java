@@ -1,12 +1,9 @@
 package dev.marisol.controls.cache;
 
+import static dev.marisol.controls.cache.FloorTable.chooseLater;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.NanoClock;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 
 /**
  * For each key, the earliest time at which an entry that may still be used was current. An
@@ -20,69 +17,39 @@ final class FreshnessFloors<K> {
   /** {@link KeyValueCacheStore} dates an entry up to this much earlier than its load did. */
   private static final long STORE_RESOLUTION_NANOS = MILLISECONDS.toNanos(5);
 
-  private static final int MAX_GENERATION_SIZE = 1 << 17;
-  private static final int SLOT_BITS = 16;
-
   private record Floor(Object key, long currentAtNanos) {}
 
-  /** The invalidations since {@code startNanos}. Forgotten ones precede {@code baseNanos}. */
-  private record Generation<K>(
-      long baseNanos, long startNanos, Map<K, Long> floors, Map<K, Long> previousFloors) {}
-
   private final NanoClock clock;
-  private final long maxAgeNanos;
   private final long noFloorNanos;
-
-  /** Direct-mapped: a collision forgets the latest value of the other key. */
-  private final @Nullable AtomicReferenceArray<@Nullable Floor> latestValues;
-
-  private volatile Generation<K> generation;
-  private long previousEndNanos;
-  private long latestFloorNanos;
+  private final boolean ordersValues;
+  private final FloorTable<K> invalidations;
+  private final FloorTable<K> latestValues;
 
   /** With {@code ordersValues} false, only invalidations raise a floor. */
-  FreshnessFloors(NanoClock clock, long maxAgeNanos, boolean ordersValues) {
-    long nowNanos = clock.nanoTime();
+  FreshnessFloors(NanoClock clock, long maxAgeNanos, int maxKeyCount, boolean ordersValues) {
     this.clock = clock;
-    this.maxAgeNanos = maxAgeNanos;
-    this.noFloorNanos = nowNanos - NO_FLOOR_AGE_NANOS;
-    this.latestValues = ordersValues ? new AtomicReferenceArray<>(1 << SLOT_BITS) : null;
-    this.generation = new Generation<>(noFloorNanos, nowNanos, new ConcurrentHashMap<>(), Map.of());
-    this.previousEndNanos = noFloorNanos;
-    this.latestFloorNanos = noFloorNanos;
+    this.noFloorNanos = clock.nanoTime() - NO_FLOOR_AGE_NANOS;
+    this.ordersValues = ordersValues;
+    this.invalidations = new FloorTable<>(clock, noFloorNanos, maxAgeNanos, maxKeyCount);
+    this.latestValues = new FloorTable<>(clock, noFloorNanos, maxAgeNanos, maxKeyCount);
   }
 
   /** Rules out every entry of {@code key} that was current only until now. */
-  synchronized void invalidate(K key) {
-    long nowNanos = clock.nanoTime();
-    Generation<K> current = generation;
-    if (current.floors().size() >= MAX_GENERATION_SIZE
-        || nowNanos - current.startNanos() > maxAgeNanos) {
-      generation =
-          new Generation<>(previousEndNanos, nowNanos, new ConcurrentHashMap<>(), current.floors());
-      previousEndNanos = latestFloorNanos;
-    }
+  void invalidate(K key) {
     // Strictly increasing, since a load may have started within the same tick of the clock.
-    latestFloorNanos = chooseLater(nowNanos, latestFloorNanos) + 1;
-    generation.floors().put(key, latestFloorNanos);
+    invalidations.raiseAboveAll(key);
   }
 
   /** Notes that the source had a value of {@code key}, or none, at {@code currentAtNanos}. */
   void recordValue(K key, long currentAtNanos) {
-    while (latestValues != null) {
-      Floor latest = latestValues.get(getSlot(key));
-      if ((latest != null
-              && latest.key().equals(key)
-              && latest.currentAtNanos() - currentAtNanos >= 0)
-          || latestValues.compareAndSet(getSlot(key), latest, new Floor(key, currentAtNanos))) {
-        return;
-      }
+    if (ordersValues) {
+      latestValues.raiseFloor(key, currentAtNanos);
     }
   }
 
   /** Returns the time by which to date a load of {@code key} that starts now. */
   long dateLoad(K key) {
-    return chooseLater(clock.nanoTime(), getInvalidationNanos(key));
+    return chooseLater(clock.nanoTime(), invalidations.getFloorNanos(key));
   }
 
   /** Returns whether a value that was loaded at {@code currentAtNanos} may be stored. */
@@ -92,8 +59,8 @@ final class FreshnessFloors<K> {
 
   /** Returns whether {@code entry}, which comes from a store, may be served. */
   boolean mayServe(K key, CacheEntry<?> entry) {
-    return entry.currentAtNanos() - getInvalidationNanos(key) >= 0
-        && entry.currentAtNanos() + STORE_RESOLUTION_NANOS - getLatestValueNanos(key) >= 0;
+    return entry.currentAtNanos() - invalidations.getFloorNanos(key) >= 0
+        && entry.currentAtNanos() + STORE_RESOLUTION_NANOS - latestValues.getFloorNanos(key) >= 0;
   }
 
   /** Returns a key under which only reads with the same floor share their work. */
@@ -103,28 +70,6 @@ final class FreshnessFloors<K> {
   }
 
   private long getFloorNanos(K key) {
-    return chooseLater(getInvalidationNanos(key), getLatestValueNanos(key));
-  }
-
-  private long getInvalidationNanos(K key) {
-    Generation<K> current = generation;
-    Long floorNanos = current.floors().get(key);
-    if (floorNanos == null) {
-      floorNanos = current.previousFloors().get(key);
-    }
-    return floorNanos == null ? current.baseNanos() : floorNanos;
-  }
-
-  private long getLatestValueNanos(K key) {
-    Floor latest = latestValues == null ? null : latestValues.get(getSlot(key));
-    return latest != null && latest.key().equals(key) ? latest.currentAtNanos() : noFloorNanos;
-  }
-
-  private static int getSlot(Object key) {
-    return (key.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
-  }
-
-  private static long chooseLater(long firstNanos, long secondNanos) {
-    return firstNanos - secondNanos > 0 ? firstNanos : secondNanos;
+    return chooseLater(invalidations.getFloorNanos(key), latestValues.getFloorNanos(key));
   }
 }

@@ -3,6 +3,7 @@ package dev.marisol.controls.cache;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.CurrentPermit;
 import dev.marisol.controls.admission.Permit;
@@ -59,8 +60,9 @@ public final class LookAsideCache<K, V> {
 
   /**
    * Returns the value of {@code key}, waiting at most until the deadline of the {@linkplain
-   * RequestContext#getCurrent() current context}. An unchecked exception of the loader is rethrown,
-   * and a checked one is the cause of a {@link CompletionException}.
+   * RequestContext#getCurrent() current context}, or without one for {@code loadTimeout}. An
+   * unchecked exception of the loader is rethrown, and a checked one is the cause of a {@link
+   * CompletionException}.
    *
    * @throws java.util.NoSuchElementException if the loader returned null
    * @throws ShedException if the source has no room for the load, or no fresh value came in time
@@ -73,8 +75,12 @@ public final class LookAsideCache<K, V> {
       if (entry.isDone()) {
         return entry.get().value();
       }
+      long timeoutNanos =
+          context.deadline().getTimeoutNanos() == Deadline.NEVER
+              ? shared.contexts().minTimeoutNanos()
+              : context.deadline().getRemainingNanos();
       try (Permit unused = CurrentPermit.suspend()) {
-        return entry.get(context.deadline().getRemainingNanos(), NANOSECONDS).value();
+        return entry.get(timeoutNanos, NANOSECONDS).value();
       }
     } catch (TimeoutException timeout) {
       throw new ShedException(ShedReason.DEADLINE_EXPIRED);

@@ -45,6 +45,8 @@ public final class LookAsideCacheBuilder<K, V> {
   private @Nullable CacheStore<K, V> near;
   private NearCacheMode nearCacheMode = NearCacheMode.READ_FIRST;
   private long maxStalenessNanos;
+  private int maxTrackedKeyCount =
+      (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 2048);
   private Expiry expiry = Expiry.DEFERRED;
   private boolean isCoalescing = true;
   private Supplier<@Nullable PopularityEstimator> popularity =
@@ -214,6 +216,21 @@ public final class LookAsideCacheBuilder<K, V> {
   }
 
   /**
+   * Sets for how many keys the cache remembers the date of the latest value, and for how many that
+   * of an invalidation. Each takes about 70 bytes and the key. If over half as many are read within
+   * {@code maxStaleness}, the least recently read are loaded again, since an older entry could not
+   * be told from a newer one. The default is one key for each 2 KiB of the maximum heap size.
+   */
+  public LookAsideCacheBuilder<K, V> maxTrackedKeyCount(int maxTrackedKeyCount) {
+    if (maxTrackedKeyCount < 2) {
+      throw new IllegalArgumentException(
+          "maxTrackedKeyCount must be at least 2, got " + maxTrackedKeyCount);
+    }
+    this.maxTrackedKeyCount = maxTrackedKeyCount;
+    return this;
+  }
+
+  /**
    * Creates the cache.
    *
    * @throws IllegalStateException if {@code ttl} or {@code maxStaleness} is not set
@@ -224,7 +241,8 @@ public final class LookAsideCacheBuilder<K, V> {
           (maxStalenessNanos == 0 ? "maxStaleness" : "ttl") + " must be set");
     }
     FreshnessFloors<K> floors =
-        new FreshnessFloors<>(scheduler, maxStalenessNanos, !store.followsChanges());
+        new FreshnessFloors<>(
+            scheduler, maxStalenessNanos, maxTrackedKeyCount, !store.followsChanges());
     StalenessBound<K> bound = new StalenessBound<>(maxStalenessNanos, floors);
     // From the innermost store outward.
     CacheStore<K, V> stores = store;

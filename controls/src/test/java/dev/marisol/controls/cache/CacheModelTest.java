@@ -27,7 +27,9 @@ import net.jqwik.api.Property;
  */
 class CacheModelTest {
   private static final long MAX_STALENESS_NANOS = 3_000_000_000L;
-  private static final int KEY_COUNT = 3;
+
+  /** All have the same hash code. */
+  private static final List<String> KEYS = List.of("AaAa", "AaBB", "BBAa");
 
   /** A row's state from {@code startNanos} on. Its index in the row's history is its version. */
   private record Change(long startNanos, boolean isDeleted) {}
@@ -43,14 +45,14 @@ class CacheModelTest {
     Model(long seed) {
       random = new SplittableRandom(seed);
       instances = List.of(new Instance(), new Instance());
-      for (int index = 0; index < KEY_COUNT; index++) {
-        histories.put("key" + index, new ArrayList<>(List.of(new Change(clock.nanoTime(), false))));
+      for (String key : KEYS) {
+        histories.put(key, new ArrayList<>(List.of(new Change(clock.nanoTime(), false))));
       }
     }
 
     void runStep() {
       Instance instance = instances.get(random.nextInt(2));
-      String key = "key" + random.nextInt(KEY_COUNT);
+      String key = KEYS.get(random.nextInt(KEYS.size()));
       int action = random.nextInt(40);
       if (action < 6) {
         histories.get(key).add(new Change(clock.nanoTime(), action == 0 || action == 5));
@@ -119,6 +121,7 @@ class CacheModelTest {
                 .loadTimeout(Duration.ofSeconds(1))
                 .expiry(List.of(Expiry.values()).get(random.nextInt(3)))
                 .coalescing(random.nextInt(4) > 0)
+                .maxTrackedKeyCount(random.nextBoolean() ? 1000 : random.nextInt(2, 6))
                 .backlog(key -> backlog)
                 .scheduler(clock)
                 .random(random.split());
@@ -182,6 +185,6 @@ class CacheModelTest {
 
     assertThat(model.checks).allSatisfy(check -> assertThat(check.getNow(null)).isNotNull());
     assertThat(model.instances)
-        .allSatisfy(instance -> assertThat(instance.minVersions).hasSize(KEY_COUNT));
+        .allSatisfy(instance -> assertThat(instance.minVersions).hasSameSizeAs(KEYS));
   }
 }

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -362,10 +363,11 @@ class LookAsideCacheTest {
   void invalidationThatTheStoreMissedOutlastsAnyNumberOfOthers() {
     store.put("a", createEntry("old", 5, TTL.toNanos()));
     store.override = CompletableFuture::new;
+    builder.maxTrackedKeyCount(1000);
     getCache().invalidate("a");
     store.override = null;
 
-    IntStream.range(0, 400_000).forEach(index -> getCache().invalidate("key" + index));
+    IntStream.range(0, 4000).forEach(index -> getCache().invalidate("key" + index));
 
     assertThat(readKey("a")).isNotDone();
   }
@@ -381,6 +383,23 @@ class LookAsideCacheTest {
     loads.get(0).value().complete("1");
 
     assertThat(read).isCompleted();
+  }
+
+  @Test
+  @Timeout(10)
+  void blockingReadWithoutADeadlineEndsAtTheLoadTimeout() {
+    builder.coalescing(false).loadTimeout(Duration.ofMillis(20));
+
+    assertThatThrownBy(() -> getCache().get("a")).isInstanceOf(ShedException.class);
+  }
+
+  @Test
+  void keysWithTheSameHashCodeDoNotReloadEachOther() {
+    store.put("Aa", createEntry("1", SECONDS.toNanos(2), TTL.toNanos()));
+    store.put("BB", createEntry("2", 0, TTL.toNanos()));
+
+    assertThat(readKey("BB")).isCompletedWithValue("2");
+    assertThat(readKey("Aa")).isCompletedWithValue("1");
   }
 
   @Test
