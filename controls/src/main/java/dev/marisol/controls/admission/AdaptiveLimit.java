@@ -10,7 +10,8 @@ import java.util.Map;
  * <p>It stays at its initial value until a {@link ContentionDetector} finds contention. While it
  * then holds requests back, it tries a higher or lower value and compares the latencies in a sign
  * test. The lower of the two is kept only if latency rose about as much as concurrency, which by
- * Little's law means that throughput did not. There is no baseline latency that could drift.
+ * Little's law means that throughput did not. It is also kept if the higher one makes requests run
+ * past their timeout. There is no baseline latency that could drift.
  */
 final class AdaptiveLimit {
   private static final double MIN_STEP = 1.2;
@@ -20,6 +21,7 @@ final class AdaptiveLimit {
   private static final int MIN_ROUND_SIZE = 12;
 
   private static final long MIN_ROUND_NANOS = 50_000_000;
+  private static final int RECENT_ROUNDS = 3;
   private static final int MAX_TRIAL_ROUNDS = 6;
   private static final int MAX_BASELINE_ROUNDS = 24;
 
@@ -27,6 +29,12 @@ final class AdaptiveLimit {
   private static final double DECISIVE_SCORE = 2;
 
   private static final double MIN_SCORE = 1.2;
+
+  /** A limit is too high if more of its requests run past their timeout. */
+  private static final double MAX_LATE_SHARE = 0.5;
+
+  /** So is one at which that share exceeds a lower limit's by this much. */
+  private static final double LATE_SHARE_MARGIN = 0.25;
 
   /** A limit that no request has reached for this long returns to its initial value. */
   private static final long EXPIRY_NANOS = 30_000_000_000L;
@@ -57,7 +65,8 @@ final class AdaptiveLimit {
     return limit;
   }
 
-  void recordCompletion(int runningCount, long nowNanos) {
+  void recordCompletion(LatencySample sample, int runningCount, long nowNanos) {
+    sample.partition.kneeEstimator.scorePair(sample, nowNanos);
     recordContention(detector.findContention(runningCount, nowNanos), nowNanos);
   }
 
@@ -66,6 +75,7 @@ final class AdaptiveLimit {
       return;
     }
     detector.addSample(sample);
+    sample.partition.kneeEstimator.recordStart(sample);
     long nowNanos = sample.startNanos;
     recordContention(detector.findContention(sample.concurrency, nowNanos), nowNanos);
     recordContention(sample.partition.slowdownDetector.findContention(nowNanos), nowNanos);
@@ -119,9 +129,22 @@ final class AdaptiveLimit {
       roundCount++;
       if (limit != baselineLimit) {
         evaluateTrial(sample.startNanos);
-      } else if (roundCount >= baselineRoundCount) {
-        startTrial();
+      } else {
+        evaluateBaseline(sample.startNanos);
       }
+    }
+  }
+
+  private void evaluateBaseline(long nowNanos) {
+    int oldCount = Math.max(0, baseline.size() - RECENT_ROUNDS * Math.max(MIN_ROUND_SIZE, limit));
+    if (LatencySample.computeLateShare(baseline.subList(oldCount, baseline.size()), nowNanos)
+        > MAX_LATE_SHARE) {
+      baseline.subList(0, oldCount).clear();
+      isRising = false;
+      step = MAX_STEP;
+      startTrial();
+    } else if (roundCount >= baselineRoundCount) {
+      startTrial();
     }
   }
 
@@ -140,6 +163,13 @@ final class AdaptiveLimit {
     double blockScore = computeScore(LatencySample.BLOCK_SIZE, nowNanos);
     double singleScore = computeScore(1, nowNanos);
     double score = blockScore > MIN_SCORE ? Math.max(blockScore, singleScore) : singleScore;
+    double highLateShare = LatencySample.computeLateShare(isRising ? trial : baseline, nowNanos);
+    double lowLateShare = LatencySample.computeLateShare(isRising ? baseline : trial, nowNanos);
+    if (highLateShare > MAX_LATE_SHARE || highLateShare - lowLateShare > LATE_SHARE_MARGIN) {
+      score = DECISIVE_SCORE;
+    } else if (highLateShare > LATE_SHARE_MARGIN) {
+      score = Math.max(0, score); // The higher limit is not accepted early.
+    }
     boolean isDecisive = Math.abs(score) >= DECISIVE_SCORE;
     if (!isDecisive && roundCount < MAX_TRIAL_ROUNDS) {
       return;

@@ -9,11 +9,17 @@ import java.util.List;
  * <p>It splits consecutive requests into thirds by concurrency, and counts the triples whose
  * latency rises at both steps. Without contention at most one in six does, whatever the
  * distribution. Across a change of the service's speed at most one in two does. Contention is a
- * share above that.
+ * share above that. Two changes could make every triple rise. So a window of more than a few
+ * service times counts only if it begins with steady traffic, or if a {@link KneeEstimator} agrees.
  */
 final class ContentionDetector {
   private static final int MIN_WINDOW_SIZE = 24;
   private static final int MAX_WINDOW_SIZE = 1536;
+
+  /** A generation is as many requests as run at once. They start within one service time. */
+  private static final int MAX_GENERATIONS = 6;
+
+  private static final double MAX_STEADY_RATIO = 1.3;
 
   private static final int[] LAG_FACTORS = {1, 1, 1, 3, 1, 9};
 
@@ -56,7 +62,9 @@ final class ContentionDetector {
       int overlap = turn % 2 == 0 ? Math.min(runningCount / 2, size / 3) : 0;
       int lagFactor = size < LatencySample.BLOCK_SIZE * MIN_WINDOW_SIZE ? 1 : LAG_FACTORS[turn];
       int end = history.size() - lagFactor * runningCount + overlap;
-      if (end >= size && isContended(history.subList(end - size, end), nowNanos)) {
+      if (end >= size
+          && isComparable(history.subList(end - size, end))
+          && isContended(history.subList(end - size, end), nowNanos)) {
         List<LatencySample> sorted =
             LatencySample.sortByConcurrency(history.subList(end - size, end));
         history.clear();
@@ -69,6 +77,28 @@ final class ContentionDetector {
   /** The shortest window is tested most often: in a collapse, each further request is costly. */
   private static int getTestPeriod(int windowSize) {
     return windowSize == MIN_WINDOW_SIZE ? 2 : windowSize / TESTS_PER_WINDOW;
+  }
+
+  /** Returns whether a rise in {@code window} is unlikely to be two changes of speed. */
+  private static boolean isComparable(List<LatencySample> window) {
+    int generationSize = window.get(window.size() / 2).concurrency;
+    return window.size() <= Math.max(MIN_WINDOW_SIZE, MAX_GENERATIONS * generationSize)
+        || window.get(window.size() - 1).partition.kneeEstimator.suggestsContention()
+        || startsSteadily(window);
+  }
+
+  /**
+   * Returns whether the first two thirds of {@code window} have about the same mean concurrency.
+   */
+  private static boolean startsSteadily(List<LatencySample> window) {
+    int thirdSize = window.size() / 3;
+    double firstSum = 0;
+    double secondSum = 0;
+    for (int index = 0; index < thirdSize; index++) {
+      firstSum += window.get(index).concurrency;
+      secondSum += window.get(thirdSize + index).concurrency;
+    }
+    return Math.max(firstSum, secondSum) < MAX_STEADY_RATIO * Math.min(firstSum, secondSum);
   }
 
   private static boolean isContended(List<LatencySample> window, long nowNanos) {
@@ -99,7 +129,7 @@ final class ContentionDetector {
         samples.size() < 3 ? samples : LatencySample.sortByConcurrency(samples);
     List<LatencySample> slowest =
         LatencySample.findSlowest(sorted, LatencySample.BLOCK_SIZE, nowNanos);
-    return Math.log(
+    return StrictMath.log(
         (1 + Math.max(computeRatio(sorted, nowNanos), computeRatio(slowest, nowNanos))) / 2);
   }
 
@@ -111,16 +141,10 @@ final class ContentionDetector {
       LatencySample middle = sorted.get(index + tripleCount);
       LatencySample high = sorted.get(index + 2 * tripleCount);
       boolean isRising =
-          isRising(low, middle, LOWER_ELASTICITY, nowNanos)
-              && isRising(middle, high, UPPER_ELASTICITY, nowNanos);
+          low.risesTo(middle, LOWER_ELASTICITY, nowNanos)
+              && middle.risesTo(high, UPPER_ELASTICITY, nowNanos);
       ratio *= 2 * (isRising ? RISING_SHARE : 1 - RISING_SHARE);
     }
     return ratio;
-  }
-
-  private static boolean isRising(
-      LatencySample low, LatencySample high, double elasticity, long nowNanos) {
-    return low.concurrency < high.concurrency
-        && high.isSlowerThan(low, low.latencyNanos * low.computeRise(high, elasticity), nowNanos);
   }
 }

@@ -28,7 +28,7 @@ final class GateQueue {
   private static final double SERVER_QUEUE_SHARE = 0.7;
 
   /** Bounds every wait, in case running requests never end. */
-  private static final long MAX_WAIT_NANOS = 30_000_000_000L;
+  static final long MAX_WAIT_NANOS = 30_000_000_000L;
 
   private final ConcurrencyLimit bounds;
   private final int maxWaitingCount;
@@ -131,7 +131,7 @@ final class GateQueue {
             permit.controllerPermit.close();
             long nowNanos = scheduler.nanoTime();
             sample.latencyNanos = nowNanos - sample.startNanos;
-            limit.recordCompletion(partitions.getWorkerCount(), nowNanos);
+            limit.recordCompletion(sample, partitions.getWorkerCount(), nowNanos);
           } else {
             permit.controllerPermit.discard();
           }
@@ -215,7 +215,11 @@ final class GateQueue {
     permit.controllerPermit.start();
     partitions.setRunning(permit, true);
     permit.sample =
-        new LatencySample(permit.partition, partitions.getWorkerCount(), scheduler.nanoTime());
+        new LatencySample(
+            permit.partition,
+            partitions.getWorkerCount(),
+            scheduler.nanoTime(),
+            permit.deadline.getTimeoutNanos());
     permit.partition.slowdownDetector.recordStart(permit.sample);
     limit.recordStart(permit.sample);
     admittedCount++;

@@ -1,9 +1,11 @@
 package dev.marisol.controls.admission;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latency of one request, and the concurrency at which it started. Guarded by the lock of its
@@ -13,9 +15,15 @@ final class LatencySample {
   /** Tests are made on single requests, and on the slowest of this many. */
   static final int BLOCK_SIZE = 8;
 
+  static final Comparator<LatencySample> BY_CONCURRENCY =
+      (first, second) -> Integer.compare(first.concurrency, second.concurrency);
+
   final Partition partition;
   final int concurrency;
   final long startNanos;
+
+  /** The caller's timeout, or {@code Deadline.NEVER}. */
+  final long timeoutNanos;
 
   /** The partition's mean service time at the start, or 0 if it had none. */
   final long expectedNanos;
@@ -29,10 +37,14 @@ final class LatencySample {
   /** Whether the latency says nothing about this gate, as that of a discarded permit. */
   boolean isIgnored;
 
-  LatencySample(Partition partition, int concurrency, long startNanos) {
+  /** The request that a {@link KneeEstimator} compares with this one. */
+  @Nullable LatencySample paired;
+
+  LatencySample(Partition partition, int concurrency, long startNanos, long timeoutNanos) {
     this.partition = partition;
     this.concurrency = concurrency;
     this.startNanos = startNanos;
+    this.timeoutNanos = timeoutNanos;
     this.expectedNanos = partition.controller.getServiceTimeNanos();
   }
 
@@ -53,26 +65,9 @@ final class LatencySample {
     return groups;
   }
 
-  /** Returns {@code samples}, which must not be empty, after a stable counting sort. */
   static List<LatencySample> sortByConcurrency(List<LatencySample> samples) {
-    int min = Integer.MAX_VALUE;
-    int max = 0;
-    LatencySample[] unsorted = samples.toArray(new LatencySample[0]);
-    for (LatencySample sample : unsorted) {
-      min = Math.min(min, sample.concurrency);
-      max = Math.max(max, sample.concurrency);
-    }
-    int[] offsets = new int[max - min + 2];
-    for (LatencySample sample : unsorted) {
-      offsets[sample.concurrency - min + 1]++;
-    }
-    for (int index = 1; index < offsets.length; index++) {
-      offsets[index] += offsets[index - 1];
-    }
     List<LatencySample> sorted = new ArrayList<>(samples);
-    for (LatencySample sample : unsorted) {
-      sorted.set(offsets[sample.concurrency - min]++, sample);
-    }
+    sorted.sort(BY_CONCURRENCY);
     return sorted;
   }
 
@@ -94,6 +89,26 @@ final class LatencySample {
     return slowest;
   }
 
+  /**
+   * Returns the share of {@code samples} that ran past their timeout, among those that started long
+   * enough ago to tell. It is NaN if they are too few.
+   */
+  static double computeLateShare(List<LatencySample> samples, long nowNanos) {
+    int dueCount = 0;
+    int lateCount = 0;
+    for (LatencySample sample : samples) {
+      if (!sample.isIgnored && nowNanos - sample.startNanos > sample.timeoutNanos) {
+        dueCount++;
+        lateCount += sample.getMinLatencyNanos(nowNanos) > sample.timeoutNanos ? 1 : 0;
+      }
+    }
+    return dueCount < BLOCK_SIZE ? Double.NaN : (double) lateCount / dueCount;
+  }
+
+  boolean isMeasured() {
+    return latencyNanos >= 0 && !isIgnored;
+  }
+
   private long getMinLatencyNanos(long nowNanos) {
     return latencyNanos >= 0 ? latencyNanos : nowNanos - startNanos;
   }
@@ -107,8 +122,16 @@ final class LatencySample {
         && (double) (getMinLatencyNanos(nowNanos) - other.latencyNanos) > marginNanos;
   }
 
+  /** Returns whether it is known that latency rises to {@code higher} by {@code elasticity}. */
+  boolean risesTo(LatencySample higher, double elasticity, long nowNanos) {
+    // The comparison without a margin saves most calls of pow.
+    return concurrency < higher.concurrency
+        && higher.isSlowerThan(this, 0, nowNanos)
+        && higher.isSlowerThan(this, latencyNanos * computeRise(higher, elasticity), nowNanos);
+  }
+
   /** Returns by what share latency rises from here to {@code higher}, at {@code elasticity}. */
   double computeRise(LatencySample higher, double elasticity) {
-    return Math.pow((double) higher.concurrency / concurrency, elasticity) - 1;
+    return StrictMath.pow((double) higher.concurrency / concurrency, elasticity) - 1;
   }
 }

@@ -11,6 +11,7 @@ final class Partition {
   private static final int CRITICAL_WEIGHT = 64;
 
   final AdmissionController controller;
+  final KneeEstimator kneeEstimator = new KneeEstimator();
   final SlowdownDetector slowdownDetector = new SlowdownDetector();
 
   /** In arrival order. A set, so that a cancellation takes constant time. */

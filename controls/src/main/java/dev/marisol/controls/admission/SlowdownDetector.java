@@ -1,5 +1,6 @@
 package dev.marisol.controls.admission;
 
+import dev.marisol.controls.Deadline;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -11,7 +12,8 @@ import java.util.Iterator;
  *
  * <p>Behind a slower dependency, they end as soon as the first slow requests did. Behind a full
  * pool they take longer, which shows after 1.5 service times; a {@link ContentionDetector} needs
- * three or more. In a stall they outlast the callers' timeout.
+ * three or more. A route whose knee is known needs no such evidence. In a stall they outlast the
+ * callers' timeout.
  */
 final class SlowdownDetector {
   /** A request is slow if it takes this many times the mean service time at its start. */
@@ -29,6 +31,9 @@ final class SlowdownDetector {
   private static final int MIN_PENDING_COUNT = 24;
   private static final int MAX_PRECEDING_COUNT = 256;
   private static final int TEST_PERIOD = 4;
+
+  /** Without a deadline, a stall lasts this many mean service times and the gate's longest wait. */
+  private static final int STALL_FACTOR = 100;
 
   /** Stalled requests may never end, so only a new one can show that the stall is over. */
   private static final long PROBE_INTERVAL_NANOS = 1_000_000_000;
@@ -57,14 +62,18 @@ final class SlowdownDetector {
   }
 
   /**
-   * Returns whether a route that used to meet {@code timeoutNanos} has stopped ending requests
-   * within it, and no probe is due.
+   * Returns whether a route that used to meet {@code callerTimeoutNanos} has stopped ending
+   * requests within it, and no probe is due.
    */
-  boolean isStalled(long timeoutNanos, long nowNanos) {
+  boolean isStalled(long callerTimeoutNanos, long nowNanos) {
     if (pending.size() < MIN_PENDING_COUNT) {
       return false;
     }
     long expectedNanos = pending.getFirst().expectedNanos;
+    long timeoutNanos =
+        callerTimeoutNanos == Deadline.NEVER
+            ? Math.max(GateQueue.MAX_WAIT_NANOS, STALL_FACTOR * expectedNanos)
+            : callerTimeoutNanos;
     return expectedNanos > 0
         && expectedNanos < timeoutNanos
         && nowNanos - pending.getLast().startNanos < PROBE_INTERVAL_NANOS
@@ -81,12 +90,25 @@ final class SlowdownDetector {
   int findContention(long nowNanos) {
     if (startCount % TEST_PERIOD != 0
         || preceding.isEmpty()
-        || pending.size() < Math.max(MIN_PENDING_COUNT, preceding.getLast().concurrency)) {
+        || pending.size() < MIN_PENDING_COUNT) {
       return 0;
     }
+    LatencySample oldest = pending.getFirst();
+    int knee = oldest.partition.kneeEstimator.findKnee();
+    if (knee > 0
+        && pending.size() > knee
+        && nowNanos - oldest.startNanos > SLOW_FACTOR * oldest.expectedNanos) {
+      return knee;
+    }
+    return pending.size() < preceding.getLast().concurrency ? 0 : testRanks(nowNanos);
+  }
+
+  /** Returns the concurrency at the slowdown's start if the pending requests are slower, or 0. */
+  private int testRanks(long nowNanos) {
     long[] slowNanos = new long[preceding.size()];
     int slowCount = 0;
     int earlyCount = 0;
+    int firstConcurrency = 0;
     Iterator<LatencySample> samples = preceding.descendingIterator();
     for (int index = 0; samples.hasNext() && index < earlyCount + MAX_GAP_SIZE; index++) {
       LatencySample sample = samples.next();
@@ -95,10 +117,11 @@ final class SlowdownDetector {
           && sample.latencyNanos > SLOW_FACTOR * sample.expectedNanos) {
         slowNanos[slowCount++] = sample.latencyNanos;
         earlyCount = index + 1;
+        firstConcurrency = sample.concurrency;
       }
     }
     return computeScore(Arrays.copyOf(slowNanos, slowCount), earlyCount, nowNanos) > MIN_SCORE
-        ? preceding.getLast().concurrency
+        ? Math.max(firstConcurrency, preceding.getLast().concurrency / 2)
         : 0;
   }
 
@@ -122,7 +145,7 @@ final class SlowdownDetector {
       slowerCount += sample.isIgnored ? 0 : 1;
       // Jensen's inequality makes this a lower bound for the hypergeometric distribution.
       double odds = slowerCount / (earlyCount - (fasterCount - 1) / 2.0);
-      score = Math.max(score, fasterCount * Math.log1p(odds));
+      score = Math.max(score, fasterCount * StrictMath.log1p(odds));
     }
     return score;
   }

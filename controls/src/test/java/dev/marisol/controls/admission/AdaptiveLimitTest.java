@@ -6,6 +6,7 @@ import dev.marisol.controls.admission.SimulatedService.Model;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -154,6 +155,69 @@ class AdaptiveLimitTest {
 
     assertThat(service.offerLoad(0.7, 20).answeredCount / 20.0)
         .isGreaterThan(0.83 * Model.POOL.capacity / 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0.94", "24, 0.65"})
+  void usesTheKneeOfNormalTrafficInASuddenSlowdown(int factor, double minCapacityShare) {
+    int seedCount = 4;
+    double goodput = 0;
+    for (int seed = 1; seed <= seedCount; seed++) {
+      SimulatedService service = new SimulatedService(Model.POOL, seed);
+      service.offerLoad(0.7, 10);
+      service.slowdownFactor = factor;
+      goodput += service.offerLoad(0.7, 20).answeredCount / 20.0 / seedCount;
+    }
+
+    assertThat(goodput).isGreaterThan(minCapacityShare * Model.POOL.capacity / factor);
+  }
+
+  @Test
+  void shedsInTheFirstSecondOfAStallOfAKnownBottleneck() {
+    SimulatedService service = new SimulatedService(Model.POOL, 1);
+    service.offerLoad(0.7, 10);
+    service.offerLoad(0.25, 5);
+
+    service.slowdownFactor = 1000;
+
+    assertThat(service.offerLoad(0.25, 1).getShedShare()).isGreaterThan(0.4);
+  }
+
+  @Test
+  void admitsOnlyProbesInALongStallWithoutDeadlines() {
+    SimulatedService service = new SimulatedService(Model.UNLIMITED, 1);
+    service.sendsDeadline = false;
+    service.offerLoad(0.05, 5);
+    service.slowdownFactor = 100_000;
+    service.offerLoad(0.05, 33);
+    int runningCount = service.gate.getRunningCount();
+
+    service.offerLoad(0.05, 10);
+
+    assertThat(service.gate.getRunningCount()).isBetween(runningCount + 1, runningCount + 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void doesNotTakeTwoSlowdownsForContention(long seed) {
+    SimulatedService service = new SimulatedService(Model.UNLIMITED, seed);
+    service.offerLoad(0.7, 5);
+
+    service.slowdownFactor = 4;
+    service.offerLoad(0.7, 1);
+    service.slowdownFactor = 16;
+
+    assertThat(service.offerLoad(0.7, 5).shedCount).isZero();
+  }
+
+  @Test
+  void doesNotTakeASlowRampForContention() {
+    SimulatedService service = new SimulatedService(Model.UNLIMITED, 1);
+
+    for (int second = 1; second <= 30; second++) {
+      service.slowdownFactor = second / 2.0;
+      assertThat(service.offerLoad(0.7, 1).shedCount).isZero();
+    }
   }
 
   @Test

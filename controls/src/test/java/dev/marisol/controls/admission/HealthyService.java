@@ -10,6 +10,10 @@ import java.util.SplittableRandom;
 /** A random service whose latency does not depend on its concurrency, behind a default gate. */
 final class HealthyService {
   private static final int MAX_CONCURRENCY = 2000;
+  private static final double MAX_SLOWDOWN_FACTOR = 100;
+
+  /** Slowdowns in faster succession cannot be told from a growing queue. */
+  private static final int MIN_PART_SERVICE_TIMES = 10;
 
   private enum Distribution {
     CONSTANT,
@@ -26,12 +30,14 @@ final class HealthyService {
   private final double[] routeServiceNanos;
   private final double concurrency;
   private final int burstSize;
+  private final double burstIntervalNanos;
+  private final double minPartNanos;
 
   /** As a multiple of the route's service time, or 0 for no deadline. */
   private final double timeoutFactor;
 
-  /** The service's speed changes by this factor in the middle of the run. */
-  private final double slowdownFactor;
+  /** The factors on the service time in consecutive parts of the run. */
+  private final double[] slowdownFactors;
 
   private int shedCount;
 
@@ -42,31 +48,49 @@ final class HealthyService {
     for (int route = 0; route < routeServiceNanos.length; route++) {
       routeServiceNanos[route] = drawLogUniform(1e6, 3e10);
     }
-    concurrency = drawLogUniform(1, MAX_CONCURRENCY);
     burstSize = random.nextBoolean() ? 1 : (int) drawLogUniform(2, MAX_CONCURRENCY);
     timeoutFactor = random.nextBoolean() ? 0 : drawLogUniform(1.05, 100);
-    slowdownFactor = random.nextBoolean() ? 1 : drawLogUniform(0.05, 20);
+    slowdownFactors = new double[random.nextInt(1, 6)];
+    slowdownFactors[0] = 1;
+    boolean onlySlows = random.nextBoolean();
+    for (int part = 1; part < slowdownFactors.length; part++) {
+      double step = onlySlows ? drawLogUniform(1.2, 6) : drawLogUniform(0.05, 20);
+      slowdownFactors[part] = Math.min(MAX_SLOWDOWN_FACTOR, slowdownFactors[part - 1] * step);
+    }
+    double maxFactor = Arrays.stream(slowdownFactors).max().orElseThrow();
+    double meanServiceNanos = Arrays.stream(routeServiceNanos).average().orElseThrow();
+    double maxServiceNanos = Arrays.stream(routeServiceNanos).max().orElseThrow();
+    boolean changesRepeatedly = slowdownFactors.length > 2;
+    minPartNanos = changesRepeatedly ? MIN_PART_SERVICE_TIMES * maxServiceNanos : 0;
+    // Bounds the number of requests in a part.
+    double maxConcurrency =
+        changesRepeatedly ? 500 * meanServiceNanos / maxServiceNanos / maxFactor : MAX_CONCURRENCY;
+    concurrency = drawLogUniform(changesRepeatedly ? maxConcurrency / 4 : 1, maxConcurrency);
+    burstIntervalNanos = burstSize * meanServiceNanos / concurrency;
   }
 
   /** Offers at least {@code requestCount} requests, and returns the share that the gate shed. */
   double measureShedShare(int requestCount) {
-    double meanServiceNanos = Arrays.stream(routeServiceNanos).average().orElseThrow();
-    double burstIntervalNanos = burstSize * meanServiceNanos / concurrency;
     boolean hasOneRoutePerBurst = random.nextBoolean();
+    int minPartSize = (int) drawLogUniform(100, requestCount / 2.0);
     int offeredCount = 0;
-    while (offeredCount < requestCount) {
-      double factor = 2 * offeredCount < requestCount ? 1 : slowdownFactor;
-      int route = 0;
-      for (int index = 0;
-          index < burstSize && gate.getRunningCount() < 4 * MAX_CONCURRENCY;
-          index++) {
-        if (index == 0 || !hasOneRoutePerBurst) {
-          route = random.nextInt(routeServiceNanos.length);
+    for (int part = 0; part < slowdownFactors.length; part++) {
+      double factor = slowdownFactors[part];
+      long endNanos = clock.nanoTime() + (long) (factor * minPartNanos);
+      int endCount = part == slowdownFactors.length - 1 ? requestCount : offeredCount + minPartSize;
+      while (offeredCount < endCount || clock.nanoTime() - endNanos < 0) {
+        int route = 0;
+        for (int index = 0;
+            index < burstSize && gate.getRunningCount() < 4 * MAX_CONCURRENCY;
+            index++) {
+          if (index == 0 || !hasOneRoutePerBurst) {
+            route = random.nextInt(routeServiceNanos.length);
+          }
+          submitRequest(route, factor * routeServiceNanos[route]);
+          offeredCount++;
         }
-        submitRequest(route, factor * routeServiceNanos[route]);
-        offeredCount++;
+        clock.advanceTo(clock.nanoTime() + (long) (burstIntervalNanos * random.nextExponential()));
       }
-      clock.advanceTo(clock.nanoTime() + (long) (burstIntervalNanos * random.nextExponential()));
     }
     clock.advanceTo(clock.nanoTime() + 60_000_000_000L);
     return (double) shedCount / offeredCount;
@@ -93,24 +117,24 @@ final class HealthyService {
       case CONSTANT -> 1;
       case UNIFORM -> 0.5 + random.nextDouble();
       case EXPONENTIAL -> random.nextExponential();
-      case LOGNORMAL -> Math.exp(1.5 * random.nextGaussian() - 1.5 * 1.5 / 2);
+      case LOGNORMAL -> StrictMath.exp(1.5 * random.nextGaussian() - 1.5 * 1.5 / 2);
       case BIMODAL -> random.nextInt(20) == 0 ? 10.5 : 0.5;
     };
   }
 
   private double drawLogUniform(double min, double max) {
-    return min * Math.pow(max / min, random.nextDouble());
+    return min * StrictMath.pow(max / min, random.nextDouble());
   }
 
   @Override
   public String toString() {
-    return "%s, %d routes, concurrency %.0f, bursts of %d, timeout factor %.2f, slowdown %.2f"
+    return "%s, %d routes, concurrency %.0f, bursts of %d, timeout factor %.2f, slowdowns %s"
         .formatted(
             distribution,
             routeServiceNanos.length,
             concurrency,
             burstSize,
             timeoutFactor,
-            slowdownFactor);
+            Arrays.stream(slowdownFactors).mapToObj("%.2f"::formatted).toList());
   }
 }

@@ -26,6 +26,8 @@ final class SimulatedService {
     MIXED_ROUTES(16, 734),
     /** Two of three requests on its one route are cache hits, and need no connection. */
     CACHED(10, 1200),
+    /** Requests of uneven cost share four cores. */
+    SHARED_CORES(Integer.MAX_VALUE, 400),
     UNLIMITED(Integer.MAX_VALUE, 400);
 
     final int poolSize;
@@ -130,6 +132,7 @@ final class SimulatedService {
       case HEAVY_TAILED, HEAVY_TAILED_LARGE_POOL ->
           25 * Math.exp(1.5 * random.nextGaussian() - 1.5 * 1.5 / 2);
       case RETROGRADE -> jitter * 9.6 * (1 + Math.pow(busyCount / 8.0, 3) / 2);
+      case SHARED_CORES -> 10 * (0.25 + 1.5 * random.nextDouble()) * Math.max(1, busyCount / 4.0);
       case CACHED -> jitter * 25;
       case MIXED_ROUTES -> jitter * (isSlowRoute ? 200 : 2);
       case UNLIMITED -> jitter * 25;
