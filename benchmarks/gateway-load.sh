@@ -1,13 +1,17 @@
 #!/bin/bash
-# Measures one gateway, or HAProxy as a proxy, on one core against the load that h2load offers.
+# Measures one gateway, or HAProxy as a proxy, on one core against the load offered to it.
 # Needs Linux, jq, h2load and haproxy. docs/rider-api.md has the results.
 #
-# usage: gateway-load.sh on|off|haproxy SERVER_CPU CHAIN_CPUS CLIENT_CPUS LOAD...
-#   LOAD is a rate in requests/s over h2c, or h2c or http1 for the capacity in a closed loop.
+# usage: gateway-load.sh CONTROLS|haproxy SERVER_CPU CHAIN_CPUS CLIENT_CPUS PROTOCOL:LOAD...
+#   PROTOCOL is h2c or http1. Each measurement begins with the capacity in a closed loop. LOAD is:
+#     a rate in requests/s, or a multiple of the capacity such as 5x, from OpenLoopRiders.java;
+#     such a load and :h2load, from h2load;
+#     surge, for 70% of the capacity, twice the capacity for 3 s, and three retries.
 set -euo pipefail
 server=$1 server_cpu=$2 chain_cpus=$3 client_cpus=$4
 shift 4
-marisol=${MARISOL:-$(dirname "$0")/../marisol}
+directory=$(dirname "$0")
+marisol=${MARISOL:-$directory/../marisol}
 duration_seconds=${DURATION_SECONDS:-5}
 client_count=$(taskset -c "$client_cpus" nproc)
 work_directory=$(mktemp -d)
@@ -44,43 +48,91 @@ start_haproxy() {
   sleep 1
 }
 
-read_cpu_ticks() {
-  awk '{print $14 + $15}' "/proc/$server_pid/stat"
+run_h2load() {
+  taskset -c "$client_cpus" h2load "$@"
 }
 
-# h2load logs status 0 for an HTTP/1.1 response without a reason phrase, as HAProxy sends.
-measure_load() {
-  case $1 in
-    h2c) options=(-m $((3200 / client_count))) ;;
-    http1) options=(--h1 -c $((400 / client_count))) ;;
-    *) options=(-m 1000000 --rps $(($1 / client_count))) ;;
-  esac
-  taskset -c "$client_cpus" h2load -D "$duration_seconds" -c 1 -m 1000 --rps 100 -H ':method: PUT' \
-    -d "$work_directory/booking" "$url/v1/trains/99/days/0/bookings/b" >"$work_directory/bookings" &
-  local client_pids=($!) start_ticks
-  start_ticks=$(read_cpu_ticks)
-  # Threads of one h2load would contend for its log, at about 700,000 requests/s.
+measure_capacity() {
+  local options=(-c 4 -m 800)
+  if [ "$1" = http1 ]; then options=(--h1 -c 400); fi
+  run_h2load -D "$2" -t 2 "${options[@]}" -i "$work_directory/urls" |
+    awk '/^finished in/ {print int($4)}'
+}
+
+# Prints the rows of OpenLoopRiders for the protocol $1, $2 retries and the RATE:SECONDS that follow.
+run_riders() {
+  local protocol=$1 retry_count=$2 phases=() pids=() start_millis=$(($(date +%s%3N) + 3000))
+  for phase in "${@:3}"; do phases+=("$((${phase%:*} / client_count)):${phase#*:}"); done
   for index in $(seq "$client_count"); do
-    taskset -c "$client_cpus" h2load -D "$duration_seconds" "${options[@]}" \
-      -i "$work_directory/urls" --log-file "$work_directory/log-$index" >/dev/null &
-    client_pids+=($!)
+    taskset -c "$client_cpus" java -XX:+UseSerialGC -Xms500m -Xmn400m -XX:+AlwaysPreTouch \
+      -cp "$work_directory" OpenLoopRiders "${url##*:}" "$protocol" "$retry_count" "$start_millis" \
+      "${phases[@]}" >"$work_directory/log-$index" &
+    pids+=($!)
   done
-  wait "${client_pids[@]}"
-  local tick_count=$(($(read_cpu_ticks) - start_ticks))
-  awk -v load="$1" -v seconds="$duration_seconds" -v cpu_us=$((tick_count * 10000)) \
-    -v bookings="$(awk '/^status codes/ {print $3 "/" $3 + $7 + $9}' "$work_directory/bookings")" '
+  wait "${pids[@]}"
+  cat "$work_directory"/log-*
+}
+
+# The first 2 s, at half of the capacity $2, warm the riders up.
+measure_with_riders() {
+  run_riders "$1" 0 "$(($2 / 2)):2" "$3:$duration_seconds" | awk -v seconds="$duration_seconds" '
+    $1 >= 20 { answered += $3; refused += $4; late += $5; unsent += $6; if ($7 > lag) lag = $7 }
+    END { printf "answered in 1 s %d/s, refused %d/s, late refusals %d, no socket %d/s, rider lag %d ms",
+      answered / seconds, refused / seconds, late, unsent / seconds, lag }'
+}
+
+# Threads of one h2load would contend for its log. It logs status 0 for HAProxy's HTTP/1.1.
+measure_with_h2load() {
+  local options=(-m 1000000 --rps $(($2 / client_count))) pids=()
+  if [ "$1" = http1 ]; then options=(--h1 -c 1000 --rps $(($2 / client_count / 1000))); fi
+  for index in $(seq "$client_count"); do
+    run_h2load -D "$duration_seconds" "${options[@]}" -i "$work_directory/urls" \
+      --log-file "$work_directory/log-$index" >/dev/null &
+    pids+=($!)
+  done
+  wait "${pids[@]}"
+  awk -v seconds="$duration_seconds" '
     $2 >= 0 && $2 < 300 && $3 <= 1e6 { answered++ }
     $2 == 503 { refused++; late += $3 > 5e4 }
-    END { printf "%s: ended %d/s, answered in 1 s %d/s, refused %d/s, late refusals %d, bookings %s, %.2f us each\n",
-      load, NR / seconds, answered / seconds, refused / seconds, late, bookings, cpu_us / NR }' "$work_directory"/log-*
+    END { printf "answered in 1 s %d/s, refused %d/s, late refusals %d",
+      answered / seconds, refused / seconds, late }' "$work_directory"/log-*
+}
+
+# The surge ends with interval 59. Recovery is when every later interval has 90% goodput.
+measure_surge() {
+  run_riders "$1" 3 "$(($2 * 7 / 10)):3" "$(($2 * 2)):3" "$(($2 * 7 / 10)):10" | awk '
+    { requests[$1] += $2; answered[$1] += $3 }
+    END { for (row = 60; row in requests; row++) if (answered[row] < 0.9 * requests[row]) last = row - 59
+      printf "last goodput under 90%% at %.1f s of 10 s after the surge", last / 10 }'
+}
+
+measure_load() {
+  local protocol load client capacity
+  IFS=: read -r protocol load client <<<"$1"
+  capacity=$(measure_capacity "$protocol" 2)
+  if [[ $load = *x ]]; then load=$((${load%x} * capacity)); fi
+  printf '%s: capacity %d/s, ' "$1" "$capacity"
+  run_h2load -D $((duration_seconds + 5)) -c 1 -m 1000 --rps 100 -H ':method: PUT' \
+    -d "$work_directory/booking" "$url/v1/trains/99/days/0/bookings/b" >"$work_directory/bookings" &
+  local booking_pid=$!
+  if [ "$load" = surge ]; then
+    measure_surge "$protocol" "$capacity"
+  elif [ "$client" = h2load ]; then
+    measure_with_h2load "$protocol" "$load"
+  else
+    measure_with_riders "$protocol" "$capacity" "$load"
+  fi
+  wait "$booking_pid"
+  awk '/^status codes/ {print ", bookings " $3 "/" $3 + $7 + $9}' "$work_directory/bookings"
   rm "$work_directory"/log-*
 }
 
+javac -d "$work_directory" "$directory/OpenLoopRiders.java"
 if [ "$server" = haproxy ]; then start_haproxy; else start_chain; fi
 echo '{"rider":1}' >"$work_directory/booking"
 for index in $(seq 0 499); do
   echo "$url/v1/trains/$((index % 50))/days/$((index / 50))/availability"
 done >"$work_directory/urls"
-for load in h2c http1; do measure_load $load >/dev/null; done
+for protocol in h2c http1; do measure_capacity $protocol 5 >/dev/null; done
 taskset -acp "$server_cpu" "$server_pid" >/dev/null
 for load in "$@"; do measure_load "$load"; done
