@@ -37,6 +37,9 @@ public final class EventLoopQueue {
    */
   static final int MAX_LENGTH = 1 << 15;
 
+  /** An overload that has filled the queue is no burst, and gains nothing from a long queue. */
+  static final int MAX_LENGTH_AFTER_OVERFLOW = MAX_LENGTH / 4;
+
   /** A request has aged when it is decoded. At the whole limit, it would often be refused then. */
   private static final double SLOT_SHARE = 0.9;
 
@@ -53,6 +56,7 @@ public final class EventLoopQueue {
   private final Queue<Runnable> otherTasks = new ArrayDeque<>();
   private boolean isDraining;
   private boolean isCatchingUp;
+  private int maxOtherLength = MAX_LENGTH;
 
   private long lastSliceEndNanos;
   private double recentNanos;
@@ -122,11 +126,16 @@ public final class EventLoopQueue {
     Queue<Runnable> tasks = isCritical ? criticalTasks : otherTasks;
     // After a pause, expired requests would otherwise fill the queue ahead of the others.
     if (context.deadline().isExpired()
-        || tasks.size() == MAX_LENGTH
+        || tasks.size() >= (isCritical ? MAX_LENGTH : maxOtherLength)
         || waitNanos > getMaxWaitNanos(context)) {
       return false;
     }
     tasks.add(task);
+    if (otherTasks.size() == MAX_LENGTH) {
+      maxOtherLength = MAX_LENGTH_AFTER_OVERFLOW;
+      slotCount = 0;
+      retrySlotCount = 0;
+    }
     return true;
   }
 
@@ -147,6 +156,7 @@ public final class EventLoopQueue {
       recentNanos = 0;
       recentTaskCount = 0;
       nanosPerTask = 0;
+      maxOtherLength = MAX_LENGTH;
       slotCount = Long.MAX_VALUE;
       retrySlotCount = Long.MAX_VALUE;
     }
@@ -184,7 +194,7 @@ public final class EventLoopQueue {
   private long countSlots(RequestContext context) {
     double maxWaitNanos = SLOT_SHARE * (double) getMaxWaitNanos(context);
     double count = (maxWaitNanos - (double) (getBacklogNanos() + unreadNanos)) / nanosPerTask;
-    return Math.min((long) count, MAX_LENGTH - otherTasks.size());
+    return Math.min((long) count, maxOtherLength - otherTasks.size());
   }
 
   private boolean hasTasks() {

@@ -74,6 +74,38 @@ class EventLoopQueueTest {
     assertThat(answerCount).isGreaterThan((int) (0.85 * CAPACITY));
   }
 
+  @Test
+  void staysShortFromAnOverflowUntilItHasDrained() {
+    lagNanos = SECOND;
+    assertThat(fillQueue()).isEqualTo(EventLoopQueue.MAX_LENGTH);
+    assertThat(queue.tryReserveSlot(false)).isFalse();
+
+    while (!queue.tryReserveSlot(false)) {
+      tasksAfterPoll.remove().run();
+    }
+    int length = EventLoopQueue.MAX_LENGTH - answerCount + fillQueue();
+    assertThat(length).isEqualTo(EventLoopQueue.MAX_LENGTH_AFTER_OVERFLOW);
+
+    while (!tasksAfterPoll.isEmpty()) {
+      tasksAfterPoll.remove().run();
+    }
+    assertThat(fillQueue()).isEqualTo(EventLoopQueue.MAX_LENGTH);
+  }
+
+  /** Returns the number of admitted tasks. Each takes 1 microsecond, so no time limit applies. */
+  private int fillQueue() {
+    Runnable task =
+        () -> {
+          nowNanos += 1000;
+          answerCount++;
+        };
+    int admittedCount = 0;
+    while (queue.tryEnqueue(RequestContext.DEFAULT, task)) {
+      admittedCount++;
+    }
+    return admittedCount;
+  }
+
   private void offerLoad(int rate, long durationNanos) {
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
       long startNanos = nowNanos;

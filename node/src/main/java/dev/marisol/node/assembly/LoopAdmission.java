@@ -60,14 +60,18 @@ final class LoopAdmission implements RequestHandler {
       return;
     }
     Deadline deadline = context.deadline();
-    long expiryNanos =
-        Math.min(deadline.getExpiryNanos(), deadline.getStartNanos() + riderTimeoutNanos);
+    // A deadline on a constant clock lets the whole decision use one clock reading.
+    Deadline snapshot =
+        Deadline.of(
+            () -> 0,
+            -deadline.getElapsedNanos(),
+            Math.min(deadline.getTimeoutNanos(), riderTimeoutNanos));
     Priority priority =
         isGateway && !(request instanceof RiderRequest.ReadAvailability)
             ? bookingPriority
             : context.priority();
     if (!queue.tryEnqueue(
-        new RequestContext(deadline.withExpiry(expiryNanos), priority, context.isRetry()),
+        new RequestContext(snapshot, priority, context.isRetry()),
         () -> next.handle(request, context, responder))) {
       countShed();
       responder.reply(Refusal.SHED);

@@ -6,7 +6,7 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2Error.FLOW_CONTROL_ERROR;
 
 import io.netty.handler.codec.http2.Http2Exception;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -19,12 +19,13 @@ final class Http2Streams<S extends Http2Stream> {
 
   private final Http2FrameWriter writer;
   private final boolean closesAfterSending;
-  private final Int2ObjectLinkedOpenHashMap<S> streamsById = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<S> streamsById = new Int2ObjectOpenHashMap<>();
   private final Set<S> blockedStreams = new LinkedHashSet<>();
   private long connectionWindow = DEFAULT_WINDOW_SIZE;
   private int initialStreamWindow = DEFAULT_WINDOW_SIZE;
   private boolean hasWindowChanged;
   private int lastStreamId;
+  private int minOpenStreamId = 1;
   private long blockedBodyBytes;
   private long sentMessageCount;
 
@@ -53,8 +54,12 @@ final class Http2Streams<S extends Http2Stream> {
     return streamsById.get(streamId);
   }
 
+  /** Takes amortized constant time for a client, whose stream ids are consecutive odd numbers. */
   @Nullable S findOldest() {
-    return streamsById.isEmpty() ? null : streamsById.get(streamsById.firstIntKey());
+    while (minOpenStreamId < lastStreamId && !streamsById.containsKey(minOpenStreamId)) {
+      minOpenStreamId += 2;
+    }
+    return streamsById.get(minOpenStreamId);
   }
 
   int size() {
