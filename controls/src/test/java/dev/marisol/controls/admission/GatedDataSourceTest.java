@@ -9,8 +9,15 @@ import dev.marisol.controls.Threads;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.h2.jdbcx.JdbcDataSource;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +82,41 @@ class GatedDataSourceTest {
 
     assertThat(gate.getAdmittedCount()).isOne();
     assertThat(gate.getRunningCount()).isZero();
+  }
+
+  @Test
+  void transactionsThatFillAnAdaptiveGateStillRunTheirQueries() throws Exception {
+    WorkerGate fullGate = WorkerGate.builder().limit(new ConcurrencyLimit(1, 20, 10_000)).build();
+    DataSource gated = new GatedDataSource(database, fullGate);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    CountDownLatch queryStart = new CountDownLatch(1);
+    Callable<Boolean> query =
+        () -> {
+          try (Connection connection = gated.getConnection()) {
+            return connection.isValid(1);
+          }
+        };
+    Callable<Boolean> transaction =
+        () -> {
+          try (Connection unused = gated.getConnection()) {
+            queryStart.await();
+            FutureTask<Boolean> task = new FutureTask<>(query);
+            RequestContext.wrapExecutor(threads).execute(task);
+            return task.get();
+          }
+        };
+    try {
+      List<Future<Boolean>> results =
+          Stream.generate(() -> threads.submit(transaction)).limit(25).toList();
+      Threads.waitUntil(() -> fullGate.getRunningCount() == 20 && fullGate.getWaitingCount() == 5);
+
+      queryStart.countDown();
+
+      assertThat(results).extracting(Future::get).containsOnly(true);
+      assertThat(fullGate.getAdmittedCount()).isEqualTo(25);
+    } finally {
+      threads.shutdownNow();
+    }
   }
 
   @Test

@@ -307,6 +307,7 @@ class LookAsideCacheTest {
   static List<Exception> listUnknownFailures() {
     return List.of(
         new IllegalStateException("expected 1 row, got 0"),
+        new IOException(),
         new FileNotFoundException(),
         new SQLException("no data", "02000"),
         new SQLException("no SQLSTATE"));
