@@ -49,23 +49,30 @@ and shortens the kernel's accept queue to what it can accept in time. But the co
 With one, 13 incidents lost 132,059 requests against 134,948, and a real gateway at 8,000 requests/s answered 1,900 to 2,300 a second
 against 1,800 to 2,500. Accepting only 32 connections in a poll already favours the established ones, so it was removed.
 
-That holds only while 4,096 connections can be accepted within the timeout. With timeouts near 100 ms, two incidents of
-`search --vary all --scale 1` stayed collapsed. `AcceptQueueLimit` therefore halves the queue while the loop lags. Simulated lost requests:
+That holds only while 4,096 connections can be accepted within the timeout. Commit 2c4ab2c halved the queue while the loop lagged, and the
+kernel dropped the excess. Seeds 5001694 and 6100374 of `search --vary all --scale 1` still stayed degraded. A dropped connection costs its
+rider the whole timeout or a hedge. Established connections grew in number until an answer took longer than the hedge delay, and the
+duplicates then sustained that latency.
 
-| lag that shortens the queue | shortest queue | seed 5000771 | seed 5001694 |
+`ConnectionAdmission` closes the listener instead. Simulated lost requests, one run each. The 21 incidents are those of seeds 320000 to 320999 at
+scale 0.2 with HTTP/1.1 and a gateway out of CPU, and seed 770198; they were used to choose the rule. The two seeds had a recovery window of 6 s.
+
+| rule | 21 incidents | 5001694 | 6100374 |
 |---|--:|--:|--:|
-| None | 4,096 | 100,292 | 1,190,318 |
-| 1/8 of the timeout | 1 | 743 | 558,288 |
-| 1/8 | 0, which needs a pause of accepting | 728 | 558,769 |
-| **1/16** | **1** | 603 | 506,925 |
-| 1/16 | 0 | 603 | 479,431 |
-| 1/32 | 0 | 697 | 518,363 |
+| Halve the queue (2c4ab2c) | 150,930 | 140,456, degraded | 165,027, degraded |
+| Close when the loop's lag passes a limit; resets are free | 96,187 | 14,119 | 70,562 |
+| Close when an accepted connection's own wait passes it | 85,010 | 13,070 | 70,387 |
+| The limit is 1/16 of the timeout while riders mark retries, and otherwise half | 81,534 | 18,723 | 71,622 |
+| The same, with each reset charged to the gateway | 119,851 | 41,386 | 97,433 |
+| And it reopens only once the lag is under half of the limit | 90,025 | 17,165 | 73,906 |
+| **And it closes only if the wait is not falling** | 95,328 | 24,098 | 80,464 |
 
-On 100 other HTTP/1.1 incidents at scale 0.2 it is neutral: 44,020 lost against 43,651, and 12 violations in both.
-
-Seed 5001694 still ends at 68% goodput, up from 25%. Its gateways now answer 30,000 attempts a second for 21,000 requests, but after
-70 ms, with the booking tier 97% busy. Riders hedge after 36 ms, so duplicates probably sustain that latency. Closing established
-connections was not tried. The starved chain of `CpuLimitsTest`, with controls on over HTTP/1.1, also ends degraded; the cause is unknown.
+- The last row costs 6%. Without it, `http1-gateway-pause` on real processes reset 19 connections that were about to be answered.
+- The first guess was that closing is free. Closing a listener with 2,000 queued loopback connections took 14 µs of CPU for each.
+- One limit for all riders failed. At 1/16, uncooperative riders with timeouts of 13 to 28 s used up their retries in a burst that they could have
+  outwaited (seed 320455: 385 lost became 10,964). At 30% of the timeout, the cooperative chain of `CpuLimitsTest` stayed degraded.
+- The checker used to count any connection error within 50 ms as a refusal, so this rule would have turned late failures into kept promises
+  without one explicit reply. A connection error of a running gateway is now a late failure, as the dropped connection was.
 
 ## HTTP/1.1 without header maps
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
@@ -45,6 +46,19 @@ class ShedLatencyTest extends RunTest {
   void failsOnOneLateFailureOfAnyKind(Outcome outcome) {
     run.addFailedRead(15_000, 51, outcome);
     assertThat(assertViolation(SHED_LATENCY, "after 51.0 ms").refusals().lateFailures()).isOne();
+  }
+
+  @Test
+  void failsOnQuickConnectionErrorOfRunningGateway() {
+    run.addFailedRead(15_000, 1, Outcome.CONNECTION_ERROR);
+    assertViolation(SHED_LATENCY, "ended as connection_error");
+  }
+
+  @Test
+  void acceptsQuickConnectionErrorOfRestartingGateway() {
+    run.addFault(FaultType.RESTART, 11_000, 16_000, 0);
+    run.addFailedRead(15_000, 1, Outcome.CONNECTION_ERROR);
+    assertThat(assertStatus(SHED_LATENCY, PASS).refusals().maxMs()).isEqualTo(1);
   }
 
   @Test

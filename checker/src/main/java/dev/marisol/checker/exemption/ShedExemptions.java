@@ -1,11 +1,13 @@
 package dev.marisol.checker.exemption;
 
 import dev.marisol.checker.events.Fault;
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.samples.ClusterSamples;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Decides whether faults excuse a late failure. Takes the attempts of one history, in order.
@@ -24,14 +26,40 @@ public final class ShedExemptions {
     LATE
   }
 
+  /** A client may take this long to connect to a process that has started again. */
+  private static final long RECONNECT_NANOS = Nanos.SECOND;
+
+  private static final Set<FaultType> STOPPING_TYPES =
+      Set.of(FaultType.KILL, FaultType.RESTART, FaultType.EXTERNAL);
+
+  private final boolean isExternalService;
+  private final ChainLayout layout;
+  private final List<Fault> stops;
   private final ExemptionRule withoutSamples;
   private final ExemptionRule withSamples;
 
   /** Creates the exemptions that {@code faults} give. */
   public ShedExemptions(RunDescription run, List<Fault> faults, ClusterSamples samples) {
     List<Fault> normalized = FaultNormalizer.normalizeFaults(faults);
+    isExternalService = run.isExternalService();
+    layout = new ChainLayout(samples);
+    stops = faults.stream().filter(fault -> STOPPING_TYPES.contains(fault.type())).toList();
     withoutSamples = new ExemptionRule(run, normalized, new ClusterSamples(run));
     withSamples = new ExemptionRule(run, normalized, samples);
+  }
+
+  /**
+   * Returns whether a connection error of {@code attempt} counts as a refusal. A gateway that runs
+   * owes an explicit reply instead.
+   */
+  public boolean mayHaveNoServer(Attempt attempt) {
+    return isExternalService
+        || stops.stream()
+            .anyMatch(
+                fault ->
+                    fault.nodes().contains(layout.getGateway(attempt))
+                        && fault.overlaps(
+                            attempt.sendNanos() - RECONNECT_NANOS, attempt.endNanos()));
   }
 
   /** Records an attempt with any outcome. Call this before {@link #judgeFailure}. */

@@ -6,7 +6,6 @@ import dev.marisol.checker.exemption.ShedExemptions;
 import dev.marisol.checker.exemption.ShedExemptions.Timeliness;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
-import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.Findings;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.RunResult;
@@ -61,7 +60,11 @@ public final class ShedLatencyCheck {
   private void addFailure(Attempt attempt, boolean booking) {
     long roundTripNanos = attempt.getRoundTripNanos();
     boolean refused =
-        attempt.outcome() != Outcome.TIMED_OUT && attempt.outcome() != Outcome.ABANDONED;
+        switch (attempt.outcome()) {
+          case TIMED_OUT, ABANDONED -> false;
+          case CONNECTION_ERROR -> exemptions.mayHaveNoServer(attempt);
+          default -> true;
+        };
     Timeliness timeliness = exemptions.judgeFailure(attempt, booking, refused);
     if (timeliness == Timeliness.EXEMPT) {
       exemptCount++;
@@ -119,7 +122,7 @@ public final class ShedLatencyCheck {
     return findings.createResult(
         String.format(
             Locale.ROOT,
-            "%s, and %,d timed out; the bound is 50 ms. %,d late failures are exempt.",
+            "%s, and %,d got no reply; the bound is 50 ms. %,d late failures are exempt.",
             refusals,
             timeoutCount,
             exemptCount));

@@ -1,6 +1,7 @@
 package dev.marisol.node.assembly;
 
 import dev.marisol.controls.Deadline;
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.EventLoopQueue;
@@ -21,8 +22,11 @@ import dev.marisol.services.tier.Metrics;
  * the loop is saturated. Health checks, fills and the change feed never wait.
  */
 final class LoopAdmission implements RequestHandler {
-  /** An answer takes several iterations, and should come before the rider hedges. */
-  private static final int ACCEPT_LAGS_PER_TIMEOUT = 16;
+  /** Of the timeout. The rest is for an attempt at another gateway. */
+  private static final double ACCEPT_WAIT_SHARE = 0.5;
+
+  /** An answer takes several iterations, and must come before the rider hedges. */
+  private static final double HEDGED_ACCEPT_WAIT_SHARE = 1.0 / 16;
 
   private final EventLoopQueue queue;
   private final boolean isGateway;
@@ -30,6 +34,8 @@ final class LoopAdmission implements RequestHandler {
   private final Priority bookingPriority;
   private final Metrics metrics;
   private final RequestHandler next;
+  private final NanoClock clock;
+  private long hedgingEndNanos;
 
   LoopAdmission(
       ChainSettings settings,
@@ -50,6 +56,8 @@ final class LoopAdmission implements RequestHandler {
     this.bookingPriority = bookingPriority;
     this.metrics = metrics;
     this.next = next;
+    clock = loop;
+    hedgingEndNanos = loop.nanoTime();
   }
 
   @Override
@@ -87,8 +95,18 @@ final class LoopAdmission implements RequestHandler {
     return true;
   }
 
-  long getMaxAcceptLagNanos() {
-    return riderTimeoutNanos / ACCEPT_LAGS_PER_TIMEOUT;
+  /** Notes a request that its rider has marked as a retry or hedge. */
+  void recordRetry() {
+    hedgingEndNanos = clock.nanoTime() + riderTimeoutNanos;
+  }
+
+  /**
+   * Riders that hedge turn a wait into more load, and spread their retries if refused. Others use
+   * up their retries at once, so they are better left waiting.
+   */
+  long getMaxAcceptWaitNanos() {
+    boolean isHedged = clock.nanoTime() - hedgingEndNanos < 0;
+    return (long) (riderTimeoutNanos * (isHedged ? HEDGED_ACCEPT_WAIT_SHARE : ACCEPT_WAIT_SHARE));
   }
 
   long getBacklogNanos() {

@@ -8,8 +8,8 @@ import dev.marisol.runtime.rpc.Responder;
 /** A gateway as its HTTP server sees it, real or simulated. By default it has no admission. */
 @FunctionalInterface
 public interface RiderHandler extends RequestHandler {
-  /** Returns the lag of the event loop past which the server limits new connections. */
-  default long getMaxAcceptLagNanos() {
+  /** Returns the wait in the accept queue past which the server refuses new connections. */
+  default long getMaxAcceptWaitNanos() {
     return Long.MAX_VALUE;
   }
 

@@ -70,8 +70,8 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
-  public long getMaxAcceptLagNanos() {
-    return admission == null ? Long.MAX_VALUE : admission.getMaxAcceptLagNanos();
+  public long getMaxAcceptWaitNanos() {
+    return admission == null ? Long.MAX_VALUE : admission.getMaxAcceptWaitNanos();
   }
 
   @Override
@@ -81,6 +81,9 @@ public final class RunningNode implements RiderHandler {
 
   @Override
   public void handleWithoutQueue(Message request, RequestContext context, Responder responder) {
+    if (admission != null && context.isRetry()) {
+      admission.recordRetry();
+    }
     Refusal refusal = refusals.drawRefusal(request, conditions);
     if (refusal != null) {
       responder.reply(refusal);

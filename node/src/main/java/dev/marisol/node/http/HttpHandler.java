@@ -17,8 +17,8 @@ public interface HttpHandler {
     handle(request, startNanos, responder);
   }
 
-  /** Returns the lag of the event loop past which the server limits new connections. */
-  default long getMaxAcceptLagNanos() {
+  /** Returns the wait in the accept queue past which the server refuses new connections. */
+  default long getMaxAcceptWaitNanos() {
     return Long.MAX_VALUE;
   }
 

@@ -1,5 +1,7 @@
 package dev.marisol.node.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.InputState;
 import dev.marisol.runtime.netty.NettyEventLoop;
@@ -7,6 +9,7 @@ import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,8 @@ public final class HttpServer {
   private final ConnectionTable connections;
   private final PlainGetParser parser = new PlainGetParser();
   private final Http1ResponseWriter responseWriter = new Http1ResponseWriter();
-  private @Nullable AcceptQueueLimit acceptLimit;
+  private final ConnectionAdmission admission;
+  private final ListeningSocket socket = new ListeningSocket();
   private long acceptedCount;
 
   /** Creates a server whose responses are subject to the delay of {@code faults}. */
@@ -44,6 +48,7 @@ public final class HttpServer {
     this.handler = handler;
     this.requestTimeoutNanos = requestTimeoutNanos;
     this.connections = connections;
+    this.admission = new ConnectionAdmission(loop, handler::getMaxAcceptWaitNanos, socket);
   }
 
   /** Starts listening, and returns the bound address. */
@@ -57,22 +62,46 @@ public final class HttpServer {
     return acceptedCount;
   }
 
-  private void recordAccept(Channel listener) {
-    if (acceptLimit == null) {
-      acceptLimit =
-          new AcceptQueueLimit(
-              loop,
-              handler::getMaxAcceptLagNanos,
-              length -> Sockets.setAcceptQueueLength(listener, length));
+  /** Established connections outlast it, and keep its port from being given to another socket. */
+  private final class ListeningSocket implements ConnectionAdmission.Listener {
+    private @Nullable Channel channel;
+    private @Nullable SocketAddress address;
+
+    void setChannel(Channel newChannel) {
+      if (channel != newChannel) {
+        channel = newChannel;
+        address = newChannel.localAddress();
+      }
     }
-    acceptLimit.recordAccept();
-    acceptedCount++;
+
+    @Override
+    public void close() {
+      // Netty is still accepting from the socket.
+      Channel closed = requireNonNull(channel);
+      loop.execute(() -> Sockets.close(closed));
+    }
+
+    @Override
+    public void open() {
+      // A failure ends the loop.
+      loop.execute(
+          () -> {
+            var unused =
+                Sockets.listen(loop, requireNonNull(address), HttpServer.this::buildPipeline);
+          });
+    }
   }
 
   private void buildPipeline(Channel channel) {
-    recordAccept(channel.parent());
-    if (loop.getLagNanos() > ServerConnection.MAX_NORMAL_LAG_NANOS
-        && ServerConnection.isAbandoned(InputState.readFrom(channel))) {
+    acceptedCount++;
+    socket.setChannel(channel.parent());
+    // No connection has waited for longer than the loop lags.
+    boolean mayBeOld =
+        loop.getLagNanos()
+            > Math.min(ServerConnection.MAX_NORMAL_LAG_NANOS, handler.getMaxAcceptWaitNanos());
+    InputState state = mayBeOld ? InputState.readFrom(channel) : InputState.FRESH;
+    admission.recordAccept(state.ageNanos());
+    if (ServerConnection.isAbandoned(state)) {
       Sockets.close(channel);
       return;
     }

@@ -51,8 +51,8 @@ public final class RiderApi implements HttpHandler {
   }
 
   @Override
-  public long getMaxAcceptLagNanos() {
-    return gateway.getMaxAcceptLagNanos();
+  public long getMaxAcceptWaitNanos() {
+    return gateway.getMaxAcceptWaitNanos();
   }
 
   @Override

@@ -26,11 +26,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -45,9 +42,6 @@ public final class Sockets {
 
   /** Bounds the share of an iteration that new connections take. */
   public static final int MAX_ACCEPTS_PER_POLL = 32;
-
-  /** Linux's default {@code somaxconn}. It drops further connection attempts. */
-  public static final int MAX_ACCEPT_QUEUE_LENGTH = 4096;
 
   /** Linux's timeout, in seconds, for a closed socket whose remote end has not closed its side. */
   private static final ChannelOption<Integer> TCP_LINGER2 =
@@ -204,20 +198,6 @@ public final class Sockets {
           && info.lastAckRecv() > MAX_SILENCE_MILLIS) {
         socket.config().setSoLinger(0);
         close(socket);
-      }
-    }
-  }
-
-  /** Resizes the accept queue of the listening {@code server}. No effect without epoll. */
-  public static void setAcceptQueueLength(Channel server, int length) {
-    if (server.isOpen()
-        && server instanceof UnixChannel channel
-        && channel.fd() instanceof Socket socket) {
-      try {
-        socket.listen(length);
-      } catch (IOException exception) {
-        throw new UncheckedIOException(
-            "cannot set the accept queue's length to " + length, exception);
       }
     }
   }

@@ -42,7 +42,6 @@ final class PollingLoop extends SimulatedLoop {
   private final Queue<Event> tasksAfterPoll = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private final Queue<Input> readInput = new ArrayDeque<>();
-  private int acceptQueueLength = Sockets.MAX_ACCEPT_QUEUE_LENGTH;
   private Phase phase = Phase.FLUSH;
   private LoopPacer.Wait wait = LoopPacer.Wait.NONE;
 
@@ -103,10 +102,6 @@ final class PollingLoop extends SimulatedLoop {
     return isExecuting;
   }
 
-  void setAcceptQueueLength(int length) {
-    acceptQueueLength = length;
-  }
-
   void addFlush(Runnable flush) {
     flushes.add(flush);
   }
@@ -138,9 +133,6 @@ final class PollingLoop extends SimulatedLoop {
     }
     boolean isBlocked = phase == Phase.WAIT && wait == LoopPacer.Wait.BLOCK;
     if (event instanceof Input input) {
-      if (input.opensConnection() && input.socketBuffer.size() >= acceptQueueLength) {
-        return;
-      }
       if (input.socketBuffer.isEmpty()) {
         readableSockets.add(input.socketBuffer);
       }

@@ -116,11 +116,6 @@ public final class SimulatedNode {
     ports.forEach(port -> ((PollingLoop) port.loop).retrySuspendedWork());
   }
 
-  /** Resizes the accept queue of the current process, which must have a CPU model. */
-  public void setAcceptQueueLength(int length) {
-    ((PollingLoop) requireNonNull(queryPort).loop).setAcceptQueueLength(length);
-  }
-
   /** Makes the running task of the current process use {@code durationNanos} of CPU. */
   public void chargeCpu(long durationNanos) {
     requireNonNull(cpu).chargeTime(durationNanos);

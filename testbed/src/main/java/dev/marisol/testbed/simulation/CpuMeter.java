@@ -54,10 +54,6 @@ final class CpuMeter {
         MILLISECONDS.toNanos(isOptimized ? compilation.c2Millis : compilation.c1Millis);
   }
 
-  SimulatedNode getHost() {
-    return host;
-  }
-
   void chargeWork(Work work) {
     chargeWork(work, 1);
   }

@@ -41,6 +41,7 @@ final class SimulatedCluster implements ClusterControl {
 
   private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
   private final Map<Integer, Map<String, byte[]>> savedDisks = new HashMap<>();
+  private final Map<Integer, SimulatedAcceptQueue> acceptQueues = new HashMap<>();
   private ChainSettings settings;
 
   SimulatedCluster(
@@ -64,6 +65,10 @@ final class SimulatedCluster implements ClusterControl {
       }
       recorder.runAtStart(this::sampleCpuTimes);
     }
+  }
+
+  SimulatedAcceptQueue getAcceptQueue(int gatewayIndex) {
+    return acceptQueues.computeIfAbsent(gatewayIndex, index -> new SimulatedAcceptQueue());
   }
 
   void startAllNodes() {
@@ -165,6 +170,11 @@ final class SimulatedCluster implements ClusterControl {
         settings.topology().getTier(node) == Tier.STORE
             ? host.startWithReplication()
             : host.start();
+    SimulatedAcceptQueue acceptQueue = null;
+    if (settings.topology().getTier(node) == Tier.GATEWAY) {
+      acceptQueue = getAcceptQueue(node);
+      acceptQueue.reset();
+    }
     processes.put(
         node,
         new SimulatedProcess(
@@ -172,6 +182,7 @@ final class SimulatedCluster implements ClusterControl {
             node,
             hooks.decorateEnvironment(node, environment),
             meters.get(node),
+            acceptQueue,
             world.getLoop(),
             recorder::recordSample));
   }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.node.assembly.RunningNode;
-import dev.marisol.node.http.AcceptQueueLimit;
+import dev.marisol.node.http.ConnectionAdmission;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
@@ -12,7 +12,11 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 
 /** Stands for a gateway's HTTP server: it takes the same decisions, and pays for the same work. */
-record SimulatedFrontEnd(RunningNode node, CpuMeter meter, AcceptQueueLimit acceptLimit)
+record SimulatedFrontEnd(
+    RunningNode node,
+    CpuMeter meter,
+    SimulatedAcceptQueue acceptQueue,
+    ConnectionAdmission connectionAdmission)
     implements RequestHandler {
   /** The server asks whether the client has closed a connection only of input this old. */
   private static final long MIN_ABANDONED_AGE_NANOS = MILLISECONDS.toNanos(50);
@@ -28,8 +32,14 @@ record SimulatedFrontEnd(RunningNode node, CpuMeter meter, AcceptQueueLimit acce
       }
       return;
     }
-    if (request.opensConnection()) {
-      acceptLimit.recordAccept();
+    SimulatedAcceptQueue.PendingConnection connection = request.newConnection();
+    if (connection != null) {
+      if (!acceptQueue.tryRemove(connection)) {
+        // The reset ran in the process that closed the listener.
+        meter.chargeWork(Work.ABANDONED_CONNECTION);
+        return;
+      }
+      connectionAdmission.recordAccept(connection.getAgeNanos());
     }
     if (context.deadline().getRemainingNanos() <= 0
         && context.deadline().getElapsedNanos() > MIN_ABANDONED_AGE_NANOS) {

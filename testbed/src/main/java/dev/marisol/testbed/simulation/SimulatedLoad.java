@@ -25,6 +25,7 @@ final class SimulatedLoad implements LoadControl {
 
   SimulatedLoad(
       SimulatedWorld world,
+      SimulatedCluster cluster,
       Scenario scenario,
       ControlSet controls,
       RiderHistoryWriter history,
@@ -44,8 +45,7 @@ final class SimulatedLoad implements LoadControl {
                 gateway ->
                     isHttp1
                         ? new SimulatedHttp1Client(
-                            new RpcClient(environment, gateway),
-                            new RpcClient(environment, gateway))
+                            environment, gateway, cluster.getAcceptQueue(gateway))
                         : new RpcClient(environment, gateway))
             .toList();
     generator =

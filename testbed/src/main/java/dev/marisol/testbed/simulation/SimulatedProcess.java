@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.node.assembly.NodeAssembly;
 import dev.marisol.node.assembly.RunningNode;
-import dev.marisol.node.http.AcceptQueueLimit;
+import dev.marisol.node.http.ConnectionAdmission;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.settings.ChainSettings;
@@ -45,6 +45,7 @@ final class SimulatedProcess {
       int nodeIndex,
       Environment environment,
       @Nullable CpuMeter meter,
+      @Nullable SimulatedAcceptQueue acceptQueue,
       EventLoop runnerLoop,
       Consumer<Sample> sampleSink) {
     this.runnerLoop = runnerLoop;
@@ -69,14 +70,13 @@ final class SimulatedProcess {
                 nodeIndex,
                 MeteredEnvironment.decorate(environment, tier, meter),
                 running ->
-                    tier == Tier.GATEWAY
+                    acceptQueue != null
                         ? new SimulatedFrontEnd(
                             running,
                             meter,
-                            new AcceptQueueLimit(
-                                environment.loop(),
-                                running::getMaxAcceptLagNanos,
-                                meter.getHost()::setAcceptQueueLength))
+                            acceptQueue,
+                            new ConnectionAdmission(
+                                environment.loop(), running::getMaxAcceptWaitNanos, acceptQueue))
                         : running);
     nodeLoop.execute(this::reportSample);
   }

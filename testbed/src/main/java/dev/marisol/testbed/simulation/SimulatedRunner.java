@@ -74,7 +74,7 @@ public final class SimulatedRunner implements ChainRunner {
       SimulatedCluster cluster =
           new SimulatedCluster(world, scenario, controls, preload, hooks, recorder);
       cluster.startAllNodes();
-      SimulatedLoad load = new SimulatedLoad(world, scenario, controls, history, hooks);
+      SimulatedLoad load = new SimulatedLoad(world, cluster, scenario, controls, history, hooks);
       RunContext context = new RunContext(world.getLoop(), load, HostGroup.SINGLE_HOST, recorder);
       RunSequence sequence = new RunSequence(scenario, controls, context, listener);
       runToCompletion(

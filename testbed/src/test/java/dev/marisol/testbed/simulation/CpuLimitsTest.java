@@ -13,6 +13,8 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The costs are high and fixed here, so that low rates saturate a node after any calibration. */
 class CpuLimitsTest {
@@ -65,6 +67,15 @@ class CpuLimitsTest {
         .isEqualTo(Verdict.RECOVERED);
     assertThat(simulate("off", STARVATION, "rider.retries=0", "rider.protocol=http1").verdict())
         .isEqualTo(Verdict.COLLAPSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void controlsEndTheReconnectionsOfHttp1Riders(boolean isCooperative) throws Exception {
+    RunResult result =
+        simulate("on", STARVATION, "rider.protocol=http1", "rider.cooperative=" + isCooperative);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
   }
 
   @Test

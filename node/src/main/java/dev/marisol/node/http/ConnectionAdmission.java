@@ -1,0 +1,74 @@
+package dev.marisol.node.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.marisol.runtime.EventLoop;
+import java.util.function.LongSupplier;
+
+/**
+ * Admission for new connections. The kernel's accept queue is FIFO, so a server that is out of CPU
+ * would get only connections whose clients have timed out or hedged. Once connections wait too long
+ * there, and ever longer, the server stops listening until it has caught up. The kernel resets the
+ * queue, and refuses new connections at no cost to the server, so clients learn at once to try
+ * another. Confined to the loop. See journal/event-loop-admission.md.
+ */
+public final class ConnectionAdmission {
+  private static final long NOT_LATE = Long.MAX_VALUE;
+  private static final long MAX_CHECK_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A listening socket. */
+  public interface Listener {
+    /** Stops listening, and resets the connections that are not yet accepted. */
+    void close();
+
+    void open();
+  }
+
+  private final EventLoop loop;
+  private final LongSupplier maxWaitNanos;
+  private final Listener listener;
+  private boolean isClosed;
+  private long lateWaitNanos = NOT_LATE;
+  private long lateAtNanos;
+
+  public ConnectionAdmission(EventLoop loop, LongSupplier maxWaitNanos, Listener listener) {
+    this.loop = loop;
+    this.maxWaitNanos = maxWaitNanos;
+    this.listener = listener;
+  }
+
+  /** Records a connection that has spent {@code waitNanos} in the accept queue. */
+  public void recordAccept(long waitNanos) {
+    long nowNanos = loop.nanoTime();
+    if (waitNanos <= maxWaitNanos.getAsLong() || isClosed) {
+      lateWaitNanos = NOT_LATE;
+    } else if (lateWaitNanos == NOT_LATE || nowNanos - lateAtNanos >= getCheckIntervalNanos()) {
+      // The waits fall while the queue of a pause drains.
+      isClosed = waitNanos >= lateWaitNanos;
+      lateWaitNanos = isClosed ? NOT_LATE : waitNanos;
+      lateAtNanos = nowNanos;
+      if (isClosed) {
+        listener.close();
+        scheduleCheck();
+      }
+    }
+  }
+
+  private long getCheckIntervalNanos() {
+    return Math.min(maxWaitNanos.getAsLong(), MAX_CHECK_NANOS);
+  }
+
+  private void scheduleCheck() {
+    loop.schedule(getCheckIntervalNanos(), this::reopenUnlessLagging);
+  }
+
+  /** Each reset costs the server a fifth of an accept, so it waits until it has room for more. */
+  private void reopenUnlessLagging() {
+    if (loop.getLagNanos() > maxWaitNanos.getAsLong() / 2) {
+      scheduleCheck();
+    } else {
+      isClosed = false;
+      listener.open();
+    }
+  }
+}
