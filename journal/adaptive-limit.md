@@ -183,3 +183,56 @@ a detector without streams and `StrictMath`, which took a simulated request from
 **CPU-bound.** Trials had raised the limit to 262, above the thread count, where a full server no longer restarted the search. Restarting it there
 gained nothing by itself (269 to 273/s). With the cheaper detector and the lock it answered 341/s, against 348 for a fixed 16. One run each, on a busy machine.
 The published run gave 306.
+
+## Two slowdowns, and the knee
+
+All figures are simulated with `SimulatedService`: 10 s at 70% load, then 20 s; 16 seeds; goodput as a share of the capacity.
+
+**Two slowdowns.** A triple is safe against one change of speed. But a window of 1,536 requests can hold three plateaus, and then every triple rises.
+A window of over six service times now needs further evidence.
+
+| windows that count | sheds after two fourfold slowdowns | four shared cores at twice the capacity |
+|---|--:|--:|
+| All | 525 | 0.99 |
+| Up to six service times | 0 | 0.20 |
+| Also longer ones, if `KneeEstimator` has weak evidence | 0 | 0.99; after only 5 s of traffic, 2 of 32 runs stay at 0.14 |
+| Also those whose first two thirds are steady | 0 | 0.99; 1 of 32 |
+
+`HealthyService` now changes its speed up to four times, ten service times apart. With all windows, 16 of 800 services shed over 0.1%, and now 1.
+Of 2,000 new seeds, 2 do, and lose 8% and 88%.
+
+**The 24-fold slowdown** had two causes. No request completes for 600 ms, while 170 enter a pool that then needs 10 s for them. A healthy
+slowdown looks the same for that long, so only earlier evidence can help. Normal traffic has it: whenever an eleventh request meets a pool of
+ten, it is slower than its neighbors. `KneeEstimator` collects that, and the limit falls to the knee as soon as the route slows.
+
+The second cause showed with a limit of 20 from the start, which still gave 0.06. Latencies were 600 or 1,200 ms, so the median of a sign
+test did not move with the limit. Trials now also compare the share of requests that run past their timeout.
+
+| pool of ten, slowdown | 0.2.0 | before | without the knee | without the late share | both |
+|---|--:|--:|--:|--:|--:|
+| 5 times | 0.99 | 0.93 | 0.93 | 0.98 | 0.98 |
+| 10 times | 0.82 | 0.88 | 0.86 | 0.98 | 0.98 |
+| 24 times | 0.68 | 0.23 | 0.24 | 0.46 | 0.73 |
+
+The rank test's first limit now comes from the start of the slowdown. In a tenfold one, that took the exponential service from 0.71 to 0.74 and the
+heavy-tailed one from 0.74 to 0.80, and the pool of 200 from 0.77 to 0.72.
+
+| rejected | result |
+|---|---|
+| Pair a request with the next whose concurrency differs by three | No knee within 5 s. The extremes of eight requests found it in 9 to 14 of 16 runs |
+| Restart the search when the service time triples | Mixed routes fell from 1.87 to 1.17. For slow routes only, the 24-fold slowdown had 0.70 against 0.74 |
+| Require concurrency to rise by half within a triple | Failures on steep ramps fell from 27 to 22, and hits and misses at 1.03 times the capacity from 0.97 to 0.78 |
+| Veto a window whose neighbors have equal latencies | Not built: shared cores look like that too |
+| Limit any route whose requests are mostly late | Not built: it would shed after a healthy dependency recovers |
+
+**Plumbing.** The library's sort replaced a counting sort. A simulated request took 4.6 to 11.5 µs with it and 4.0 to 9.4 without, on a busy machine: about 2 µs, and within the
+spread of repeated runs. `StrictMath` is back, and most calls of `pow` are skipped.
+
+**What still fails.**
+
+- A steep ramp is a growing queue to any passive test. Of 1,000 services, a third with ramps of up to twentyfold in ten service times, 27 of the latter shed. A ramp from 25 to 400 ms
+  at 280/s sheds 5% over 10 s, and nothing over 30 s.
+- The knee needs traffic that reaches it. The 24-fold slowdown gives 0.60 after 5 s of traffic, and 0.53 against 0.63 at 30% load. Noise hides the
+  exponential service's knee: 0.74 against 0.79 in a tenfold slowdown.
+- A gate that starts in an overload has no evidence yet. At twice the capacity, the retrograde service reaches 0.80, and the shared cores 0.14; 0.2.0 had 0.96 and 1.00.
+  At 1.03 times, the shared cores fell from 0.99 to 0.92 with the shorter windows, and to 0.42 in one of eight runs. This model has no server threads, whose end starts the search.

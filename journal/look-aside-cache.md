@@ -73,3 +73,18 @@ needs four calls, and none of the 2,000 sheds over 0.1%.
 At first every exception but `NoSuchElementException` did, unless `absentOn` named it. So a loader on Spring's `JdbcClient` served a deleted row by
 default. Removing the entry on every failure would end the bridge over an outage. Now only known transient failures keep it, and `staleOn` adds
 others: a missing setting costs availability, not a wrong answer. The chain's loaders fail only with `ShedException`.
+
+## Floors that were forgotten
+
+The floors of returned values were in a direct-mapped table, and a collision forgot one. `CacheModelTest` passed only because its three keys had
+different slots; with equal hash codes it fails at once.
+
+| option | cost |
+|---|---|
+| A colliding key inherits the slot's floor | Two busy keys in one slot end each other's entries at every load. Not built |
+| An exact map for `maxStaleness` | Unbounded memory. Not built |
+| **Exact in two generations; an evicted key gets the latest evicted floor** | Beyond `maxTrackedKeyCount`, keys that were not read lately are loaded again |
+
+That is the structure that invalidations already had, so both now use `FloorTable`. The model test also runs with room for two to five keys.
+
+`get` without a deadline and without coalescing waited forever for a loader that hung. It now ends at `loadTimeout`.

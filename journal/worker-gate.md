@@ -59,3 +59,9 @@ for one transaction or an idempotent handler.
 On virtual threads a CPU-bound service queues in the JVM's scheduler, and the gate sees as many requests as there are
 cores. A probe task would go to another of the scheduler's queues than Tomcat's tasks do, so each task is timed from its
 submission instead. The executor is wrapped through Tomcat's own API, which is the same on Spring Boot 3 and 4.
+
+## The nested query at a full gate
+
+The first repeat of the deadlock load never filled the gate, since it had no bottleneck. With three slots behind the 60 connections, 25 clients on Spring Boot
+brought the limit to 8. Up to 17 transactions waited, in 368 of 590 samples, and all 4,184 requests were answered. That needed 12 s of uneven
+arrivals first: 25 clients without think time show only one concurrency, and stayed unlimited. `GatedDataSourceTest` fills a gate directly.
