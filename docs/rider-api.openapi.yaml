@@ -164,6 +164,9 @@ components:
         forwarded:
           type: boolean
           description: Present, and false, if no query reached the store. A retry then needs no Retry-Attempt.
+        local:
+          type: boolean
+          description: Present, and true, if this gateway's own load caused the shed. Another gateway may have room.
         code:
           type: string
           enum:

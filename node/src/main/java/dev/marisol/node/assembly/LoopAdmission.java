@@ -82,7 +82,7 @@ final class LoopAdmission implements RequestHandler {
         new RequestContext(snapshot, priority, context.isRetry()),
         () -> next.handle(request, context, responder))) {
       countShed();
-      responder.reply(Refusal.SHED);
+      responder.reply(isGateway ? Refusal.LOCAL_SHED : Refusal.SHED);
     }
   }
 

@@ -287,7 +287,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
 
   /** Refuses a read with prebuilt frames and no state for its stream, if the gateway says so. */
   private boolean tryShedRead(int streamId) throws Http2Exception {
-    Response refusal = ReplyProblem.SHED_RESPONSE;
+    Response refusal = ReplyProblem.LOCAL_SHED_RESPONSE;
     if (!headers.isValidRequest()
         || !headers.isAvailabilityRead()
         || !streams.canSendAtOnce(refusal.body().length)

@@ -9,11 +9,13 @@ import java.util.List;
 
 /** A protocol reply that the API sends as a problem, with its prebuilt response. */
 record ReplyProblem(Message reply, Response response) {
-  static final Response SHED_RESPONSE = Problem.SHED.createResponse("overloaded, or too late");
+  static final Response LOCAL_SHED_RESPONSE =
+      Problem.SHED.createResponse("overloaded", json -> json.writeBooleanField("local", true));
 
   static final List<ReplyProblem> ALL =
       List.of(
-          new ReplyProblem(Refusal.SHED, SHED_RESPONSE),
+          create(Refusal.SHED, Problem.SHED, "overloaded, or too late"),
+          new ReplyProblem(Refusal.LOCAL_SHED, LOCAL_SHED_RESPONSE),
           create(Refusal.STALE, Problem.STALE, "the available data exceeds the staleness bound"),
           create(Refusal.UNAVAILABLE, Problem.UNAVAILABLE, "a required node is unreachable"),
           new ReplyProblem(

@@ -90,7 +90,7 @@ public final class RiderApi implements HttpHandler {
       return;
     }
     if (unansweredCount == MAX_UNANSWERED_REQUESTS) {
-      responder.accept(responseCodec.encode(request, Refusal.SHED));
+      responder.accept(responseCodec.encode(request, Refusal.LOCAL_SHED));
       return;
     }
     unansweredCount++;

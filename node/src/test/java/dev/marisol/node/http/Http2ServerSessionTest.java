@@ -217,7 +217,7 @@ class Http2ServerSessionTest {
           }
         };
     RiderApi api = new RiderApi(TestGateway.INVENTORY, saturated);
-    String shed = HexFormat.of().formatHex(ReplyProblem.SHED_RESPONSE.body());
+    String shed = HexFormat.of().formatHex(ReplyProblem.LOCAL_SHED_RESPONSE.body());
     try (Client client = new Client(gateway.listen(api, HttpLimits.REQUEST_TIMEOUT_NANOS), "")) {
       assertThat(
               client.exchangeFrames(

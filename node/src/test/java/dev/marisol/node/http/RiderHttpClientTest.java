@@ -51,6 +51,7 @@ class RiderHttpClientTest implements ReplyHandler {
     return Stream.of(
         arguments(READ, new Availability(SeatMap.createEmpty(12).withSold(9), 5_000_000)),
         arguments(READ, Refusal.SHED),
+        arguments(READ, Refusal.LOCAL_SHED),
         arguments(READ, Refusal.STALE),
         arguments(READ, Refusal.NOT_FORWARDED),
         arguments(BOOKING, Refusal.UNAVAILABLE),

@@ -17,7 +17,7 @@ public enum ChainProtocol implements Protocol<Message> {
       return Outcome.ANSWERED;
     }
     return switch (refusal) {
-      case SHED -> Outcome.SHED;
+      case SHED, LOCAL_SHED -> Outcome.SHED;
       case STALE, UNAVAILABLE -> Outcome.FAILED;
       case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
       case NOT_FORWARDED -> Outcome.NOT_FORWARDED;

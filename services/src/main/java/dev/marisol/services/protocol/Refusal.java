@@ -18,8 +18,10 @@ public enum Refusal implements Message {
    * As {@link #UNAVAILABLE}, and no query was sent to the store, so the next attempt is the first
    * there.
    */
-  NOT_FORWARDED;
+  NOT_FORWARDED,
+  /** As {@link #SHED}, from a gateway that is itself overloaded, so another one may have room. */
+  LOCAL_SHED;
 
-  /** The {@code Retry-After} of a 503. A shed is never retried sooner. */
+  /** The {@code Retry-After} of a 503. A {@link #SHED} is never retried sooner. */
   public static final long RETRY_AFTER_NANOS = 1_000_000_000;
 }

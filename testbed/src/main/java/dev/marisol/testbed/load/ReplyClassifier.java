@@ -39,7 +39,7 @@ record ReplyClassifier(int seatCount, long maxStalenessNanos) {
     }
     if (reply instanceof Refusal refusal) {
       return switch (refusal) {
-        case SHED -> Outcome.SHED;
+        case SHED, LOCAL_SHED -> Outcome.SHED;
         case STALE -> Outcome.STALE;
         case UNAVAILABLE, NOT_FORWARDED -> Outcome.UNAVAILABLE;
         case OUTCOME_UNKNOWN -> Outcome.OUTCOME_UNKNOWN;

@@ -218,6 +218,9 @@ final class RiderClient {
         answered |= outcome.isAnswer();
         if (answered) {
           scheduleAttempt(RiderPolicy.NEVER);
+        } else if (reply == Refusal.LOCAL_SHED && attemptCount == 1 && gateways.size() > 1) {
+          // One overloaded gateway is a partial failure. A second shed suggests that all are.
+          scheduleRetry(Outcome.UNAVAILABLE, endNanos);
         } else if (attemptIndex == attemptCount - 1 || outcome == Outcome.SHED) {
           scheduleRetry(outcome, endNanos);
         }

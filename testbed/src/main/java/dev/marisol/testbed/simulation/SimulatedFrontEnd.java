@@ -26,7 +26,7 @@ record SimulatedFrontEnd(
     if (!(message instanceof SimulatedHttp1Client.Request request)) {
       if (message instanceof RiderRequest.ReadAvailability && node.tryShedRead(context.isRetry())) {
         meter.chargeWork(Work.EARLY_REFUSAL);
-        responder.reply(Refusal.SHED);
+        responder.reply(Refusal.LOCAL_SHED);
       } else {
         decodeRequest(node, message, context, responder);
       }

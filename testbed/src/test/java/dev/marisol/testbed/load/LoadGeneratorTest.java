@@ -127,7 +127,7 @@ class LoadGeneratorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"NOT_FORWARDED, false", "UNAVAILABLE, true", "OUTCOME_UNKNOWN, true"})
+  @CsvSource({"NOT_FORWARDED, false", "UNAVAILABLE, true", "OUTCOME_UNKNOWN, true", "LOCAL_SHED, true"})
   void retriesEveryRequestOfARefusingGatewayAtAnother(Refusal refusal, boolean marked)
       throws IOException {
     Fixture fixture = new Fixture(BOOKINGS, "on");
@@ -163,6 +163,18 @@ class LoadGeneratorTest {
       assertThat(attempts.get(1).timeNanos() - attempts.get(0).timeNanos()).isGreaterThan(SECOND);
       assertThat(attempts.get(2).timeNanos() - attempts.get(1).timeNanos()).isGreaterThan(SECOND);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"on, 2", "on-without-failover, 1"})
+  void retriesOnlyTheFirstLocalShedBeforeItsRetryAfter(String controls, int attemptCount)
+      throws IOException {
+    Fixture fixture = new Fixture(BOOKINGS, controls);
+    fixture.gateways.script = replyWith(Refusal.LOCAL_SHED);
+
+    assertThat(fixture.measureAttemptsByRequest())
+        .isNotEmpty()
+        .allMatch(attempts -> attempts.size() == attemptCount);
   }
 
   /** Removing two thirds of the riders must not change what the others send, or when. */
