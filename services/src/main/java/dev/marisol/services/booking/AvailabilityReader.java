@@ -17,6 +17,7 @@ import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.ChangeFeeds;
 import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.ChainSettings;
@@ -30,6 +31,8 @@ import java.util.List;
 /** A booking node's {@link LookAsideCache}, configured by the control set. */
 final class AvailabilityReader implements RequestHandler {
 
+  private final EventLoop loop;
+  private final Downstream downstream;
   private final LocalCaches local;
   private final CacheHandler handler;
 
@@ -44,7 +47,8 @@ final class AvailabilityReader implements RequestHandler {
     ChainSettings settings = layout.settings();
     CacheControls controls = layout.controls();
     Topology topology = settings.topology();
-    EventLoop loop = environment.loop();
+    this.loop = environment.loop();
+    this.downstream = downstream;
     local = new LocalCaches(layout, nodeIndex, loop, downstream, feeds, metrics);
     List<BacklogSource> backlogs =
         downstream.getShardClients().stream().map(AvailabilityReader::toBacklogSource).toList();
@@ -73,8 +77,29 @@ final class AvailabilityReader implements RequestHandler {
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
-    local.recordRead(((ReadAvailability) request).key());
-    handler.handle(request, context, responder);
+    int key = ((ReadAvailability) request).key();
+    local.recordRead(key);
+    if (downstream.prefersStore(key)) {
+      readStoreFirst(request, context, responder);
+    } else {
+      handler.handle(request, context, responder);
+    }
+  }
+
+  /**
+   * Asks a slow cache node only if no local copy and no store query answers, since each lookup
+   * lengthens the queue of a saturated link. See journal/lost-hosts.md.
+   */
+  private void readStoreFirst(Message request, RequestContext context, Responder responder) {
+    Responder repeatRefused =
+        reply -> {
+          if (reply instanceof Refusal) {
+            loop.execute(() -> handler.handle(request, context.asRetry(), responder));
+          } else {
+            responder.reply(reply);
+          }
+        };
+    local.getCacheTier().runBypassed(() -> handler.handle(request, context, repeatRefused));
   }
 
   LocalCaches getLocalCaches() {

@@ -1,7 +1,6 @@
 package dev.marisol.services.booking;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.Health;
@@ -13,17 +12,19 @@ import dev.marisol.services.call.FailoverTimes;
 
 /** Calls one cache node. Calls made while it is suspect wait until it recovers or is down. */
 final class CacheClient implements Destination {
-  /** Shorter round trips are ordinary on a busy host. */
-  private static final long SLOW_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(30);
-
+  private final NanoClock clock;
   private final Endpoint endpoint;
   private final Destination filtered;
+  private final long slowDelayNanos;
   private final long maxRoundTripNanos;
+  private final OpenLookups openLookups = new OpenLookups();
 
   CacheClient(int nodeIndex, CallStacks calls) {
     FailoverTimes failover = calls.getEndpoints().failover();
+    this.clock = calls.getEndpoints().environment().loop();
     this.endpoint = calls.getEndpoints().createEndpoint(nodeIndex, new Endpoint.Observer() {});
     this.filtered = calls.wrapCache(endpoint);
+    this.slowDelayNanos = failover == null ? Long.MAX_VALUE : FailoverTimes.MIN_DELAY_NANOS;
     this.maxRoundTripNanos = failover == null ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
     // An idle connection must not count as healthy throughout a partition.
     endpoint.keepAlive();
@@ -33,10 +34,13 @@ final class CacheClient implements Destination {
     return endpoint;
   }
 
-  /** Returns whether the node is silent, or so slow that an idle store would answer sooner. */
+  /**
+   * Returns whether a store with room would answer sooner. A node that keeps replying is pinged
+   * rarely, so a growing queue on its link shows first in the age of the oldest open lookup.
+   */
   boolean isSlow() {
-    return endpoint.getHealth() != Health.HEALTHY
-        || endpoint.getRoundTripNanos() > SLOW_ROUND_TRIP_NANOS;
+    return Math.max(endpoint.getRoundTripNanos(), openLookups.getMaxAgeNanos(clock.nanoTime()))
+        > slowDelayNanos;
   }
 
   /** A node whose every reply takes longer than a silent one is waited for counts as down. */
@@ -47,6 +51,23 @@ final class CacheClient implements Destination {
 
   @Override
   public void sendCall(Call<Message> call, ReplyListener<Message> listener) {
-    filtered.sendCall(call, listener);
+    long sendNanos = clock.nanoTime();
+    openLookups.addLookup(sendNanos);
+    filtered.sendCall(
+        call,
+        new ReplyListener<>() {
+          @Override
+          public void onReply(Message reply) {
+            openLookups.removeLookupsThrough(sendNanos);
+            listener.onReply(reply);
+          }
+
+          @Override
+          public void onSilence() {
+            // The lookup may be lost, and the node's health now accounts for it.
+            openLookups.removeLookupsThrough(sendNanos);
+            listener.onSilence();
+          }
+        });
   }
 }

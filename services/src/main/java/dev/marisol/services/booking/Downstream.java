@@ -1,5 +1,6 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.controls.routing.Health;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.call.ShardClient;
@@ -44,6 +45,18 @@ final class Downstream {
   /** Returns the shard of {@code key}, for calls that make one attempt. */
   Destination getShardOnce(int key) {
     return singleAttemptShards.get(Placement.getShard(key, topology));
+  }
+
+  /**
+   * Returns whether the cache node of {@code key} replies but is slow, while its shard has a
+   * healthy leader.
+   */
+  boolean prefersStore(int key) {
+    CacheClient cache = caches[Placement.getCacheNode(key, topology)];
+    return cache != null
+        && cache.isSlow()
+        && cache.getHealth() == Health.HEALTHY
+        && shards.get(Placement.getShard(key, topology)).findLeader() != null;
   }
 
   CacheClient getCache(int key) {

@@ -88,6 +88,10 @@ final class LocalCaches implements CacheHolder {
     return builder;
   }
 
+  RemoteCacheStore getCacheTier() {
+    return cacheTier;
+  }
+
   /** Counts a read for the near cache, unless the builder's cache does so to rank its loads. */
   void recordRead(int key) {
     if (controls.hasNearCache() && !controls.ranksLoads()) {

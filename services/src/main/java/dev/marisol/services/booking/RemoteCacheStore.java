@@ -53,6 +53,8 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
   /** By cache node and shard, whether the latest reply showed that the node lacks that feed. */
   private final BitSet staleFeeds = new BitSet();
 
+  private boolean isBypassed;
+
   RemoteCacheStore(
       Topology topology,
       Downstream downstream,
@@ -69,15 +71,18 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
 
   @Override
   public CompletionStage<CacheLookup<SeatSnapshot>> get(Integer key, RequestContext context) {
-    if (!mayConnect.test(Placement.getCacheNode(key, topology))) {
+    if (isBypassed || !mayConnect.test(Placement.getCacheNode(key, topology))) {
       return completedFuture(new CacheLookup.Unavailable<>());
     }
     CacheClient cache = downstream.getCache(key);
-    if (cache.getHealth() == Health.DOWN) {
+    Health health = cache.getHealth();
+    if (health == Health.DOWN) {
       return completedFuture(new CacheLookup.Unavailable<>());
     }
     PendingGet lookup = new PendingGet(key, context);
-    return cache.isSlow() ? completedFuture(lookup.describeSilence()) : lookup.send().promptResult;
+    return cache.isSlow() || health != Health.HEALTHY
+        ? completedFuture(lookup.describeSilence())
+        : lookup.send().promptResult;
   }
 
   @Override
@@ -113,6 +118,16 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     return acceptsFills(key) && !staleFeeds.get(getFeedIndex(key));
   }
 
+  /** Runs {@code read}, whose lookups find this store unavailable and send nothing. */
+  void runBypassed(Runnable read) {
+    isBypassed = true;
+    try {
+      read.run();
+    } finally {
+      isBypassed = false;
+    }
+  }
+
   /** Returns whether the node of {@code key} has room for a fill, and would store it. */
   boolean acceptsFills(int key) {
     int cacheIndex = Placement.getCacheNode(key, topology);
@@ -125,7 +140,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
       readings[cacheIndex] = null;
       return false;
     }
-    return !cache.getEndpoint().hasBacklog();
+    return !cache.isSlow() && !cache.getEndpoint().hasBacklog();
   }
 
   /** Looks {@code key} up if its node is healthy and has given no token, as only a miss does. */

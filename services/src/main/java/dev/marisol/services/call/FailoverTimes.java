@@ -20,7 +20,7 @@ public record FailoverTimes(long riderTimeoutNanos) {
   private static final long MAX_LATENCY_NANOS = SECONDS.toNanos(1);
 
   /** Shorter delays are ordinary on a busy host. */
-  private static final long MIN_DELAY_NANOS = MILLISECONDS.toNanos(30);
+  public static final long MIN_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
   /**
    * Returns how long calls wait for a silent node or a new leader before they are refused at once.

@@ -1,12 +1,18 @@
 package dev.marisol.testbed.chain;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.runtime.Environment;
+import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.protocol.CacheMessage;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,7 +50,68 @@ class CacheFaultsTest {
         .isLessThan(100);
   }
 
+  @Test
+  void readsBypassASlowCacheNodeWhileTheStoreHasRoom() throws Exception {
+    AtomicInteger lookupCount = new AtomicInteger();
+    SimulationHooks countLookups =
+        new SimulationHooks() {
+          private LongSupplier elapsedNanos = () -> 0;
+
+          @Override
+          public void onMeasuredPeriodStart(SimulatedWorld world) {
+            long originNanos = world.nanoTime();
+            elapsedNanos = () -> world.nanoTime() - originNanos;
+          }
+
+          @Override
+          public Environment decorateEnvironment(int nodeIndex, Environment node) {
+            CallInterceptor counter =
+                (request, caller, server) -> {
+                  long seconds = NANOSECONDS.toSeconds(elapsedNanos.getAsLong());
+                  if (request instanceof CacheMessage.Get && seconds >= 2 && seconds < 6) {
+                    lookupCount.incrementAndGet();
+                  }
+                  server.call(request, caller);
+                };
+            // Nodes 0 and 1 are the gateway and the booking node.
+            return nodeIndex != 2
+                ? node
+                : new Environment(
+                    node.loop(),
+                    InterceptingTransport.interceptInbound(node.transport(), counter),
+                    node.random(),
+                    node.replication());
+          }
+        };
+
+    long lostCount =
+        countLostRequests(
+            """
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 8, store_shards: 1}
+            faults: [{at: 2s, type: delay, target: cache-0, latency: 100ms, duration: 4s}]
+            """,
+            countLookups);
+
+    assertThat(lostCount).isZero();
+    assertThat(lookupCount).hasValueBetween(1, 20);
+  }
+
+  @Test
+  void readsThatTheStoreRefusesUseASlowCacheTier() throws Exception {
+    assertThat(
+            countLostRequests(
+                """
+            topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
+            faults: [{at: 2s, type: delay, target: cache, latency: 100ms, duration: 5s}]
+            """))
+        .isLessThan(10);
+  }
+
   private long countLostRequests(String keys) throws Exception {
+    return countLostRequests(keys, SimulationHooks.NONE);
+  }
+
+  private long countLostRequests(String keys, SimulationHooks hooks) throws Exception {
     String scenario =
         """
         inventory: {trains: 60}
@@ -53,8 +120,7 @@ class CacheFaultsTest {
         duration: 1s
         recovery_window: 3s
         """;
-    RunResult result =
-        CheckedSimulation.runAndCheck(scenario + keys, "on", SimulationHooks.NONE, outputDirectory);
+    RunResult result = CheckedSimulation.runAndCheck(scenario + keys, "on", hooks, outputDirectory);
     assertThat(result.getPromise(Promise.STALENESS).status()).isEqualTo(PromiseStatus.PASS);
     return result.loss().lostRequests();
   }
