@@ -49,7 +49,9 @@ final class ProcessLoad implements LoadControl {
   static int countGenerators(Scenario scenario, ControlSet controls, ClusterLayout layout) {
     return Math.max(
         layout.generatorHostCount(),
-        Math.max(KeyPartition.countGenerators(scenario, controls), countTlsGenerators(scenario)));
+        Math.max(
+            KeyPartition.countGenerators(scenario, controls, layout.hostCount()),
+            countTlsGenerators(scenario)));
   }
 
   /** Returns 0 without https, and otherwise leaves half of the machine to the service. */

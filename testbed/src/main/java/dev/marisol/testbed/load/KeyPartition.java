@@ -22,7 +22,9 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
 
   /**
    * For cooperative riders with all controls on, who rarely retry. Each generator polls each
-   * gateway, so once there are several, fewer and busier ones take much less CPU.
+   * gateway, so once there are several, fewer and busier ones take much less CPU. Only for one
+   * host: on several, the generators do not compete for cores, and must carry the retries of a
+   * failed host or shard.
    */
   private static final double DENSE_RATE_PER_GENERATOR = 50_000;
 
@@ -49,8 +51,13 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
     }
   }
 
-  /** Returns how many generator processes a run with the control set {@code controls} needs. */
+  /** Returns how many generator processes a run on one host needs with {@code controls}. */
   public static int countGenerators(Scenario scenario, ControlSet controls) {
+    return countGenerators(scenario, controls, 1);
+  }
+
+  /** Returns how many generator processes a run on {@code hostCount} hosts needs in total. */
+  public static int countGenerators(Scenario scenario, ControlSet controls, int hostCount) {
     double peakRate = OfferedLoad.fromScenario(scenario).getPeakRate();
     if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
       return Math.max(
@@ -62,7 +69,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
       double nominalRate = scenario.workload().rateProfile().getMaxRate();
       return Math.max(count, (int) Math.ceil(nominalRate / RESCUE_RATE_PER_GENERATOR));
     }
-    if (!controls.equals(ControlSet.ON) || !scenario.rider().cooperative()) {
+    if (hostCount > 1 || !controls.equals(ControlSet.ON) || !scenario.rider().cooperative()) {
       return count;
     }
     int denseCount = (int) Math.ceil(peakRate / DENSE_RATE_PER_GENERATOR);

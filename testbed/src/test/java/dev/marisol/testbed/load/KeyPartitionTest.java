@@ -11,19 +11,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class KeyPartitionTest {
   @ParameterizedTest
   @CsvSource({
-    "100, on, true, 1",
-    "45000, on, true, 2",
-    "135000, on, true, 4",
-    "450000, on, true, 9",
-    "450000, on, false, 18",
-    "450000, netflix, true, 18",
-    "450000, off, true, 18"
+    "100, on, true, 1, 1",
+    "45000, on, true, 1, 2",
+    "135000, on, true, 1, 4",
+    "450000, on, true, 1, 9",
+    "450000, on, true, 17, 18",
+    "450000, on, false, 1, 18",
+    "450000, netflix, true, 1, 18",
+    "450000, off, true, 1, 18"
   })
   void startsMoreGeneratorsWhereRidersMayResendEverything(
-      int rate, String controls, boolean cooperative, int expectedCount) {
+      int rate, String controls, boolean cooperative, int hostCount, int expectedCount) {
     String yaml = "{workload: {rate: %s}, rider: {cooperative: %s}}".formatted(rate, cooperative);
     Scenario scenario = ScenarioDocument.parse(yaml, "test").resolve();
-    assertThat(KeyPartition.countGenerators(scenario, ControlSet.parse(controls)))
+    assertThat(KeyPartition.countGenerators(scenario, ControlSet.parse(controls), hostCount))
         .isEqualTo(expectedCount);
   }
 
