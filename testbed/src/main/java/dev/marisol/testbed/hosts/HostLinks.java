@@ -23,7 +23,9 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.commons.lang3.Validate;
 
 /**
  * Calls between the runners of several hosts. Requests and replies are records of one type, as
@@ -37,8 +39,14 @@ public final class HostLinks<T> {
 
   private record Envelope(Object body) implements Message {}
 
-  /** Only runners with the same {@code purpose}, host list and secret connect to each other. */
-  public HostLinks(NettyEventLoop loop, HostList hosts, String purpose, Class<T> type) {
+  /**
+   * Only runners with the same {@code purpose}, host list and secret connect to each other.
+   *
+   * @param validator throws {@link IllegalArgumentException} for a received message that is out of
+   *     bounds, which closes its connection
+   */
+  public HostLinks(
+      NettyEventLoop loop, HostList hosts, String purpose, Class<T> type, Consumer<T> validator) {
     this.loop = loop;
     this.type = type;
     List<InetSocketAddress> addresses = new ArrayList<>();
@@ -54,7 +62,8 @@ public final class HostLinks<T> {
             bindAddress,
             addresses::get,
             hosts.deriveToken(purpose));
-    transport = new NettyTransport(loop, createCodec(type), new NetworkFaults(loop), settings);
+    transport =
+        new NettyTransport(loop, createCodec(type, validator), new NetworkFaults(loop), settings);
     for (int host = 0; host < addresses.size(); host++) {
       if (host != hosts.localIndex()) {
         clientsByHost.put(
@@ -63,6 +72,19 @@ public final class HostLinks<T> {
                 loop, transport, new SplittableRandom(host), host, new RpcClient.Listener() {}));
       }
     }
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code value} is within the inclusive bounds.
+   */
+  public static void checkRange(String name, long value, long minimum, long maximum) {
+    Validate.isTrue(
+        value >= minimum && value <= maximum,
+        "%s must be in [%d, %d], got %d",
+        name,
+        minimum,
+        maximum,
+        value);
   }
 
   public List<Integer> listOtherHosts() {
@@ -101,7 +123,7 @@ public final class HostLinks<T> {
     return type.cast(((Envelope) message).body());
   }
 
-  private static <T> MessageCodec createCodec(Class<T> type) {
+  static <T> MessageCodec createCodec(Class<T> type, Consumer<T> validator) {
     JsonLineCodec<T> json = new JsonLineCodec<>(type);
     return new MessageCodec() {
       @Override
@@ -111,8 +133,10 @@ public final class HostLinks<T> {
 
       @Override
       public Message decode(ByteBuf input) {
-        return new Envelope(
-            json.decode(input.readCharSequence(input.readableBytes(), UTF_8).toString()));
+        T body = json.decode(input.readCharSequence(input.readableBytes(), UTF_8).toString());
+        Validate.isTrue(body != null, "message must be a %s, got null", type.getSimpleName());
+        validator.accept(body);
+        return new Envelope(body);
       }
     };
   }

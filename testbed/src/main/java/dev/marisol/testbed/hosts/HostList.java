@@ -110,6 +110,15 @@ public record HostList(
     }
   }
 
+  /** Throws {@link IllegalArgumentException} unless {@code hostIndex} is that of another host. */
+  public void checkOtherHost(int hostIndex) {
+    if (hostIndex < 0 || hostIndex >= names.size() || hostIndex == localIndex) {
+      throw new IllegalArgumentException(
+          "host must be from 0 to %d and not %d, got %d"
+              .formatted(names.size() - 1, localIndex, hostIndex));
+    }
+  }
+
   public int getFirstNodePort(int node) {
     return basePort + names.size() + PORTS_PER_NODE * node;
   }

@@ -50,7 +50,7 @@ public final class HostSession implements AutoCloseable {
             Thread.currentThread()
                 .setUncaughtExceptionHandler(
                     (thread, cause) -> failure.completeExceptionally(cause)));
-    protocol = new RunnerProtocol(loop, hosts, String.join("\0", runDescriptions));
+    protocol = new RunnerProtocol(loop, hosts, runDescriptions);
   }
 
   public HostList getHosts() {

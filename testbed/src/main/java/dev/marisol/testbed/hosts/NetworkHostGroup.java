@@ -133,7 +133,13 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
 
     @Override
     public void onSample(int host, Event.NodeSample sample) {
-      executeOnLoop(() -> recorder.recordEvent(time -> new Event.SampleCopied(time, host, sample)));
+      // The node count differs between runs, so the message's validation cannot check this.
+      if (sample.node() >= 0
+          && sample.node() < hostsByNode.size()
+          && isOnHost(sample.node(), host)) {
+        executeOnLoop(
+            () -> recorder.recordEvent(time -> new Event.SampleCopied(time, host, sample)));
+      }
     }
 
     @Override

@@ -47,10 +47,16 @@ final class RunnerProtocol {
   private boolean emptyDisks;
   private boolean isBroadcastPending;
 
-  RunnerProtocol(NettyEventLoop loop, HostList hosts, String purpose) {
+  RunnerProtocol(NettyEventLoop loop, HostList hosts, List<String> runDescriptions) {
     this.loop = loop;
     localHost = hosts.localIndex();
-    links = new HostLinks<>(loop, hosts, purpose, RunnerState.class);
+    links =
+        new HostLinks<>(
+            loop,
+            hosts,
+            String.join("\0", runDescriptions),
+            RunnerState.class,
+            state -> state.checkBounds(hosts, runDescriptions.size()));
     remotes = new RemoteRunners(links.listOtherHosts());
   }
 

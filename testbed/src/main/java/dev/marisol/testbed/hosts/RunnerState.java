@@ -1,6 +1,11 @@
 package dev.marisol.testbed.hosts;
 
+import static dev.marisol.checker.history.RiderHistoryFormat.MAX_TIME_NANOS;
+import static dev.marisol.testbed.hosts.HostLinks.checkRange;
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.checker.events.Event;
+import dev.marisol.services.tier.Metric;
 import java.util.List;
 import java.util.Map;
 
@@ -27,6 +32,27 @@ record RunnerState(
     Map<String, Long> proposals,
     Map<String, Long> decisions,
     List<Event.NodeSample> samples) {
+  RunnerState {
+    requireNonNull(phase, "phase");
+    proposals = Map.copyOf(proposals);
+    decisions = Map.copyOf(decisions);
+    samples = List.copyOf(samples);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless another of {@code hosts} may have sent this. */
+  void checkBounds(HostList hosts, int runCount) {
+    hosts.checkOtherHost(host);
+    checkRange("runIndex", runIndex, 0, phase == Phase.FINISHED ? runCount : runCount - 1);
+    if (phase.hasTimeZero()) {
+      checkRange("elapsedNanos", elapsedNanos, -MAX_TIME_NANOS, MAX_TIME_NANOS);
+    }
+    int metricCount = Metric.values().length;
+    for (Event.NodeSample sample : samples) {
+      checkRange("timeNanos", sample.timeNanos(), -MAX_TIME_NANOS, MAX_TIME_NANOS);
+      checkRange("values length", sample.values().length, metricCount, metricCount);
+    }
+  }
+
   enum Phase {
     /** The runner does not yet know which run the others are in. */
     STARTING,

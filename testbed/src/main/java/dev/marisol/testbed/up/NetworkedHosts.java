@@ -51,7 +51,13 @@ final class NetworkedHosts implements OtherHosts {
     this.topology = topology;
     this.layout = layout;
     this.group = group;
-    links = new HostLinks<>(group.getLoop(), hosts, layout.token(), HostMessage.class);
+    links =
+        new HostLinks<>(
+            group.getLoop(),
+            hosts,
+            layout.token(),
+            HostMessage.class,
+            message -> message.checkBounds(hosts, layout.hostsByNode()));
   }
 
   @Override
@@ -129,7 +135,10 @@ final class NetworkedHosts implements OtherHosts {
             ? links.callHost(host, request, timeout)
             : CompletableFuture.completedFuture(Optional.empty());
     return reply.thenApply(
-        result -> Optional.ofNullable(((Result) result.orElse(new Result("no reply"))).failure()));
+        result ->
+            result.orElse(null) instanceof Result received
+                ? Optional.ofNullable(received.failure())
+                : Optional.of("no reply"));
   }
 
   private boolean isReplying(int host) {
@@ -171,9 +180,13 @@ final class NetworkedHosts implements OtherHosts {
     if (!acceptsRequests) {
       throw new BadRequestException("it is still starting");
     }
-    return message instanceof HostMessage.Controls controls
-        ? console.adoptControls(controls)
-        : console.applyFault((HostMessage.FaultKeys) message);
+    if (message instanceof HostMessage.Controls controls) {
+      return console.adoptControls(controls);
+    }
+    if (message instanceof HostMessage.FaultKeys fault) {
+      return console.applyFault(fault);
+    }
+    throw new BadRequestException("message must be a request, got " + message);
   }
 
   private void receiveReport(ClusterConsole console, Report report) {

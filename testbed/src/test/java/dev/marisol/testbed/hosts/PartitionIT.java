@@ -38,7 +38,8 @@ class PartitionIT {
       HostList hosts =
           HostList.parseEntries(
               ADDRESSES, Integer.parseInt(arguments[0]), 1, 10000, "0.0.0.0", "0123456789abcdef");
-      HostLinks<String> links = new HostLinks<>(probe.loop, hosts, "probe", String.class);
+      HostLinks<String> links =
+          new HostLinks<>(probe.loop, hosts, "probe", String.class, text -> {});
       probe.loop.execute(
           () -> {
             links.serveRequests(CompletableFuture::completedFuture);

@@ -1,0 +1,57 @@
+package dev.marisol.testbed.up;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.services.tier.Metric;
+import dev.marisol.testbed.hosts.MessageFuzzer;
+import dev.marisol.testbed.up.HostMessage.Controls;
+import dev.marisol.testbed.up.HostMessage.FaultKeys;
+import dev.marisol.testbed.up.HostMessage.NodeReport;
+import dev.marisol.testbed.up.HostMessage.Report;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HostMessageTest {
+  private static final List<Integer> HOSTS_BY_NODE = List.of(0, 1, 2, 1);
+  private static final int METRIC_COUNT = Metric.values().length;
+
+  static List<HostMessage> listMessages() {
+    NodeReport node = new NodeReport(1, 7, 5, 5, true, Collections.nCopies(METRIC_COUNT, 0L));
+    Controls controls = new Controls(1, "on");
+    return List.of(
+        new Report(1, 7, List.of(node), List.of("failure"), controls, false),
+        controls,
+        new FaultKeys(Map.of("type", "kill"), false));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMessages")
+  void acceptsOnlyMutatedMessagesThatAHostCanUse(HostMessage original) {
+    MessageFuzzer.fuzzMessage(
+        HostMessage.class,
+        original,
+        message -> message.checkBounds(MessageFuzzer.HOSTS, HOSTS_BY_NODE),
+        HostMessageTest::assertUsable);
+  }
+
+  private static void assertUsable(HostMessage message) {
+    if (message instanceof Report report) {
+      assertThat(report.host()).isIn(1, 2);
+      assertThat(report.failures()).doesNotContainNull();
+      assertThat(report.controls()).isNotNull();
+      assertUsable(report.controls());
+      for (NodeReport node : report.nodes()) {
+        assertThat(HOSTS_BY_NODE.get(node.node())).isEqualTo(report.host());
+        assertThat(node.values()).hasSize(METRIC_COUNT).doesNotContainNull();
+      }
+    } else if (message instanceof Controls controls) {
+      assertThat(new Controls(controls.version() + 1, "off").isNewerThan(controls)).isTrue();
+      assertThat(controls.name()).isNotNull();
+    } else if (message instanceof FaultKeys fault) {
+      assertThat(fault.keys().values()).doesNotContainNull();
+    }
+  }
+}
