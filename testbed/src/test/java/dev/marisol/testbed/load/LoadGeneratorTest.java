@@ -127,7 +127,12 @@ class LoadGeneratorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"NOT_FORWARDED, false", "UNAVAILABLE, true", "OUTCOME_UNKNOWN, true", "LOCAL_SHED, true"})
+  @CsvSource({
+    "NOT_FORWARDED, false",
+    "UNAVAILABLE, true",
+    "OUTCOME_UNKNOWN, true",
+    "LOCAL_SHED, true"
+  })
   void retriesEveryRequestOfARefusingGatewayAtAnother(Refusal refusal, boolean marked)
       throws IOException {
     Fixture fixture = new Fixture(BOOKINGS, "on");
