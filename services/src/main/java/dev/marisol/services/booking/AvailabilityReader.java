@@ -94,7 +94,7 @@ final class AvailabilityReader implements RequestHandler {
     Responder repeatRefused =
         reply -> {
           if (reply instanceof Refusal) {
-            loop.execute(() -> handler.handle(request, context.asRetry(), responder));
+            loop.execute(() -> handler.handle(request, context, responder));
           } else {
             responder.reply(reply);
           }

@@ -16,8 +16,10 @@ final class CacheClient implements Destination {
   private final Endpoint endpoint;
   private final Destination filtered;
   private final long slowDelayNanos;
-  private final long maxRoundTripNanos;
+  private final long holdNanos;
   private final OpenLookups openLookups = new OpenLookups();
+  private boolean wasSlow;
+  private long slowSinceNanos;
 
   CacheClient(int nodeIndex, CallStacks calls) {
     FailoverTimes failover = calls.getEndpoints().failover();
@@ -25,7 +27,7 @@ final class CacheClient implements Destination {
     this.endpoint = calls.getEndpoints().createEndpoint(nodeIndex, new Endpoint.Observer() {});
     this.filtered = calls.wrapCache(endpoint);
     this.slowDelayNanos = failover == null ? Long.MAX_VALUE : FailoverTimes.MIN_DELAY_NANOS;
-    this.maxRoundTripNanos = failover == null ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
+    this.holdNanos = failover == null ? Long.MAX_VALUE : failover.getHoldTime().toNanos();
     // An idle connection must not count as healthy throughout a partition.
     endpoint.keepAlive();
   }
@@ -43,10 +45,23 @@ final class CacheClient implements Destination {
         > slowDelayNanos;
   }
 
+  /**
+   * Returns whether every call of this method for longer than the hold time found the node slow or
+   * silent. Anything shorter may be a pause, which costs less to wait for than to bypass.
+   */
+  boolean checkSlowForHoldTime() {
+    boolean isSlow = isSlow() || endpoint.getHealth() == Health.SUSPECT;
+    if (isSlow && !wasSlow) {
+      slowSinceNanos = clock.nanoTime();
+    }
+    wasSlow = isSlow;
+    return isSlow && clock.nanoTime() - slowSinceNanos > holdNanos && getHealth() != Health.DOWN;
+  }
+
   /** A node whose every reply takes longer than a silent one is waited for counts as down. */
   @Override
   public Health getHealth() {
-    return endpoint.getRoundTripNanos() > maxRoundTripNanos ? Health.DOWN : endpoint.getHealth();
+    return endpoint.getRoundTripNanos() > holdNanos ? Health.DOWN : endpoint.getHealth();
   }
 
   @Override

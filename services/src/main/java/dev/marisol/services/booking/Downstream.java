@@ -1,6 +1,5 @@
 package dev.marisol.services.booking;
 
-import dev.marisol.controls.routing.Health;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.call.ShardClient;
@@ -48,14 +47,12 @@ final class Downstream {
   }
 
   /**
-   * Returns whether the cache node of {@code key} replies but is slow, while its shard has a
-   * healthy leader.
+   * Returns whether the cache node of {@code key} stays slow, and its shard has a healthy leader.
    */
   boolean prefersStore(int key) {
     CacheClient cache = caches[Placement.getCacheNode(key, topology)];
     return cache != null
-        && cache.isSlow()
-        && cache.getHealth() == Health.HEALTHY
+        && cache.checkSlowForHoldTime()
         && shards.get(Placement.getShard(key, topology)).findLeader() != null;
   }
 

@@ -68,7 +68,7 @@ class CacheFaultsTest {
             CallInterceptor counter =
                 (request, caller, server) -> {
                   long seconds = NANOSECONDS.toSeconds(elapsedNanos.getAsLong());
-                  if (request instanceof CacheMessage.Get && seconds >= 2 && seconds < 6) {
+                  if (request instanceof CacheMessage.Get && seconds >= 3 && seconds < 6) {
                     lookupCount.incrementAndGet();
                   }
                   server.call(request, caller);
@@ -93,7 +93,7 @@ class CacheFaultsTest {
             countLookups);
 
     assertThat(lostCount).isZero();
-    assertThat(lookupCount).hasValueBetween(1, 20);
+    assertThat(lookupCount).hasValueLessThan(5);
   }
 
   @Test
