@@ -19,10 +19,11 @@ record RiderPolicy(
   /** The delay of an attempt that is not to be sent. */
   static final long NEVER = Long.MAX_VALUE;
 
-  /** The share of the remaining time after which the first attempt is hedged. */
-  private static final double FIRST_HEDGE_SHARE = 0.3;
-
-  private static final double LATER_HEDGE_SHARE = 0.5;
+  /**
+   * The share of the timeout after which an attempt is hedged. A server queues a retry for less, so
+   * it is not asked to serve both.
+   */
+  private static final double HEDGE_SHARE = 0.3;
 
   /** The range of the share of the timeout that is left for the reply to the last retry. */
   private static final double MIN_REPLY_SHARE = 0.05;
@@ -43,8 +44,8 @@ record RiderPolicy(
 
   /** Returns the time from sending attempt number {@code attemptCount} to its hedge. */
   long getHedgeDelayNanos(int attemptCount, long remainingNanos) {
-    return failover && attemptCount <= retries && remainingNanos > 0
-        ? (long) ((attemptCount == 1 ? FIRST_HEDGE_SHARE : LATER_HEDGE_SHARE) * remainingNanos)
+    return failover && attemptCount <= retries
+        ? limitDelay((long) (HEDGE_SHARE * timeoutNanos), remainingNanos)
         : NEVER;
   }
 
@@ -72,6 +73,11 @@ record RiderPolicy(
       int retriesLeft = retries + 1 - attemptCount;
       delayNanos = Math.max(delayNanos, (long) ((remainingNanos - replyNanos) / retriesLeft));
     }
+    return limitDelay(delayNanos, remainingNanos);
+  }
+
+  /** Returns {@link #NEVER} if {@code delayNanos} would leave no time for a reply. */
+  private long limitDelay(long delayNanos, long remainingNanos) {
     return remainingNanos - delayNanos > MIN_REPLY_SHARE * timeoutNanos ? delayNanos : NEVER;
   }
 }
