@@ -79,14 +79,13 @@ public final class MeasuredAdmission implements AdmissionPolicy {
   }
 
   /**
-   * A rider refuses a read whose age and round trip exceed {@code max_staleness}. Below the
-   * gateway, a wait counts in both, and a new read leaves room for those that are too old to refuse
-   * in time.
+   * A rider refuses a read whose age and round trip exceed {@code max_staleness}. A cache node or
+   * shard leaves room for the tiers above it, and for reads that are too old to refuse in time.
    */
   private long getMaxReadWaitNanos(long elapsedNanos) {
     long leftNanos = maxStalenessNanos - elapsedNanos;
     long waitNanos =
-        tier == Tier.GATEWAY
+        tier == Tier.GATEWAY || tier == Tier.BOOKING
             ? leftNanos - getPeakAgeNanos()
             : leftNanos / (elapsedNanos > promptShedNanos ? 2 : 3);
     return Math.min(maxWaitNanos, (long) (STALENESS_SHARE * waitNanos));
