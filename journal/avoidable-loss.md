@@ -106,3 +106,26 @@ five incidents change sides between any two builds. The base loses 511 requests 
 
 Both forms of the hold are in the two commits before the one that added this table. The largest remaining losses that were examined are
 refills with the store fully busy, for which the bound is 0, and gateways out of CPU.
+
+### A second round
+
+The 275 incidents that lose over 60 requests, of 1,800 from seeds 320000 and 340000 at scale 0.2. Figures are per incident, above the bound.
+
+| change | requests | bookings | broken | kept |
+|---|--:|--:|--:|---|
+| None, with [refused connections](event-loop-admission.md#new-connections) | 3,530 | 57.8 | 142 | |
+| Every hedge waits 30% of the timeout | 3,119 | 58.6 | 143 | Yes |
+| Only the first attempt is hedged | 3,113 | 58.1 | 142 | No: a request would be lost if its first two gateways are silent |
+| A read may wait as long at a booking node as at a gateway (from 3,119) | 3,021 | 59.1 | 145 | Yes. Seed 320894, where `off` loses 306, falls from 11,024 to 3,678 |
+| The first waiter is admitted although a booking was crowded out (from 3,119) | 3,101 | 58.6 | 143 | No: `short-timeout` lost 336 bookings against its limit of 200 |
+| The limit of reads drains at a quarter of the rate (from 3,119) | 3,047 | 59.2 | 146 | No: more broken promises, and a second constant |
+
+Nearly all of the hedge's gain is seed 340169, which stayed at 64% goodput for good with no CPU shortage. Its timeout of 1.2 s is just over
+`Retry-After`. A retry at 1.02 s was hedged after half of the 0.18 s left, but the booking tier queued retries for 0.14 s and served both.
+Retries outrank originals, so every original was shed and came back as such a pair.
+
+Two ideas were tried on the 154 incidents of the first seeds alone, from 2,813. A riders' retry budget at the booking nodes gave 2,828. With it,
+treating a read of a key that was just refused as a retry gave 2,779, nearly all from one incident. Neither was kept.
+
+Refusing connections gained 11% on the first 1,000 seeds, where it was chosen, and nothing on the 800 others: 693.9 became 693.4.
+It stays because it ends two lasting collapses.
