@@ -59,10 +59,13 @@ measure_capacity() {
     awk '/^finished in/ {print int($4)}'
 }
 
-# Prints the rows of OpenLoopRiders for the protocol $1, $2 retries and the RATE:SECONDS that follow.
+# Prints the rows of OpenLoopRiders for the protocol $1, $2 retries and the RATE:SECONDS from $4 on.
+# An overload of the capacity $3 and a pause come first, for 40 rows, to compile the riders' code.
 run_riders() {
   local protocol=$1 retry_count=$2 phases=() pids=() start_millis=$(($(date +%s%3N) + 3000))
-  for phase in "${@:3}"; do phases+=("$((${phase%:*} / client_count)):${phase#*:}"); done
+  for phase in "$((2 * $3)):0.5" "$(($3 / 4)):3.5" "${@:4}"; do
+    phases+=("$((${phase%:*} / client_count)):${phase#*:}")
+  done
   for index in $(seq "$client_count"); do
     taskset -c "$client_cpus" java -XX:+UseSerialGC -Xms500m -Xmn400m -XX:+AlwaysPreTouch \
       -cp "$work_directory" OpenLoopRiders "${url##*:}" "$protocol" "$retry_count" "$start_millis" \
@@ -73,10 +76,9 @@ run_riders() {
   cat "$work_directory"/log-*
 }
 
-# The first 2 s, at half of the capacity $2, warm the riders up.
 measure_with_riders() {
-  run_riders "$1" 0 "$(($2 / 2)):2" "$3:$duration_seconds" | awk -v seconds="$duration_seconds" '
-    $1 >= 20 { answered += $3; refused += $4; late += $5; unsent += $6; if ($7 > lag) lag = $7 }
+  run_riders "$1" 0 "$2" "$3:$duration_seconds" | awk -v seconds="$duration_seconds" '
+    $1 >= 40 { answered += $3; refused += $4; late += $5; unsent += $6; if ($7 > lag) lag = $7 }
     END { printf "answered in 1 s %d/s, refused %d/s, late refusals %d, no socket %d/s, rider lag %d ms",
       answered / seconds, refused / seconds, late, unsent / seconds, lag }'
 }
@@ -98,12 +100,12 @@ measure_with_h2load() {
       answered / seconds, refused / seconds, late }' "$work_directory"/log-*
 }
 
-# The surge ends with interval 59. Recovery is when every later interval has 90% goodput.
+# The surge ends with row 89. Recovery is when every later row has 90% goodput.
 measure_surge() {
-  run_riders "$1" 3 "$(($2 * 7 / 10)):3" "$(($2 * 2)):3" "$(($2 * 7 / 10)):10" | awk '
+  run_riders "$1" 3 "$2" "$(($2 * 7 / 10)):2" "$(($2 * 2)):3" "$(($2 * 7 / 10)):6" | awk '
     { requests[$1] += $2; answered[$1] += $3 }
-    END { for (row = 60; row in requests; row++) if (answered[row] < 0.9 * requests[row]) last = row - 59
-      printf "last goodput under 90%% at %.1f s of 10 s after the surge", last / 10 }'
+    END { for (row = 90; row in requests; row++) if (answered[row] < 0.9 * requests[row]) last = row - 89
+      printf "last goodput under 90%% at %.1f s of 6 s after the surge", last / 10 }'
 }
 
 measure_load() {
@@ -112,7 +114,11 @@ measure_load() {
   capacity=$(measure_capacity "$protocol" 2)
   if [[ $load = *x ]]; then load=$((${load%x} * capacity)); fi
   printf '%s: capacity %d/s, ' "$1" "$capacity"
-  run_h2load -D $((duration_seconds + 5)) -c 1 -m 1000 --rps 100 -H ':method: PUT' \
+  # Bookings last through the riders' start, their warm-up and the overload.
+  local booking_seconds=$((duration_seconds + 7))
+  if [ "$load" = surge ]; then booking_seconds=12; fi
+  if [ "$client" = h2load ]; then booking_seconds=$duration_seconds; fi
+  run_h2load -D "$booking_seconds" -c 1 -m 1000 --rps 100 -H ':method: PUT' \
     -d "$work_directory/booking" "$url/v1/trains/99/days/0/bookings/b" >"$work_directory/bookings" &
   local booking_pid=$!
   if [ "$load" = surge ]; then
