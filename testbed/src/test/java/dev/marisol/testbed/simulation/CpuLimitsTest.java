@@ -79,6 +79,16 @@ class CpuLimitsTest {
   }
 
   @Test
+  void uncooperativeHttp1RidersRecoverFromPausedGatewayOnlyWithControls() throws Exception {
+    String[] assignments = {
+      "faults=[{at: 5s, type: pause, target: gateway-0, duration: 4s}]", "rider.protocol=http1"
+    };
+
+    assertThat(simulate("off", assignments).verdict()).isEqualTo(Verdict.COLLAPSED);
+    assertThat(simulate("on", assignments).verdict()).isEqualTo(Verdict.RECOVERED);
+  }
+
+  @Test
   void restartedNodeKeepsTheLimitOfItsTier() throws Exception {
     RunResult result =
         simulate(
