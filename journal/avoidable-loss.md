@@ -129,3 +129,11 @@ treating a read of a key that was just refused as a retry gave 2,779, nearly all
 
 Refusing connections gained 11% on the first 1,000 seeds, where it was chosen, and nothing on the 800 others: 693.9 became 693.4.
 It stays because it ends two lasting collapses.
+
+On the 294 incidents that lose over 100 requests, of 2,000 from seed 350000 at scale 0.15, three more ideas each gained under 1% and were not kept:
+
+| change | requests, from 3,099 | broken, from 156 |
+|---|--:|--:|
+| An event loop queues a read for at most `max_staleness` | 3,102 | 157 |
+| A read's deadline is at most `max_staleness` in every tier | 3,078 | 157 |
+| A failure detector allows a node that has lately paused 100 ms, however short the timeout | 3,083 | 155 |
