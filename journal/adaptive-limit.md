@@ -236,3 +236,6 @@ spread of repeated runs. `StrictMath` is back, and most calls of `pow` are skipp
   exponential service's knee: 0.74 against 0.79 in a tenfold slowdown.
 - A gate that starts in an overload has no evidence yet. At twice the capacity, the retrograde service reaches 0.80, and the shared cores 0.14; 0.2.0 had 0.96 and 1.00.
   At 1.03 times, the shared cores fell from 0.99 to 0.92 with the shorter windows, and to 0.42 in one of eight runs. This model has no server threads, whose end starts the search.
+- The real CPU-bound service answered 297/s against 338 for 0.2.0, in the one pair of three that other tenants left alone. Three pairs on a busy machine gave 295 to 309 against 308 to 312.
+  In a trace, no detector fired: the search began only when the threads ran out, a second into the overload, and the next second admitted 171 requests. That is about 2 of the 12 points. The limit then
+  stayed at 17 to 35 on two cores. The rest is not explained.
