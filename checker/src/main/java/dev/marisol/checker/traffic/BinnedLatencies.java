@@ -4,16 +4,15 @@ import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Nanos;
 import java.util.Arrays;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.PackedHistogram;
+import org.HdrHistogram.IntCountsHistogram;
 import org.jspecify.annotations.Nullable;
 
 /** A latency histogram for each second of the run, in microseconds, accurate to 1%. */
 final class BinnedLatencies {
   private static final int SIGNIFICANT_DIGITS = 2;
   private static final int NANOS_PER_MICROSECOND = 1000;
-  private static final int UNPACKED_SECONDS = 128;
 
-  private @Nullable Histogram[] histograms = new Histogram[128];
+  private @Nullable IntCountsHistogram[] histograms = new IntCountsHistogram[128];
 
   void recordLatency(long timeNanos, long latencyNanos) {
     getHistogram((int) (timeNanos / Nanos.SECOND))
@@ -22,7 +21,7 @@ final class BinnedLatencies {
 
   void addAll(BinnedLatencies other) {
     for (int second = 0; second < other.histograms.length; second++) {
-      Histogram histogram = other.histograms[second];
+      IntCountsHistogram histogram = other.histograms[second];
       if (histogram != null) {
         getHistogram(second).add(histogram);
       }
@@ -34,7 +33,7 @@ final class BinnedLatencies {
     Histogram sum = new Histogram(SIGNIFICANT_DIGITS);
     long endSecond = Math.min(interval.endNanos() / Nanos.SECOND, histograms.length);
     for (int second = (int) (interval.startNanos() / Nanos.SECOND); second < endSecond; second++) {
-      Histogram histogram = histograms[second];
+      IntCountsHistogram histogram = histograms[second];
       if (histogram != null) {
         sum.add(histogram);
       }
@@ -44,26 +43,15 @@ final class BinnedLatencies {
         : Nanos.toMillis((double) sum.getValueAtPercentile(percentile) * NANOS_PER_MICROSECOND);
   }
 
-  private Histogram getHistogram(int second) {
+  private IntCountsHistogram getHistogram(int second) {
     if (second >= histograms.length) {
       histograms = Arrays.copyOf(histograms, 2 * second);
     }
-    Histogram histogram = histograms[second];
+    IntCountsHistogram histogram = histograms[second];
     if (histogram == null) {
-      histogram = new Histogram(SIGNIFICANT_DIGITS);
+      histogram = new IntCountsHistogram(SIGNIFICANT_DIGITS);
       histograms[second] = histogram;
-      packHistogram(second - UNPACKED_SECONDS);
     }
     return histogram;
-  }
-
-  /** A packed histogram has the same counts in a fraction of the memory, but records slowly. */
-  private void packHistogram(int second) {
-    Histogram histogram = second < 0 ? null : histograms[second];
-    if (histogram != null) {
-      Histogram packed = new PackedHistogram(SIGNIFICANT_DIGITS);
-      packed.add(histogram);
-      histograms[second] = packed;
-    }
   }
 }
