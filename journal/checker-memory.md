@@ -13,3 +13,20 @@ bit-packed in blocks of 64. Most metrics are constant on most nodes, and take al
 |--:|--:|--:|--:|--:|
 | 40 | 142 MB | 640, 768 MiB | 96, 128 MiB | 7.1 s, 7.8 s |
 | 4,500 | 487 MB | 512, 768 MiB | 128, 192 MiB | 11.5 s, 10.4 s |
+
+## An hour of bookings
+
+The reference load makes 1.6 million bookings an hour, which the runs above lacked. A simulated hour at 4,500 requests/s with
+`booking_share: 0.1` has as many, among 16.2 million requests. One core of a shared host; every result is identical.
+
+| version | heap: fails, passes | time with 2 GiB |
+|---|--:|--:|
+| Before | 768, 896 MiB | 25.7 to 29.2 s, six runs |
+| A booking keeps its answer's outcome and time, not the attempt. Sell-out times are computed once. Old histograms are packed | 512, 640 MiB | 29.0 to 33.3 s, four runs |
+| **The same, with 32-bit histograms instead of packed ones** | not run, 640 MiB | 21.8 to 24.4 s, three runs |
+
+The changes were not measured apart. In histograms and profiles, the attempts were 120 MiB and the sell-out times 14% of the CPU. At 768 MiB the old
+version was stopped after ten minutes.
+
+Memory is not bounded: a booking must be kept until its read-back, after the run. Passes over disjoint trains would bound it, but each would
+read the whole history again, so they were not built. An hour at 45,000 requests/s was not timed.

@@ -97,3 +97,64 @@ lost none. That was before the AOT cache. Nodes took 12.6 µs per request and ge
 within 100 s, nor did 0.2.0 at 810,000/s. In a saturated booking node, about 15% of the samples allocate lambdas through a native call, and 8% read the clock.
 
 `thousand-nodes` with controls on and a recovery window of 12 s started in 30 s, lost nothing, and took 149 µs per request and 35.8 GiB.
+
+## Lambdas without speculative traps
+
+With `PerMethodTrapLimit=0`, C2 of JDK 25 calls `Unsafe.allocateInstance` natively for each capturing lambda: 60 ns against 16 in a loop, and 5 to 8% of a
+gateway's or booking node's samples. JDK 17 does not. The guess was that C2 counts traps only for a method that has a profile. Excluding
+`DirectMethodHandle.allocateInstance` from compilation and forcing its inlining did nothing; also raising its thresholds, so that it is never profiled, gave 16 ns.
+This relies on HotSpot's internals, and a later JDK may lose the gain.
+
+Three alternating runs of a fifth of the chain, on two cores of a busy host, took 89 to 119 µs per request, so the unchanged C1 loops are the reference. The gateway's and booking
+nodes' loops were 0.745, 0.742 and 0.726 of those before, and 0.687, 0.699 and 0.690 after. That is 6% of these loops, and under 3% of the chain.
+
+The profiles are otherwise flat: the kernel's task switch has 9 to 13%, and no Java method over 3%. The rest of the target needs fewer wake-ups.
+For a simulation on one core, the same options took 44.7 s of CPU against 38.3 and 40.9, and huge pages with a 128 MiB young generation 38.9. Neither is used.
+
+## Starting a node, third attempt
+
+Most of the code that C1 compiled during a start was the JDK's class generation, jar reading and collections. Six alternating starts of one cache node among 1,000,
+on a busy core, where one variant's starts differ by up to 35%:
+
+| version | CPU, mean and worst | private memory |
+|---|--:|--:|
+| Before | 659; 865 ms | 33.7 MiB |
+| **All changes** | 520; 630 ms | 24.4 MiB |
+| But low compile thresholds for the JDK too | 604; 803 ms | 28.5 MiB |
+| But Netty's default allocator and machine id | 572; 687 ms | 25.8 MiB |
+| But a young generation of 4 MiB, not 2 | 468; 634 ms | 25.1 MiB |
+
+The fourth change avoids a record's `equals`, a fifth of the request thread's samples; it was not timed alone. Some compilation only moves: with 128 caches under load,
+25 s into the run, their compilers took 5.7 µs per request against 0.6, and the tier about 3% more relative to the other tiers. A node then held 26.8 MiB against 34.8. One run each.
+A class path without the testbed's jars gained 5%, within the noise, and an archive of only the cache tier 2 MiB and no CPU. Neither is used.
+
+`RecordLineCodec` stays, since the AOT cache gained little with Java serialization. Its fuzz test found that it accepted trailing bytes, and threw `ClassCastException` for another type.
+
+## Against 0.2.0 and the baseline
+
+79f7578 alternated with each on 32 reserved cores, with controls on. docs/cost.md has the commands. No run broke a promise. Ratios are of medians.
+
+| | aafcc93 | 79f7578 | ratio | target |
+|---|--:|--:|--:|--:|
+| `cold-cache`: lost requests, no bookings among them | 4,977; 4,949; 4,966 | 4,838; 4,876; 4,869 | 0.98 | |
+| µs per request before the trigger | 61.4, 70.1, 71.8 | 54.8, 59.8, 53.3 | 0.78 | 0.6: missed |
+| In the last 10 s | 54.1, 62.0, 67.8 | 58.6, 53.1, 52.4 | 0.86 | 0.6: missed |
+| Median latency before the trigger, ms | 2.86, 3.04, 3.15 | 2.77, 2.88, 2.75 | 0.91 | 3 ms: met |
+| µs per request at 450,000/s, none lost | 16.2, 16.9, 16.6 | 15.7, 14.6, 14.3 | 0.88 | 0.5 at saturation: missed |
+| A simulated incident: CPU, s | 32.7, 39.1, 35.3 | 29.6, 28.3, 25.0 | 0.80 | 0.5: missed |
+| Its wall time on four cores, s | 18.0, 22.3, 20.1 | 20.1, 19.2, 16.4 | 0.96 | |
+| A compact node's CPU until `up` serves, ms | 987; 1,170; 1,123 | 433, 420, 411 | 0.37 | 400 ms: missed |
+| Its private memory, MiB | 39.6, 39.6, 39.6 | 26.3, 26.1, 26.7 | 0.66 | 25 MiB: missed |
+
+450,000/s is below saturation; it is a rate that both versions serve. The simulation and the start ran at the same time, on disjoint cores.
+
+| `cold-cache` | a02cb8d | 79f7578 |
+|---|--:|--:|
+| Lost requests | 98,099; 97,548; 99,242 | 4,914; 4,860; 4,963 |
+| Lost bookings | 9, 2, 10 | 0, 0, 0 |
+| µs per request before the trigger | 125.7, 94.2, 131.7 | 56.3, 64.5, 79.5 |
+| In the last 10 s | 84.6, 90.7, 109.2 | 59.4, 61.7, 59.7 |
+| Median latency before the trigger, ms | 3.60, 3.22, 3.55 | 2.86, 2.93, 3.18 |
+| p99, ms: worse | 17.7, 16.4, 17.4 | 20.1, 20.2, 20.7 |
+
+That host was busier, above all in the first and third runs of a02cb8d. The same build took up to 79.5 µs there, against 59.8 in the first comparison.

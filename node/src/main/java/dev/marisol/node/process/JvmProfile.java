@@ -49,7 +49,7 @@ enum JvmProfile {
   /**
    * With trap limits of 0, C2 of JDK 25 allocates each capturing lambda through a native call,
    * unless this method has no profile. These options keep C1 and the interpreter from creating one,
-   * and let C2 inline the method.
+   * and let C2 inline the method. See journal/cost-of-a-run.md.
    */
   private static final String LAMBDA_ALLOCATION_OPTIONS =
       (" -XX:CompileCommand=exclude,%1$s -XX:CompileCommand=inline,%1$s"
