@@ -76,10 +76,52 @@ scale 0.2 with HTTP/1.1 and a gateway out of CPU, and seed 770198; they were use
 
 ## HTTP/1.1 without header maps
 
-`PlainGetParser` and `Http1ResponseWriter` bypass Netty's codec for plain reads. In three alternating runs on a noisy host, a read cost
-30.0, 33.2 and 37.2 µs with them, 30.4, 37.7 and 50.8 without, and 50.7, 28.2 and 36.9 in HAProxy. The gain is within the noise.
+`PlainGetParser` and `Http1ResponseWriter` bypass Netty's codec for plain reads. Three separate runs showed no gain beyond the noise.
+So both builds ran at once, pinned to one core, and took turns for 1.5 s under `h2load --h1 -c400`. Medians, in µs of CPU per read:
+
+| rounds | Netty's codec (2f49ce1 reverted) | of which user time | without header maps | of which user time |
+|---|--:|--:|--:|--:|
+| 8 | 30.2 | 14.2 | 24.2 | 8.5 |
+| 7 | 32.5 | 16.0 | 26.0 | 9.4 |
+
+It was cheaper in 13 of the 15 rounds, by a fifth, so it stays. It costs 0.97 times HAProxy's proxy; about 14 µs of either is the kernel's.
 h2spec 2.6 in strict mode passes all 147 cases. On a quieter host, before this change, h2c gave 210,000 to 249,000 answers a second in a
 closed loop and 216,000 to 254,000 at 500,000/s, where 0.2.0 gave 10,000 to 13,000.
+
+## Overload on a core of its own
+
+`benchmarks/OpenLoopRiders.java` exists because h2load cannot retry, and is itself over 80% busy when it logs 200,000 requests a second.
+The host was shared, and the gateway's capacity varied twofold between rounds.
+
+Late h2c refusals come from young collections, which copy the queue. Each row alternated with a queue of 32,768, at five times the capacity for 3 s:
+
+| change | typical pause, ms | late refusals in each run | in the runs without the change |
+|---|--:|---|---|
+| Five objects for a queued request instead of seven; dropped | 29 against 33 | 110,383; 193,093; 1,462; 0 | 78,302; 22,204; 1,082; 3,260 |
+| A queue of 8,192; dropped, since it loses bursts | 12 against 33 | 150,141; 69,838; 0; 0 | The same |
+| **8,192 from an overflow until the queue has drained** | 13 against 36 | 93,039; 0; 0; 0; 0 | 270,555; 1,970; 22,192; 21,419; 3,686 |
+
+- The last row includes one clock reading for an admission instead of three, and a stream table without links. In a closed loop those two
+  save 5% of a read, which is within the noise.
+- It is not solved. The queue still fills once at the start, and a first overload runs the compiler on the same core. In a 12 s overload all
+  late refusals fell into the first second. Five of the six runs at five times the capacity for docs/rider-api.md had some.
+- Goodput there was 91%, 62% and 88% of the capacity measured just before, and 83%, 113% and 71% with h2load.
+- The JDK's client, beside that 12 s overload, got all 600 bookings and 8 late refusals. Only about 6% of its reads were answered, against
+  22% overall, probably because slots go to the connections that are read first.
+- With transparent huge pages the gateway answered 138,000, 216,000 and 220,000 a second, against 128,000, 173,000 and 146,000. Not adopted yet.
+- Calls whose deadlines are out of order each get a timer in `PendingCalls`. That was about 9% of a saturated gateway's samples.
+
+**HTTP/1.1 recovers slowly from a surge with retries:** in 5.4, 5.8 and over 6 s, and in 2.1, 4.0 and 5.3 s with the shortened accept queue.
+In a trace the listener took 0.8 to 1.6 s to close. An iteration accepts 32 connections in 60 ms, so the queue is full long before an accepted one is late.
+A connection's wait is also read from its last data, which a lagging client sends late, and each such low reading restarts the test.
+Meanwhile the kernel drops connection attempts, and their retries form a backlog of seconds. Reopening only under 30 ms of lag did not help.
+Closing on the queue's length over the accept rate was not tried. The riders lagged by up to 0.6 s, so some of this is theirs.
+
+**Replicas that are out of CPU still collapse.** `store-cpu` at 0.12 cores for 8 s had no transfer, but four elections. A leader's samples had gaps of
+up to 0.8 s, and the leader timeout is 0.2 s. It committed about 2,000 bookings a second with a stable leader, and under 100 for three seconds between.
+
+**`gateway-cpu` has little headroom.** Its healthy gateway needs 0.21 to 0.27 of its 0.3 cores on a busy host, and the compiler counts against the limit.
+One of two runs lost 4,002 requests before the trigger. A read at that rate costs 10.1 µs, and 11.1 in 0.2.0, so the gateway has not become slower.
 
 ## Not built
 

@@ -37,3 +37,21 @@ It is not solved. In the remaining bad runs the generator falls 0.6 to 1.1 s beh
 in the first second, before any resend, and most of the loss is late answers. Rider failover probably costs the generator
 CPU that it no longer has; one profile showed no single hot method. At scale 0.2 on three cores the hosts were out of CPU
 and lost 0 and 1,559, so the collapse did not reproduce there.
+
+## What fills the host
+
+One run each, at full scale on 8 cores of a shared machine. The fault lasted 10 s. Every run that lost requests is invalid, since a generator fell behind.
+
+| controls | cores busy before the fault | lost |
+|---|--:|--:|
+| `off` | about 65% | 0 |
+| `on-without-failover` | about 60% | 0 |
+| `on`, at e764e88 (two runs) | about 70% to 78% | 529,274; 537,194 |
+| The same, with compiler threads at nice 19 | about 70% | 454,962 |
+| `on`, at f50008b, which hedges every attempt after the same delay | about 72% | 191,672 |
+| The same, with compiler threads at nice 19 | about 68% | 93,060 |
+
+Two loads begin with the fault. The gateways' CPU rises by about two cores for a second, with controls off too, and in a profile with controls on
+the optimizing compiler had 37% of the host. And an answer takes longer than the hedge delay, so riders hedge every request. The runs without
+failover had more headroom, so they do not isolate the hedges. The options were `-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=19`; two
+single runs are too few to adopt them.
