@@ -2,6 +2,7 @@ package dev.marisol.controls.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.RequestContext;
@@ -35,6 +36,7 @@ class RetryFilterTest {
   private final List<RequestContext> contexts = new ArrayList<>();
   private final List<Outcome> replies = new ArrayList<>();
   private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), clock);
+  private long refusalBoundNanos = Deadline.NEVER;
 
   @Test
   void reportsUnknownOutcomeOnceAnyAttemptMayHaveExecuted() {
@@ -60,6 +62,21 @@ class RetryFilterTest {
     assertThat(replies).isEmpty();
     attempts.remove().onReply(Outcome.ANSWERED);
     assertThat(replies).containsExactly(Outcome.ANSWERED);
+  }
+
+  @Test
+  void abandonsSilentAttemptOnlyWhileItsRefusalIsInTime() {
+    refusalBoundNanos = Duration.ofMillis(50).toNanos();
+    startCall(WRITE, Mode.ENFORCE);
+    clock.advance(Duration.ofMillis(49));
+    attempts.remove().onSilence();
+    assertThat(replies).containsExactly(Outcome.UNKNOWN);
+
+    startCall(WRITE, Mode.ENFORCE);
+    clock.advance(Duration.ofMillis(51));
+    attempts.element().onSilence();
+    attempts.remove().onReply(Outcome.ANSWERED);
+    assertThat(replies).containsExactly(Outcome.UNKNOWN, Outcome.ANSWERED);
   }
 
   @Test
@@ -109,7 +126,16 @@ class RetryFilterTest {
     RetryExecutor executor =
         RetryExecutor.builder(budget, clock).maxRetries(1).backoff(Backoff.NONE).build();
     new ClientStack<String, Outcome>()
-        .add(new RetryFilter<>(executor, PROTOCOL))
+        .add(
+            new RetryFilter<>(
+                executor,
+                PROTOCOL,
+                new RetryPolicy<String>() {
+                  @Override
+                  public long getRefusalBoundNanos() {
+                    return refusalBoundNanos;
+                  }
+                }))
         .build(
             (call, listener) -> {
               contexts.add(call.context());

@@ -83,6 +83,20 @@ class FailureDetectorTest implements FailureDetector.Target {
   }
 
   @Test
+  void probesLessOftenAfterLateReply() {
+    latencyMillis = 80;
+    detector.keepAlive();
+    clock.advance(Duration.ofMillis(100));
+    isDropping = true;
+    probeCount = 0;
+    detector.recordCall();
+    clock.advance(Duration.ofMillis(1600));
+
+    // One in 160 ms, twice the late reply. Otherwise they would be 50 ms apart.
+    assertThat(probeCount).isBetween(7, 10);
+  }
+
+  @Test
   void doesNotHoldForEndpointThatWasNeverHeard() {
     isDropping = true;
     detector.keepAlive();

@@ -7,11 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Set {@code marisol.firstSeed} and {@code marisol.seedCount} to replay a seed or to run more.
- *
- * <p>The properties {@code marisol.firstSeed} and {@code marisol.seedCount} set the range of seeds.
- */
+/** Set {@code marisol.firstSeed} and {@code marisol.seedCount} to replay a seed or to run more. */
 class StoreRandomFaultsTest {
   @ParameterizedTest
   @CsvSource({
