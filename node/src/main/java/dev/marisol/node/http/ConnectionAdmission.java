@@ -40,9 +40,11 @@ public final class ConnectionAdmission {
   /** Records a connection that has spent {@code waitNanos} in the accept queue. */
   public void recordAccept(long waitNanos) {
     long nowNanos = loop.nanoTime();
+    long elapsedNanos = nowNanos - lateAtNanos;
     if (waitNanos <= maxWaitNanos.getAsLong() || isClosed) {
-      lateWaitNanos = NOT_LATE;
-    } else if (lateWaitNanos == NOT_LATE || nowNanos - lateAtNanos >= getCheckIntervalNanos()) {
+      // One short wait proves nothing, since it counts from the client's last data.
+      lateWaitNanos = elapsedNanos > 2 * getCheckIntervalNanos() ? NOT_LATE : lateWaitNanos;
+    } else if (lateWaitNanos == NOT_LATE || elapsedNanos >= getCheckIntervalNanos()) {
       // The waits fall while the queue of a pause drains.
       isClosed = waitNanos >= lateWaitNanos;
       lateWaitNanos = isClosed ? NOT_LATE : waitNanos;
