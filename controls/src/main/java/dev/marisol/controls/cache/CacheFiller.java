@@ -120,7 +120,7 @@ final class CacheFiller<K, V> {
         && !new RefillLimiter(getLimit(callerTimeoutNanos), backlog)
             .hasHeadroom(context.priority(), context.deadline())) {
       listener.accept(CacheEvent.LOAD_PACED);
-      return failedFuture(new ShedException(ShedReason.QUEUE_DELAY));
+      return failedFuture(new UnsentLoadException());
     }
     long startNanos = floors.dateLoad(key);
     CompletableFuture<CacheEntry<V>> loaded = new CompletableFuture<>();

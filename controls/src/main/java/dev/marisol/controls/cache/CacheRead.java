@@ -119,31 +119,43 @@ final class CacheRead<K, V> {
         },
         result::completeExceptionally);
     loadValue(
-        Priority.BACKGROUND,
+        context.withPriority(Priority.BACKGROUND),
         failure ->
             Stages.subscribe(
                 isAnswered,
                 answered -> {
                   if (!answered) {
-                    loadValue(rankLoad(), result::completeExceptionally);
+                    repeatLoad(failure);
                   }
                 },
                 result::completeExceptionally));
   }
 
-  private Priority rankLoad() {
-    return shared.ranker().rankLoad(context.priority(), requestCount);
+  /**
+   * A load after one that reached the source is a retry. If it fails too, {@code firstFailure} is
+   * reported, since a denied retry would claim that the source was not called.
+   */
+  private void repeatLoad(Throwable firstFailure) {
+    if (firstFailure instanceof UnsentLoadException) {
+      loadValue(rankLoad(), result::completeExceptionally);
+    } else {
+      loadValue(
+          rankLoad().asRetry(),
+          failure ->
+              result.completeExceptionally(
+                  shared.filler().mayMeanAbsence(failure) ? failure : firstFailure));
+    }
   }
 
-  private void loadValue(Priority priority, Consumer<Throwable> onFailure) {
+  private RequestContext rankLoad() {
+    return context.withPriority(shared.ranker().rankLoad(context.priority(), requestCount));
+  }
+
+  private void loadValue(RequestContext loadContext, Consumer<Throwable> onFailure) {
     Stages.subscribe(
         shared
             .filler()
-            .fill(
-                key,
-                context.withPriority(priority),
-                callerContext.deadline().getTimeoutNanos(),
-                isCoalesced),
+            .fill(key, loadContext, callerContext.deadline().getTimeoutNanos(), isCoalesced),
         entry -> completeIfFresh(new Result<>(entry, false)),
         onFailure);
   }

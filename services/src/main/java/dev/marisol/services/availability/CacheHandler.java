@@ -5,6 +5,7 @@ import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.cache.CacheEntry;
 import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.cache.StaleValueException;
+import dev.marisol.controls.cache.UnsentLoadException;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
@@ -17,9 +18,21 @@ import java.util.concurrent.CompletableFuture;
 /** Answers {@link ReadAvailability} from a {@link LookAsideCache}. */
 public record CacheHandler(LookAsideCache<Integer, SeatSnapshot> cache, EventLoop loop)
     implements RequestHandler {
+  /** Receives the refusal of a read, and whether a load for it may have reached the source. */
+  @FunctionalInterface
+  public interface RefusalListener {
+    void onRefused(Refusal refusal, boolean wasSent);
+  }
+
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback rethrows on the event loop.
   public void handle(Message request, RequestContext context, Responder responder) {
+    readValue(request, context, responder, (refusal, wasSent) -> responder.reply(refusal));
+  }
+
+  /** As {@link #handle}, but passes a refusal to {@code listener} instead of {@code responder}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback rethrows on the event loop.
+  public void readValue(
+      Message request, RequestContext context, Responder responder, RefusalListener listener) {
     CompletableFuture<CacheEntry<SeatSnapshot>> read =
         cache.getAsync(((ReadAvailability) request).key(), context);
     if (read.isDone() && !read.isCompletedExceptionally()) {
@@ -29,7 +42,14 @@ public record CacheHandler(LookAsideCache<Integer, SeatSnapshot> cache, EventLoo
     read.handle(
         (entry, failure) -> {
           try {
-            responder.reply(failure == null ? SeatSnapshot.of(entry) : toRefusal(failure));
+            if (failure == null) {
+              responder.reply(SeatSnapshot.of(entry));
+            } else {
+              Refusal refusal = toRefusal(failure);
+              listener.onRefused(
+                  refusal,
+                  refusal != Refusal.NOT_FORWARDED && !(failure instanceof UnsentLoadException));
+            }
           } catch (RuntimeException | Error bug) {
             // A future would swallow it, and it must end the process as it does elsewhere.
             loop.execute(

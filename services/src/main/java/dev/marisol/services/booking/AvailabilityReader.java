@@ -91,15 +91,28 @@ final class AvailabilityReader implements RequestHandler {
    * lengthens the queue of a saturated link. See journal/lost-hosts.md.
    */
   private void readStoreFirst(Message request, RequestContext context, Responder responder) {
-    Responder repeatRefused =
-        reply -> {
-          if (reply instanceof Refusal) {
-            loop.execute(() -> handler.handle(request, context, responder));
-          } else {
-            responder.reply(reply);
-          }
-        };
-    local.getCacheTier().runBypassed(() -> handler.handle(request, context, repeatRefused));
+    CacheHandler.RefusalListener repeatRead =
+        (refusal, wasSent) ->
+            loop.execute(
+                () -> {
+                  if (wasSent) {
+                    retryRead(request, context, responder, refusal);
+                  } else {
+                    handler.handle(request, context, responder);
+                  }
+                });
+    local
+        .getCacheTier()
+        .runBypassed(() -> handler.readValue(request, context, responder, repeatRead));
+  }
+
+  /** A denied retry is {@code NOT_FORWARDED}, which a gateway would repeat as a first attempt. */
+  private void retryRead(
+      Message request, RequestContext context, Responder responder, Refusal firstRefusal) {
+    handler.handle(
+        request,
+        context.asRetry(),
+        reply -> responder.reply(reply == Refusal.NOT_FORWARDED ? firstRefusal : reply));
   }
 
   LocalCaches getLocalCaches() {

@@ -3,6 +3,7 @@ package dev.marisol.services.booking;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheLoader;
+import dev.marisol.controls.cache.UnsentLoadException;
 import dev.marisol.controls.routing.Health;
 import dev.marisol.services.availability.RefusalException;
 import dev.marisol.services.call.Destination;
@@ -22,10 +23,18 @@ record ShardLoader(Topology topology, Downstream downstream)
     boolean isBackground = context.priority().equals(Priority.BACKGROUND);
     Destination shard = isBackground ? downstream.getShardOnce(key) : downstream.getShard(key);
     if (isBackground && shard.getHealth() != Health.HEALTHY) {
-      RefusalException.completeLoad(load, Refusal.NOT_FORWARDED);
+      load.completeExceptionally(new UnsentLoadException());
     } else {
       shard.call(
-          new ReadAvailability(key), context, reply -> RefusalException.completeLoad(load, reply));
+          new ReadAvailability(key),
+          context,
+          reply -> {
+            if (isBackground && reply == Refusal.NOT_FORWARDED) {
+              load.completeExceptionally(new UnsentLoadException());
+            } else {
+              RefusalException.completeLoad(load, reply);
+            }
+          });
     }
     return load;
   }

@@ -2,6 +2,9 @@ package dev.marisol.testbed.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.PromiseStatus;
+import dev.marisol.checker.result.RunResult;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Environment;
@@ -19,6 +22,8 @@ import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts, on the store's own connections, the attempts that each slow booking causes. */
 class RetryAmplificationTest {
@@ -28,6 +33,15 @@ class RetryAmplificationTest {
       gateway: {max_concurrency: 100000}
       booking: {max_concurrency: 100000}
       faults: [{at: 1s, type: slowdown, target: store, factor: 5000, duration: 10s}]
+      """;
+
+  private static final String SLOW_CACHE_AND_FAILING_STORE =
+      """
+      workload: {rate: 3000, train_skew: 0, day_skew: 0}
+      cache: {max_entries: 500}
+      faults:
+        - {at: 3s, type: delay, target: cache, latency: 60ms, duration: 12s}
+        - {at: 4s, type: error, target: store, share: 0.9, duration: 10s}
       """;
 
   @TempDir Path runDirectory;
@@ -40,6 +54,20 @@ class RetryAmplificationTest {
   @Test
   void oneSlowCallMakesOneStoreAttemptWithControlsOn() throws Exception {
     assertThat(countStoreAttemptsByBooking("on").values()).containsOnly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"60ms", "300ms"})
+  void readsRepeatedBehindSlowCacheNodesKeepTheBound(String latency) throws Exception {
+    Scenario scenario =
+        SmallScenarios.shrink(
+            ScenarioDocument.parse(SLOW_CACHE_AND_FAILING_STORE, "test"),
+            "faults.0.latency=" + latency);
+
+    RunResult result =
+        SmallScenarios.simulateAndCheck(scenario, "on", runDirectory, new SimulationHooks() {});
+
+    assertThat(result.getPromise(Promise.AMPLIFICATION).status()).isEqualTo(PromiseStatus.PASS);
   }
 
   private Map<String, Integer> countStoreAttemptsByBooking(String controls) throws Exception {
