@@ -118,7 +118,9 @@ Meanwhile the kernel drops connection attempts, and their retries form a backlog
 Closing on the queue's length over the accept rate was not tried. The riders lagged by up to 0.6 s, so some of this is theirs.
 
 A short wait now restarts the test only after two intervals without a late one. In three alternating pairs recovery took 3.5, 2.9 and 3.6 s, against
-4.4, 5.8 and 3.2 s; the 21 simulated incidents lost 94,250. An eighth of the limit just after a reopening gave 3.9, 4.0 and 4.5 s, and was not kept.
+4.4, 5.8 and 3.2 s; the 21 simulated incidents lost 94,250. That change made the paused gateway of `CpuLimitsTest` end degraded, in two of
+five seeds: a standing queue just under the limit used up the spare CPU on new connections. The limit is now an eighth just after a reopening. Those five
+seeds all recover, and lose 3,296 to 3,694 instead of 4,158 to 5,778; the 21 incidents lose 92,154. The real surge then took 3.9, 4.0 and 4.5 s, not alternated.
 
 **Replicas that are out of CPU still collapse.** `store-cpu` at 0.12 cores for 8 s had no transfer, but four elections. A leader's samples had gaps of
 up to 0.8 s, and the leader timeout is 0.2 s. It committed about 2,000 bookings a second with a stable leader, and under 100 for three seconds between.

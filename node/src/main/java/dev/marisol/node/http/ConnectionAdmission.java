@@ -16,6 +16,9 @@ public final class ConnectionAdmission {
   private static final long NOT_LATE = Long.MAX_VALUE;
   private static final long MAX_CHECK_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final long MAX_OVERLOAD_MEMORY_NANOS = MILLISECONDS.toNanos(1000);
+  private static final int OVERLOAD_LIMIT_DIVISOR = 8;
+
   /** A listening socket. */
   public interface Listener {
     /** Stops listening, and resets the connections that are not yet accepted. */
@@ -28,6 +31,7 @@ public final class ConnectionAdmission {
   private final LongSupplier maxWaitNanos;
   private final Listener listener;
   private boolean isClosed;
+  private long overloadEndNanos;
   private long lateWaitNanos = NOT_LATE;
   private long lateAtNanos;
 
@@ -35,13 +39,14 @@ public final class ConnectionAdmission {
     this.loop = loop;
     this.maxWaitNanos = maxWaitNanos;
     this.listener = listener;
+    overloadEndNanos = loop.nanoTime();
   }
 
   /** Records a connection that has spent {@code waitNanos} in the accept queue. */
   public void recordAccept(long waitNanos) {
     long nowNanos = loop.nanoTime();
     long elapsedNanos = nowNanos - lateAtNanos;
-    if (waitNanos <= maxWaitNanos.getAsLong() || isClosed) {
+    if (waitNanos <= getLimitNanos(nowNanos) || isClosed) {
       // One short wait proves nothing, since it counts from the client's last data.
       lateWaitNanos = elapsedNanos > 2 * getCheckIntervalNanos() ? NOT_LATE : lateWaitNanos;
     } else if (lateWaitNanos == NOT_LATE || elapsedNanos >= getCheckIntervalNanos()) {
@@ -54,6 +59,14 @@ public final class ConnectionAdmission {
         scheduleCheck();
       }
     }
+  }
+
+  /**
+   * A queue that forms just after a reopening is no burst, and would only become a standing one.
+   */
+  private long getLimitNanos(long nowNanos) {
+    return maxWaitNanos.getAsLong()
+        / (nowNanos - overloadEndNanos < 0 ? OVERLOAD_LIMIT_DIVISOR : 1);
   }
 
   private long getCheckIntervalNanos() {
@@ -70,6 +83,8 @@ public final class ConnectionAdmission {
       scheduleCheck();
     } else {
       isClosed = false;
+      overloadEndNanos =
+          loop.nanoTime() + Math.min(maxWaitNanos.getAsLong(), MAX_OVERLOAD_MEMORY_NANOS);
       listener.open();
     }
   }
