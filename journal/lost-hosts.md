@@ -72,9 +72,9 @@ Each figure is one run. The last two columns are simulated: every cache node del
 | Down after 30 ms | 456 | 2,761; 2,725; 3,300 | |
 | Bypassed while the shard reports room, with no second try | | 1,446; 1,435; 1,566 | |
 | A ranked load first, and the lookup if that is refused | 108; 78 | 0, 0, 43 | About 165 |
-| The same, once it has been slow for the hold time. Chosen | 755; 733 | 0, 0, 227 | 0 |
+| The same, once it has been slow for the hold time. Chosen | 755; 733; 372 | 0, 0, 227 | 0 |
 
-Bypassing at once is best under the cap, but it fills the store's queue during a short pause, and true misses are then shed. Waiting for the hold time costs about 600
+Bypassing at once is best under the cap, but it fills the store's queue during a short pause, and true misses are then shed. Waiting for the hold time costs about 500
 requests under the cap. Marking the second try as a retry raised the loss at 400 ms from 6 to 181 in a shorter test, so it is not marked. The 227 are a known cost: with the whole tier
 that slow, refused reads have little time left. Fills for a slow node go to the fallback, where they can be read; that was not measured alone under the cap.
 
