@@ -75,7 +75,8 @@ Each figure is one run. The last two columns are simulated: every cache node del
 | The same, once it has been slow for the hold time. Chosen | 755; 733; 372 | 0, 0, 227 | 0 |
 
 Bypassing at once is best under the cap, but it fills the store's queue during a short pause, and true misses are then shed. Waiting for the hold time costs about 500
-requests under the cap. Marking the second try as a retry raised the loss at 400 ms from 6 to 181 in a shorter test, so it is not marked. The 227 are a known cost: with the whole tier
+requests under the cap. Marking the second try as a retry raised the loss at 400 ms from 6 to 181 in a shorter test, so it was left unmarked. That was wrong: a failing store then got up to 2.75 queries per request.
+It is now a retry if the first load reached the store; the figures here and on real hosts predate that. The 227 are a known cost: with the whole tier
 that slow, refused reads have little time left. Fills for a slow node go to the fallback, where they can be read; that was not measured alone under the cap.
 
 On 1,200 random incidents (`search --vary all --scale 0.1`, 600 each from seeds 330000 and 340000), lost requests went from 825,037 to 820,417, lost bookings from 11,961 to 11,938,
