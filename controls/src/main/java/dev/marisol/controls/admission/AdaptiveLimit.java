@@ -7,11 +7,11 @@ import java.util.Map;
 /**
  * The concurrency limit of a gate. Not thread-safe. See journal/adaptive-limit.md.
  *
- * <p>It stays at its initial value until a {@link ContentionDetector} finds contention. While it
- * then holds requests back, it tries a higher or lower value and compares the latencies in a sign
- * test. The lower of the two is kept only if latency rose about as much as concurrency, which by
- * Little's law means that throughput did not. It is also kept if the higher one makes requests run
- * past their timeout. There is no baseline latency that could drift.
+ * <p>It stays at its initial value until a detector finds contention. While it then holds requests
+ * back, it tries a higher or lower value and compares the latencies in a sign test. The lower of
+ * the two is kept only if latency rose about as much as concurrency, which by Little's law means
+ * that throughput did not. It is also kept if the higher one makes requests run past their timeout.
+ * There is no baseline latency that could drift.
  */
 final class AdaptiveLimit {
   private static final double MIN_STEP = 1.2;
@@ -41,6 +41,7 @@ final class AdaptiveLimit {
 
   private final ConcurrencyLimit bounds;
   private final ContentionDetector detector = new ContentionDetector();
+  private final BacklogDetector backlogDetector = new BacklogDetector();
   private final List<LatencySample> baseline = new ArrayList<>();
   private final List<LatencySample> trial = new ArrayList<>();
   private int limit;
@@ -79,6 +80,7 @@ final class AdaptiveLimit {
     long nowNanos = sample.startNanos;
     recordContention(detector.findContention(sample.concurrency, nowNanos), nowNanos);
     recordContention(sample.partition.slowdownDetector.findContention(nowNanos), nowNanos);
+    recordContention(backlogDetector.recordStart(sample), nowNanos);
     // A raised limit that ends the queue may only have moved it into the service, so it is judged
     // once half of the increase is in use.
     if (sample.concurrency >= Math.min(limit, (limit + baselineLimit + 1L) / 2)) {

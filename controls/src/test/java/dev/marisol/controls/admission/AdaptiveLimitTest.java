@@ -31,6 +31,19 @@ class AdaptiveLimitTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1.2, 1", "2, 1", "2, 10", "5, 1"})
+  void servesNearCapacityIfSharedCoresStartInAnOverload(double loadFactor, int routeCount) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      SimulatedService service = new SimulatedService(Model.SHARED_CORES, seed);
+      service.routeCount = routeCount;
+
+      assertThat(service.offerLoad(loadFactor, 10).answeredCount / 10.0)
+          .as("seed %d", seed)
+          .isGreaterThan(0.9 * Model.SHARED_CORES.capacity);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void raisesTheLimitWhenLatencyRisesWithoutOverload(long seed) {
     SimulatedService service = new SimulatedService(Model.UNLIMITED, seed);
