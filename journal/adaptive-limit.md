@@ -239,20 +239,3 @@ spread of repeated runs. `StrictMath` is back, and most calls of `pow` are skipp
 - The real CPU-bound service answered 297/s against 338 for 0.2.0, in the one pair of three that other tenants left alone. Three pairs on a busy machine gave 295 to 309 against 308 to 312.
   In a trace, no detector fired: the search began only when the threads ran out, a second into the overload, and the next second admitted 171 requests. That is about 2 of the 12 points. The limit then
   stayed at 17 to 35 on two cores. The rest is not explained.
-
-## A queue that grows inside the service
-
-`BacklogDetector` (a1a8f6d) tests the requests that started since concurrency began to grow. Measured alone against its parent, with `SimulatedService`,
-seeds 100 to 115, 20 s; goodput as a share of the capacity:
-
-| case | 0.2.0 | parent | with it |
-|---|--:|--:|--:|
-| Shared cores, cold start at twice the capacity | 1.00 | 0.14 | 0.99 |
-| The same after 10 s at 70% load | 1.00 | 0.99 | 1.00 |
-| 29 other overloads and slowdowns | | | within 0.01 of the parent |
-| `HealthyService` seeds that shed over 0.1%, of 6,000 from 1,000,000 | | 10 | the same 10 |
-| Random healthy ramps that shed over 0.1%, of 1,000 | | 133 | 166 |
-| Mean share that those 1,000 shed | | 4.0% | 6.0% |
-
-A random ramp multiplies the service time by 2 to 20 over 10 to 1,000 initial service times, linearly or exponentially, from a concurrency of 1 to 60.
-So the detector repairs the cold start, but by itself it harms healthy ramps.

@@ -1,6 +1,6 @@
 # yaml-language-server: $schema=scenario.schema.json
 description: A surge of 3 s uses up the CPU of a small gateway, and riders retry whatever fails.
-# The retries reach 600,000/s, more than 0.4 cores can refuse in time, so shed_latency fails with controls on too.
+# The retries reach 600,000/s, more than 0.3 cores can refuse in time, so shed_latency fails with controls on too.
 topology: {gateways: 1, booking_nodes: 2, cache_nodes: 4, store_shards: 2}
 inventory: {trains: 300}
 workload: {rate: 20000}

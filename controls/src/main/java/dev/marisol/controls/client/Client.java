@@ -21,6 +21,14 @@ public interface Client<Q, R> {
   }
 
   /**
+   * Returns whether a probe is unanswered for longer than usual, even if the server is not yet
+   * suspect.
+   */
+  default boolean isSilent() {
+    return false;
+  }
+
+  /**
    * Returns the round trip of the link, or of the fastest link to a group; 0 if none is measured.
    */
   default long getRoundTripNanos() {

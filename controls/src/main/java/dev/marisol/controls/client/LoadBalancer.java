@@ -69,10 +69,11 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
     Health best = Health.DOWN;
     for (Client<Q, R> replica : replicas) {
       Health health = replica.getHealth();
-      if (health == Health.HEALTHY) {
+      // Replicas that go silent together become suspect one by one, and are no use to a hedge.
+      if (health == Health.HEALTHY && !replica.isSilent()) {
         return health;
       }
-      best = health == Health.SUSPECT ? health : best;
+      best = health == Health.DOWN ? best : Health.SUSPECT;
     }
     return best;
   }

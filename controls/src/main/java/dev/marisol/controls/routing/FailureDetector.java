@@ -103,6 +103,13 @@ public final class FailureDetector {
     return health;
   }
 
+  /** Returns whether a probe has had no reply for 10 ms plus two round trips. */
+  public synchronized boolean isSilent() {
+    return isSilent
+        && !hasReplied
+        && scheduler.nanoTime() - silentSinceNanos >= CHECK_NANOS + 2 * roundTripNanos;
+  }
+
   /**
    * Returns the lesser of the last two probes' round trips, so that a pause is not taken for
    * latency.

@@ -57,6 +57,22 @@ class FailureDetectorTest implements FailureDetector.Target {
   }
 
   @Test
+  void reportsSilenceBeforeSuspicionUntilAnyReply() {
+    detector.keepAlive();
+    clock.advance(Duration.ofMillis(100));
+    isDropping = true;
+    detector.recordCall();
+
+    clock.advance(Duration.ofMillis(15));
+    assertThat(detector.isSilent()).isFalse();
+    clock.advance(Duration.ofMillis(10));
+    assertThat(detector.isSilent()).isTrue();
+    assertThat(detector.getHealth()).isEqualTo(Health.HEALTHY);
+    detector.recordReply();
+    assertThat(detector.isSilent()).isFalse();
+  }
+
+  @Test
   void learnsLatencyInsteadOfFailingTheEndpoint() {
     detector.keepAlive();
     clock.advance(Duration.ofMillis(100));

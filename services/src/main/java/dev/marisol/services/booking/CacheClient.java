@@ -36,12 +36,18 @@ final class CacheClient implements Destination {
     return endpoint;
   }
 
-  /**
-   * Returns whether a store with room would answer sooner. A node that keeps replying is pinged
-   * rarely, so a growing queue on its link shows first in the age of the oldest open lookup.
-   */
   boolean isSlow() {
+    return isSlowerThan(0);
+  }
+
+  /**
+   * Returns whether a lookup takes clearly longer than {@code roundTripNanos}. A node that keeps
+   * replying is pinged rarely, so a growing queue on its link shows first in the age of the oldest
+   * open lookup.
+   */
+  boolean isSlowerThan(long roundTripNanos) {
     return Math.max(endpoint.getRoundTripNanos(), openLookups.getMaxAgeNanos(clock.nanoTime()))
+            - roundTripNanos
         > slowDelayNanos;
   }
 

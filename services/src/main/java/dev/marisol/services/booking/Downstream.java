@@ -1,7 +1,9 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.controls.routing.Health;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
+import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
@@ -47,13 +49,17 @@ final class Downstream {
   }
 
   /**
-   * Returns whether the cache node of {@code key} stays slow, and its shard has a healthy leader.
+   * Returns whether the cache node of {@code key} stays slow, and its shard has a healthy leader
+   * that does not share that latency.
    */
   boolean prefersStore(int key) {
     CacheClient cache = caches[Placement.getCacheNode(key, topology)];
-    return cache != null
-        && cache.checkSlowForHoldTime()
-        && shards.get(Placement.getShard(key, topology)).findLeader() != null;
+    if (cache == null || !cache.checkSlowForHoldTime()) {
+      return false;
+    }
+    Endpoint leader = shards.get(Placement.getShard(key, topology)).findLeader();
+    return leader != null
+        && (cache.getHealth() == Health.SUSPECT || cache.isSlowerThan(leader.getRoundTripNanos()));
   }
 
   CacheClient getCache(int key) {

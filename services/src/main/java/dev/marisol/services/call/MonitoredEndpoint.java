@@ -39,6 +39,11 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   }
 
   @Override
+  public boolean isSilent() {
+    return detector.isSilent();
+  }
+
+  @Override
   public long getRoundTripNanos() {
     return detector.getRoundTripNanos();
   }

@@ -79,6 +79,11 @@ final class BookingTierClient {
     }
 
     @Override
+    public boolean isSilent() {
+      return endpoint.isSilent();
+    }
+
+    @Override
     public long getRoundTripNanos() {
       return endpoint.getRoundTripNanos();
     }
