@@ -109,6 +109,8 @@ final class SlowdownDetector {
     int slowCount = 0;
     int earlyCount = 0;
     int firstConcurrency = 0;
+    // Requests that ended before the pending ones started were in no queue with them.
+    boolean overlapsPending = false;
     Iterator<LatencySample> samples = preceding.descendingIterator();
     for (int index = 0; samples.hasNext() && index < earlyCount + MAX_GAP_SIZE; index++) {
       LatencySample sample = samples.next();
@@ -118,9 +120,11 @@ final class SlowdownDetector {
         slowNanos[slowCount++] = sample.latencyNanos;
         earlyCount = index + 1;
         firstConcurrency = sample.concurrency;
+        overlapsPending |= pending.getFirst().startNanos - sample.startNanos <= sample.latencyNanos;
       }
     }
-    return computeScore(Arrays.copyOf(slowNanos, slowCount), earlyCount, nowNanos) > MIN_SCORE
+    return overlapsPending
+            && computeScore(Arrays.copyOf(slowNanos, slowCount), earlyCount, nowNanos) > MIN_SCORE
         ? Math.max(firstConcurrency, preceding.getLast().concurrency / 2)
         : 0;
   }
