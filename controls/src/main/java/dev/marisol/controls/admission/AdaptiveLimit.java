@@ -7,11 +7,12 @@ import java.util.Map;
 /**
  * The concurrency limit of a gate. Not thread-safe. See journal/adaptive-limit.md.
  *
- * <p>It stays at its initial value until a detector finds contention. While it then holds requests
- * back, it tries a higher or lower value and compares the latencies in a sign test. The lower of
- * the two is kept only if latency rose about as much as concurrency, which by Little's law means
- * that throughput did not. It is also kept if the higher one makes requests run past their timeout.
- * There is no baseline latency that could drift.
+ * <p>It stays at its initial value until a detector finds contention. The new limit is provisional
+ * until a {@link LimitVerifier} confirms it. While it holds requests back, it tries a higher or
+ * lower value and compares the latencies in a sign test. The lower of the two is kept only if
+ * latency rose about as much as concurrency, which by Little's law means that throughput did not.
+ * It is also kept if the higher one makes requests run past their timeout. There is no baseline
+ * latency that could drift.
  */
 final class AdaptiveLimit {
   private static final double MIN_STEP = 1.2;
@@ -31,7 +32,7 @@ final class AdaptiveLimit {
   private static final double MIN_SCORE = 1.2;
 
   /** A limit is too high if more of its requests run past their timeout. */
-  private static final double MAX_LATE_SHARE = 0.5;
+  static final double MAX_LATE_SHARE = 0.5;
 
   /** So is one at which that share exceeds a lower limit's by this much. */
   private static final double LATE_SHARE_MARGIN = 0.25;
@@ -42,10 +43,15 @@ final class AdaptiveLimit {
   private final ConcurrencyLimit bounds;
   private final ContentionDetector detector = new ContentionDetector();
   private final BacklogDetector backlogDetector = new BacklogDetector();
+  private final LimitVerifier verifier = new LimitVerifier();
   private final List<LatencySample> baseline = new ArrayList<>();
   private final List<LatencySample> trial = new ArrayList<>();
   private int limit;
   private int baselineLimit;
+
+  /** The limit that returns if the verifier refutes a provisional one, or else 0. */
+  private int fallbackLimit;
+
   private double step = MIN_STEP;
   private boolean isRising = true;
   private long reachedNanos;
@@ -63,11 +69,20 @@ final class AdaptiveLimit {
   }
 
   int getLimit() {
-    return limit;
+    return Math.min(limit, verifier.getLimit());
+  }
+
+  boolean isProvisional() {
+    return fallbackLimit > 0;
+  }
+
+  int getFallbackLimit() {
+    return fallbackLimit;
   }
 
   void recordCompletion(LatencySample sample, int runningCount, long nowNanos) {
     sample.partition.kneeEstimator.scorePair(sample, nowNanos);
+    verifyLimit(nowNanos);
     recordContention(detector.findContention(runningCount, nowNanos), nowNanos);
   }
 
@@ -81,18 +96,44 @@ final class AdaptiveLimit {
     recordContention(detector.findContention(sample.concurrency, nowNanos), nowNanos);
     recordContention(sample.partition.slowdownDetector.findContention(nowNanos), nowNanos);
     recordContention(backlogDetector.recordStart(sample), nowNanos);
+    verifier.recordStart(sample);
+    if (isProvisional() && !verifier.isRunning() && sample.concurrency >= limit) {
+      if (sample.partition.kneeEstimator.findKnee() > 0) {
+        endVerification(); // A knee compares simultaneous requests, so no slowdown can cause one.
+      } else {
+        verifier.startExperiment(bounds.min(), limit, nowNanos);
+      }
+    }
     // A raised limit that ends the queue may only have moved it into the service, so it is judged
     // once half of the increase is in use.
     if (sample.concurrency >= Math.min(limit, (limit + baselineLimit + 1L) / 2)) {
       reachedNanos = sample.startNanos;
       extendRound(sample);
     } else if (sample.startNanos - reachedNanos > EXPIRY_NANOS && limit < bounds.initial()) {
+      endVerification();
       restartBaseline(bounds.initial(), 1);
     }
   }
 
+  /** Confirms or withdraws a provisional limit, if the verifier has a result. */
+  void verifyLimit(long nowNanos) {
+    LimitVerifier.Result result = verifier.evaluateExperiment(nowNanos);
+    if (result == LimitVerifier.Result.REFUTED) {
+      restartBaseline(fallbackLimit, 1);
+    }
+    if (result != LimitVerifier.Result.PENDING) {
+      endVerification();
+    }
+  }
+
+  private void endVerification() {
+    fallbackLimit = 0;
+    verifier.endExperiment();
+  }
+
   private void recordContention(int concurrency, long nowNanos) {
     if (concurrency > 0 && MAX_STEP * concurrency < limit) {
+      fallbackLimit = Math.max(fallbackLimit, limit);
       // The first limit errs on the high side, where it costs only latency.
       startSearch(MIN_STEP * concurrency + 2, nowNanos);
     }
@@ -103,7 +144,8 @@ final class AdaptiveLimit {
    * detector misses if the scheduler starves a few of them and not the others.
    */
   void recordFullServer(int runningCount, long nowNanos) {
-    if (!bounds.isFixed() && runningCount < limit) {
+    if (!bounds.isFixed() && runningCount < getLimit()) {
+      endVerification();
       startSearch(runningCount / (MAX_STEP * MAX_STEP), nowNanos);
     }
   }

@@ -84,9 +84,9 @@ final class BacklogDetector {
         LatencySample low = group.get(index);
         LatencySample high = group.get(group.size() - pairCount + index);
         double factor = 1 + Math.max(0, low.computeRise(high, MIN_ELASTICITY));
-        risingCount += high.isSlowerThan(low, (factor - 1) * low.latencyNanos, nowNanos) ? 1 : 0;
-        otherCount +=
-            low.isSlowerThan(high, (1 / factor - 1) * high.latencyNanos, nowNanos) ? 1 : 0;
+        int sign = high.compareRatio(low, factor, nowNanos);
+        risingCount += sign > 0 ? 1 : 0;
+        otherCount += sign < 0 ? 1 : 0;
       }
     }
     return risingCount - otherCount > MIN_SCORE * Math.sqrt(risingCount + otherCount);

@@ -1,6 +1,7 @@
 package dev.marisol.controls.admission;
 
 import dev.marisol.controls.Deadline;
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.Timer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ final class GatePermit implements Permit {
 
   final GateQueue queue;
   final Partition partition;
-  final Permit controllerPermit;
+  final Priority priority;
   final Deadline deadline;
   final boolean isServerFull;
   final long arrivalNanos;
@@ -23,6 +24,9 @@ final class GatePermit implements Permit {
 
   /** Volatile for {@link CurrentPermit}, which reads it without the lock. */
   volatile State state = State.WAITING;
+
+  /** A refusal while the request is deferred. It does not change once the request has started. */
+  Permit controllerPermit;
 
   @Nullable Timer expiryTimer;
   @Nullable LatencySample sample;
@@ -39,6 +43,7 @@ final class GatePermit implements Permit {
     this.queue = queue;
     this.partition = partition;
     this.controllerPermit = controllerPermit;
+    this.priority = request.context().priority();
     this.deadline = request.context().deadline();
     this.isServerFull = request.isServerFull();
     this.arrivalNanos = arrivalNanos;

@@ -5,13 +5,16 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.admission.GatePermit.State;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a {@link WorkerGate}: it moves requests from waiting to running to released.
@@ -40,6 +43,14 @@ final class GateQueue {
   private final CallbackRunner callbacks;
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
   private final RetryingLock lock = new RetryingLock();
+
+  /**
+   * Requests that the queue refused under a provisional limit, in arrival order. The newest takes a
+   * worker that no waiter needs. All start if the limit is refuted, and are shed if it is
+   * confirmed.
+   */
+  private final Deque<GatePermit> deferredPermits = new ArrayDeque<>();
+
   private long admittedCount;
 
   GateQueue(
@@ -75,8 +86,7 @@ final class GateQueue {
     if (!isServerQueueShort(request)) {
       return refuseRequest(ShedReason.QUEUE_DELAY);
     }
-    if ((request.isServerFull() || CurrentPermit.isServerFull())
-        && isBlockingServer(partition, context, nowNanos)) {
+    if (isServerFull(request) && isBlockingServer(partition, context, nowNanos)) {
       long serviceNanos = partition.controller.getServiceTimeNanos();
       if (serviceNanos > 0 && serviceNanos < delayLimit.defaultTimeout().toNanos() / 2) {
         limit.recordFullServer(partitions.getWorkerCount(), nowNanos);
@@ -95,7 +105,7 @@ final class GateQueue {
       }
       if (isQueueFull(partition, context.priority())) {
         partition.controller.recordFullQueue(context.priority());
-        return refuseRequest(ShedReason.QUEUE_FULL);
+        return deferOrRefuse(request, partition, ShedReason.QUEUE_FULL);
       }
     }
     Permit controllerPermit =
@@ -104,16 +114,38 @@ final class GateQueue {
             : partition.controller.acquire(context, Long.MAX_VALUE);
     ShedReason reason = controllerPermit.getShedReason();
     if (reason != null) {
-      return refuseRequest(reason);
+      return deferOrRefuse(request, partition, reason);
     }
     GatePermit permit = new GatePermit(this, partition, controllerPermit, request, nowNanos);
     if (canStart) {
       startPermit(permit);
       permit.decision.complete(permit);
     } else {
-      enqueuePermit(permit);
+      partitions.addWaiter(permit);
+      startWait(permit);
     }
     return permit.decision;
+  }
+
+  private CompletableFuture<Permit> deferOrRefuse(
+      AdmissionRequest request, Partition partition, ShedReason reason) {
+    int requestCount =
+        partitions.getWorkerCount() + partitions.getWaitingCount() + deferredPermits.size();
+    if (!limit.isProvisional()
+        || requestCount >= limit.getFallbackLimit()
+        || isServerFull(request)
+        || request.context().deadline().isExpired()) {
+      return refuseRequest(reason);
+    }
+    GatePermit permit =
+        new GatePermit(this, partition, new UntrackedPermit(reason), request, scheduler.nanoTime());
+    deferredPermits.add(permit);
+    startWait(permit);
+    return permit.decision;
+  }
+
+  private static boolean isServerFull(AdmissionRequest request) {
+    return request.isServerFull() || CurrentPermit.isServerFull();
   }
 
   void releasePermit(GatePermit permit, boolean isMeasured) {
@@ -155,6 +187,10 @@ final class GateQueue {
 
   int getLimit() {
     return lock.callLocked(limit::getLimit);
+  }
+
+  int getDeferredCount() {
+    return lock.callLocked(deferredPermits::size);
   }
 
   long getAdmittedCount() {
@@ -225,8 +261,7 @@ final class GateQueue {
     admittedCount++;
   }
 
-  private void enqueuePermit(GatePermit permit) {
-    partitions.addWaiter(permit);
+  private void startWait(GatePermit permit) {
     permit.expiryTimer =
         scheduler.schedule(
             Math.min(MAX_WAIT_NANOS, permit.deadline.getRemainingNanos()),
@@ -237,7 +272,13 @@ final class GateQueue {
   }
 
   private void dequeuePermit(GatePermit permit) {
-    partitions.removeWaiter(permit);
+    if (permit.controllerPermit.isGranted()) {
+      partitions.removeWaiter(permit);
+    } else if (deferredPermits.getLast() == permit) {
+      deferredPermits.removeLast();
+    } else {
+      deferredPermits.remove(permit);
+    }
     if (permit.expiryTimer != null) {
       permit.expiryTimer.cancel();
     }
@@ -255,6 +296,8 @@ final class GateQueue {
   }
 
   private void expirePermit(GatePermit permit) {
+    // An experiment must end even if no request completes.
+    updateState(() -> limit.verifyLimit(scheduler.nanoTime()));
     ShedReason reason =
         permit.deadline.isExpired() ? ShedReason.DEADLINE_EXPIRED : ShedReason.QUEUE_DELAY;
     Optional<Permit> refusal =
@@ -275,27 +318,49 @@ final class GateQueue {
 
   private List<Runnable> decideWaiters() {
     List<Runnable> notifications = new ArrayList<>();
-    for (GatePermit next = partitions.findNextWaiter(limit.getLimit());
-        next != null;
-        next = partitions.findNextWaiter(limit.getLimit())) {
+    for (GatePermit next = findNextWaiter(); next != null; next = findNextWaiter()) {
       notifications.add(decideWaiter(next));
     }
     return notifications;
   }
 
+  private @Nullable GatePermit findNextWaiter() {
+    GatePermit next = partitions.findNextWaiter(limit.getLimit());
+    if (next != null || deferredPermits.isEmpty()) {
+      return next;
+    }
+    return isAtLimit() && limit.isProvisional() ? null : deferredPermits.getLast();
+  }
+
+  private boolean isAtLimit() {
+    return partitions.getWorkerCount() >= limit.getLimit();
+  }
+
   /** Starts or refuses {@code permit}, and returns the task that tells its caller. */
   private Runnable decideWaiter(GatePermit permit) {
     if (permit.deadline.isExpired()) {
-      removeWaiter(permit);
-      Permit refusal = recordShed(ShedReason.DEADLINE_EXPIRED);
-      return () -> permit.decision.complete(refusal);
+      return refuseWaiter(permit, ShedReason.DEADLINE_EXPIRED);
+    }
+    ShedReason deferredReason = permit.controllerPermit.getShedReason();
+    if (deferredReason != null && isAtLimit()) {
+      return refuseWaiter(permit, deferredReason);
     }
     dequeuePermit(permit);
+    if (deferredReason != null) {
+      permit.controllerPermit =
+          permit.partition.controller.grantPermit(permit.priority, /* isProbe= */ false);
+    }
     startPermit(permit);
     return () -> {
       if (!permit.decision.complete(permit)) {
         permit.discard(); // The caller cancelled after the grant.
       }
     };
+  }
+
+  private Runnable refuseWaiter(GatePermit permit, ShedReason reason) {
+    removeWaiter(permit);
+    Permit refusal = recordShed(reason);
+    return () -> permit.decision.complete(refusal);
   }
 }

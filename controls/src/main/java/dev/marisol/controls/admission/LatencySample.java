@@ -109,7 +109,7 @@ final class LatencySample {
     return latencyNanos >= 0 && !isIgnored;
   }
 
-  private long getMinLatencyNanos(long nowNanos) {
+  long getMinLatencyNanos(long nowNanos) {
     return latencyNanos >= 0 ? latencyNanos : nowNanos - startNanos;
   }
 
@@ -120,6 +120,17 @@ final class LatencySample {
   boolean isSlowerThan(LatencySample other, double marginNanos, long nowNanos) {
     return other.latencyNanos >= 0
         && (double) (getMinLatencyNanos(nowNanos) - other.latencyNanos) > marginNanos;
+  }
+
+  /**
+   * Returns 1 if it is known that this latency is over {@code ratio} times that of {@code other},
+   * -1 if it is known to be less, and otherwise 0.
+   */
+  int compareRatio(LatencySample other, double ratio, long nowNanos) {
+    if (isSlowerThan(other, (ratio - 1) * other.latencyNanos, nowNanos)) {
+      return 1;
+    }
+    return other.isSlowerThan(this, (1 / ratio - 1) * latencyNanos, nowNanos) ? -1 : 0;
   }
 
   /** Returns whether it is known that latency rises to {@code higher} by {@code elasticity}. */

@@ -68,8 +68,9 @@ public final class WorkerGate implements AdmissionStatistics {
 
   /**
    * Returns a refusal at once, or blocks until a worker is free and returns a started permit. A
-   * request is refused in the queue at its deadline, and at the latest after 30 s. Close the permit
-   * on every path. Until then, the {@link CurrentPermit} of another gate is suspended.
+   * request is refused in the queue at its deadline, at the latest after 30 s, or once a new limit
+   * that leaves no room for it is verified. Close the permit on every path. Until then, the {@link
+   * CurrentPermit} of another gate is suspended.
    *
    * @throws InterruptedException if interrupted while waiting, in which case nothing is held
    */
@@ -164,7 +165,8 @@ public final class WorkerGate implements AdmissionStatistics {
 
   @Override
   public int getWaitingCount() {
-    return (int) readControllers(AdmissionController::getWaitingCount).sum();
+    return (int) readControllers(AdmissionController::getWaitingCount).sum()
+        + queue.getDeferredCount();
   }
 
   @Override
@@ -229,9 +231,9 @@ public final class WorkerGate implements AdmissionStatistics {
     }
 
     /**
-     * Sets how many requests may wait, unless the queue is predicted to drain within 50 ms. The
-     * last fifth is for critical requests. The default, 100, is half of Jetty's and Tomcat's
-     * threads.
+     * Sets how many requests may wait, unless the queue is predicted to drain within 50 ms or the
+     * gate is verifying a new limit. The last fifth is for critical requests. The default, 100, is
+     * half of Jetty's and Tomcat's threads.
      */
     public Builder maxWaitingCount(int maxWaitingCount) {
       if (maxWaitingCount < 1) {

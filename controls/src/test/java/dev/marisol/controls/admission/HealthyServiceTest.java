@@ -10,6 +10,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A default gate leaves a service alone unless its latency rises with its concurrency. */
 class HealthyServiceTest {
@@ -18,6 +19,18 @@ class HealthyServiceTest {
     HealthyService service = new HealthyService(seed);
 
     assertThat(service.measureShedShare(5000)).as("%s", service).isLessThanOrEqualTo(0.001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_584, 1_001_337, 1_001_505, 1_002_079, 1_004_801, 1_008_157})
+  void shedsNothingAfterAFalsePositiveOfADetector(long seed) {
+    assertThat(new HealthyService(seed).measureShedShare(5000)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_001_240, 1_004_044})
+  void doesNotTakeSeparateBurstsForOneQueue(long seed) {
+    assertThat(new HealthyService(seed).measureShedShare(5000)).isZero();
   }
 
   @ParameterizedTest
