@@ -84,6 +84,7 @@ final class AdaptiveLimit {
     sample.partition.kneeEstimator.scorePair(sample, nowNanos);
     verifyLimit(nowNanos);
     recordContention(detector.findContention(runningCount, nowNanos), nowNanos);
+    startVerificationIfDue(sample.partition, runningCount, nowNanos);
   }
 
   void recordStart(LatencySample sample) {
@@ -97,13 +98,7 @@ final class AdaptiveLimit {
     recordContention(sample.partition.slowdownDetector.findContention(nowNanos), nowNanos);
     recordContention(backlogDetector.recordStart(sample), nowNanos);
     verifier.recordStart(sample);
-    if (isProvisional() && !verifier.isRunning() && sample.concurrency >= limit) {
-      if (sample.partition.kneeEstimator.findKnee() > 0) {
-        endVerification(); // A knee compares simultaneous requests, so no slowdown can cause one.
-      } else {
-        verifier.startExperiment(bounds.min(), limit, nowNanos);
-      }
-    }
+    startVerificationIfDue(sample.partition, sample.concurrency, nowNanos);
     // A raised limit that ends the queue may only have moved it into the service, so it is judged
     // once half of the increase is in use.
     if (sample.concurrency >= Math.min(limit, (limit + baselineLimit + 1L) / 2)) {
@@ -112,6 +107,18 @@ final class AdaptiveLimit {
     } else if (sample.startNanos - reachedNanos > EXPIRY_NANOS && limit < bounds.initial()) {
       endVerification();
       restartBaseline(bounds.initial(), 1);
+    }
+  }
+
+  /** A provisional limit is verified as soon as it can hold a request back. */
+  private void startVerificationIfDue(Partition partition, int runningCount, long nowNanos) {
+    if (isProvisional() && !verifier.isRunning() && runningCount >= limit) {
+      if (partition.kneeEstimator.findKnee() > 0) {
+        // A knee compares nearly simultaneous requests, so a slowdown rarely causes one.
+        endVerification();
+      } else {
+        verifier.startExperiment(bounds.min(), limit, nowNanos);
+      }
     }
   }
 

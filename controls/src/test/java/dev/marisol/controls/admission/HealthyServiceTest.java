@@ -22,7 +22,8 @@ class HealthyServiceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1_000_584, 1_001_337, 1_001_505, 1_002_079, 1_004_801, 1_008_157})
+  @ValueSource(
+      longs = {1_000_584, 1_001_337, 1_001_505, 1_002_079, 1_004_801, 1_008_157, 7_003_894})
   void shedsNothingAfterAFalsePositiveOfADetector(long seed) {
     assertThat(new HealthyService(seed).measureShedShare(5000)).isZero();
   }
