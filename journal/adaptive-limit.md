@@ -239,3 +239,60 @@ spread of repeated runs. `StrictMath` is back, and most calls of `pow` are skipp
 - The real CPU-bound service answered 297/s against 338 for 0.2.0, in the one pair of three that other tenants left alone. Three pairs on a busy machine gave 295 to 309 against 308 to 312.
   In a trace, no detector fired: the search began only when the threads ran out, a second into the overload, and the next second admitted 171 requests. That is about 2 of the 12 points. The limit then
   stayed at 17 to 35 on two cores. The rest is not explained.
+It stays because the verification below removes most of that harm.
+
+## Verify a limit before shedding under it
+
+**Cause.** Every healthy service that shed had a false positive of a detector: a ramp, two changes of speed in one window, or chance. A passive test cannot
+exclude those, since a ramp and a growing queue give the same latencies. The gate then shed at once, and its trials needed tens of service times to raise
+the limit again. Of 377 ramps with a false positive, 376 shed. Earlier work made the detectors stricter. This change makes a false positive cheap.
+
+A new limit is now provisional. Once it is reached, `LimitVerifier` halves the concurrency and compares the requests that start then with those just
+before. Meanwhile `GateQueue` defers what it would shed. If latency falls, the deferred requests are shed. If not, the limit is withdrawn and they start.
+
+The table is from seeds that were first run after the last change: 2,000 random ramps, 6,000 of `HealthyService` from 9,000,000, and 16 of `SimulatedService`
+from 9,000. A ramp's loss includes requests that the gate's delay made late.
+
+| gate | ramps that lose over 0.1% | their mean loss, over all 2,000 | healthy services that shed over 0.1% |
+|---|--:|--:|--:|
+| 0.2.0 | 1,372 | 18% | |
+| Before `BacklogDetector` | 327 | 5.7% | |
+| With it | 376 | 7.7% | 9; worst 68% |
+| Verification, without deferral | 353 | 1.1% | |
+| **Verification and deferral** | 19; worst 40%, then 4.4% | 0.03% | 2; 20% and 9% |
+| The same without `BacklogDetector` | 13 | 0.04% | |
+
+A ramp from 25 to 400 ms at 280/s over 1, 3 and 10 s shed 55%, 46% and 3.5%, and now 0.1%, 0 and 0.
+
+**The price.** The 31 simulated overloads and slowdowns lose at most 0.013 of the capacity. A pool of 200 that slows eightfold over 3 s falls from 0.86 to 0.81
+(0.2.0: 0.61). In a tenfold slowdown of the heavy-tailed pool, the mean stays at 0.78, but the worst seed falls from 0.61 to 0.31. The first sheds of an overload
+come a few service times later, and their requests hold server threads until then, though never the last tenth.
+
+Steps, on the seeds used for development:
+
+| change | result |
+|---|---|
+| Judge the limit by the first downward trial; start the oldest deferred request | Rejected. Ramps 166 to 64 of 1,000, but the pool of 200 in a tenfold slowdown fell from 0.73 to 0.14 |
+| Compare with the requests before the limit, at half their concurrency; start the newest; skip the experiment if the knee is known | Ramps 12; that pool 0.75 |
+| Refute only if the mean latency agrees, instead of the slowest of each eight | Hits and misses at twice the capacity: 0.92 to 0.99 |
+| An experiment that times out after 30 s refutes the limit of a slow service that meets its deadlines | Healthy services: 9 to 1 of 6,000 |
+| Confirm from an elasticity of 0.2, not 0.5 | An exponential pool that slows gradually was refuted, and fell to 0.1 or less in 3 of 128 runs. Worst of 96 now: 0.55 |
+| Keep the detectors' histories after a refutation | Shared cores, 90 s into a tenfold slowdown: worst of 128 seeds 0.00 to 0.90. Ramps 19 to 22 of 2,000 |
+| The rank test needs one slow request that overlaps the pending ones | Repairs two bursty healthy services of 6,000, at no cost. Requiring it of every slow request cost 0.02 in noisy slowdowns |
+| Compare only with requests from the oldest running one on; stop when all pairs have ended | Rejected: no gain |
+| Start the experiment 16 requests above the limit | Rejected: the retrograde service shed up to 0.4% at 70% load |
+| Skip the experiment on weak evidence of a knee | Rejected: ramps 19 to 34 of 2,000 |
+
+A first validation had 3 failures in 10,000 healthy services, against 18 before. Two were a bug: a limit that a completion had set was not verified until the next start.
+
+**What still fails.**
+
+- The experiment delays requests, which a tight deadline does not allow, and under a heavy tail it can confirm a wrong limit. Both remaining healthy services
+  are lognormal, with 15 or 17 routes and about 1,000 requests at once.
+- A steep ramp of constant latencies once skipped the experiment, probably through a false knee.
+- A cold start of the retrograde service at twice the capacity gives 0.82, against 0.96 in 0.2.0. At five times it still answers nothing after 60 s, against 0.99,
+  with or without the verification. Its latency grows with the cube of the concurrency, and the model has no thread limit.
+- The 24-fold slowdown at 30% load gives 0.53 against 0.64.
+- With nine hits to each miss on one route, at twice the capacity, goodput is 1.81: about the hits alone. This was not traced.
+- In observe-only mode the experiment does not change the real concurrency. The count of sheds is rough, and was before: 29% at twice a pool's capacity (before: 8%),
+  and 5% for the mixed routes at 80% load (11%).
