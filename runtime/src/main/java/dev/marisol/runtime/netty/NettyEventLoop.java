@@ -185,7 +185,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     runTasks();
     flushConnections();
     if (failure != null) {
-      throw new IllegalStateException(thread.getName() + " failed", failure);
+      throw new IllegalStateException(
+          thread.getName() + " failed: " + failure.getMessage(), failure);
     }
   }
 

@@ -109,7 +109,10 @@ public final class Sockets {
           if (result.isSuccess()) {
             boundAddress.complete(bind.channel().localAddress());
           } else {
-            IOException failure = new IOException("cannot listen on " + address, result.cause());
+            IOException failure =
+                new IOException(
+                    "cannot listen on " + address + ": " + result.cause().getMessage(),
+                    result.cause());
             loop.fail(failure);
             boundAddress.completeExceptionally(failure);
           }

@@ -3,6 +3,8 @@ package dev.marisol.runtime.netty;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +75,21 @@ class NettyEventLoopTest {
           throw failure;
         });
     assertThat(uncaught.get()).isSameAs(failure);
+  }
+
+  @Test
+  void failureToListenNamesTheAddressAndTheCause() throws Exception {
+    CompletableFuture<Throwable> uncaught = new CompletableFuture<>();
+    try (ServerSocket owner = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      loop.execute(
+          () -> {
+            Thread.currentThread()
+                .setUncaughtExceptionHandler((thread, cause) -> uncaught.complete(cause));
+            var unused = Sockets.listen(loop, owner.getLocalSocketAddress(), channel -> {});
+          });
+      assertThat(uncaught.get())
+          .hasMessageContainingAll("cannot listen on", ":" + owner.getLocalPort(), "in use");
+    }
   }
 
   private void resubmitUntil(CompletableFuture<?> future) {
