@@ -25,6 +25,7 @@ import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.List;
 
@@ -35,6 +36,9 @@ final class AvailabilityReader implements RequestHandler {
   private final Downstream downstream;
   private final LocalCaches local;
   private final CacheHandler handler;
+
+  /** By key, the number of reads that the store refused and that now wait for a slow cache node. */
+  private final Int2IntOpenHashMap repeatCounts = new Int2IntOpenHashMap();
 
   AvailabilityReader(
       CacheLayout layout,
@@ -79,8 +83,9 @@ final class AvailabilityReader implements RequestHandler {
   public void handle(Message request, RequestContext context, Responder responder) {
     int key = ((ReadAvailability) request).key();
     local.recordRead(key);
-    if (downstream.prefersStore(key)) {
-      readStoreFirst(request, context, responder);
+    // A read that shares the lookup of a repeated one must not then wait for a second lookup.
+    if (downstream.prefersStore(key) && !repeatCounts.containsKey(key)) {
+      readStoreFirst((ReadAvailability) request, context, responder);
     } else {
       handler.handle(request, context, responder);
     }
@@ -90,29 +95,44 @@ final class AvailabilityReader implements RequestHandler {
    * Asks a slow cache node only if no local copy and no store query answers, since each lookup
    * lengthens the queue of a saturated link. See journal/lost-hosts.md.
    */
-  private void readStoreFirst(Message request, RequestContext context, Responder responder) {
-    CacheHandler.RefusalListener repeatRead =
+  private void readStoreFirst(
+      ReadAvailability request, RequestContext context, Responder responder) {
+    CacheHandler.RefusalListener listener =
         (refusal, wasSent) ->
             loop.execute(
                 () -> {
                   if (wasSent) {
                     retryRead(request, context, responder, refusal);
                   } else {
-                    handler.handle(request, context, responder);
+                    repeatRead(request, context, responder);
                   }
                 });
     local
         .getCacheTier()
-        .runBypassed(() -> handler.readValue(request, context, responder, repeatRead));
+        .runBypassed(() -> handler.readValue(request, context, responder, listener));
   }
 
   /** A denied retry is {@code NOT_FORWARDED}, which a gateway would repeat as a first attempt. */
   private void retryRead(
-      Message request, RequestContext context, Responder responder, Refusal firstRefusal) {
-    handler.handle(
+      ReadAvailability request, RequestContext context, Responder responder, Refusal firstRefusal) {
+    repeatRead(
         request,
         context.asRetry(),
         reply -> responder.reply(reply == Refusal.NOT_FORWARDED ? firstRefusal : reply));
+  }
+
+  private void repeatRead(ReadAvailability request, RequestContext context, Responder responder) {
+    int key = request.key();
+    repeatCounts.addTo(key, 1);
+    handler.handle(
+        request,
+        context,
+        reply -> {
+          if (repeatCounts.addTo(key, -1) == 1) {
+            repeatCounts.remove(key);
+          }
+          responder.reply(reply);
+        });
   }
 
   LocalCaches getLocalCaches() {

@@ -127,6 +127,29 @@ class CacheFaultsTest {
     assertThat(result.loss().lostBookings()).isZero();
   }
 
+  @Test
+  void shedReadWaitsForOnlyOneLookupOfASlowCacheNode() throws Exception {
+    String scenario =
+        """
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
+        inventory: {trains: 30}
+        workload: {rate: 1000, train_skew: 0, day_skew: 0}
+        cache: {max_entries: 100}
+        store: {capacity: 2500}
+        duration: 1s
+        recovery_window: 3s
+        faults:
+          - {at: 2s, type: delay, target: cache, latency: 150ms, duration: 8s}
+          - {at: 4s, type: slowdown, target: store, factor: 5, duration: 5s}
+        """;
+
+    RunResult result =
+        CheckedSimulation.runAndCheck(scenario, "on", SimulationHooks.NONE, outputDirectory);
+
+    assertThat(result.loss().lostRequests()).isPositive();
+    assertThat(result.getPromise(Promise.SHED_LATENCY).status()).isEqualTo(PromiseStatus.PASS);
+  }
+
   private long countLostRequests(String keys) throws Exception {
     return countLostRequests(keys, SimulationHooks.NONE);
   }
