@@ -430,3 +430,10 @@ Each follows from a changed design, and none was restored.
 | A booking stage scales its backlog by the staleness bound; displacement of reads; upper tiers' rule for retried bookings | | | Deleted rules |
 
 `RandomIncidentsTest` keeps the variations and fault types of 0.2.0, so it does not cover CPU limits, rider variations or related faults.
+
+## Seventh audit
+
+A model that wrote none of the code checked the changes from `2c4ab2c` to `a1a8f6d`, with a model-written client and checker that share nothing
+with the product. Eleven schedules on one machine, derived from the changed code, broke no safety promise. Each of 12 planted errors was reported.
+
+Two bugs were fixed. A read could wait twice for a slow cache node before it was shed, and a runner whose port was in use did not say so.
