@@ -32,6 +32,9 @@ public final class AdmissionController implements AdmissionStatistics {
 
   private static final double MAX_ERROR_SHARE = 0.35;
 
+  /** A retry of this priority counts as a hedge, whose first attempt may be answered too. */
+  private static final Priority HEDGE_PRIORITY = Priority.ofRank(0);
+
   private final QueueDelayLimit limit;
   private final QueueTracker queue;
   private final ShedPolicy policy;
@@ -112,6 +115,12 @@ public final class AdmissionController implements AdmissionStatistics {
       }
     }
     double burstLimitNanos = getBurstLimitNanos(priority, deadline, maxWaitNanos);
+    if (context.isRetry()
+        && priority.equals(HEDGE_PRIORITY)
+        && !policy.tryAdmitHedge(
+            waitNanos, getHedgeLimitNanos(context, burstLimitNanos, maxWaitNanos))) {
+      return ShedReason.QUEUE_DELAY;
+    }
     // Work of lower priority that is too old to refuse may fill the queue past a critical limit.
     double countedNanos = priority.isCritical() ? queue.predictCriticalDelayNanos() : waitNanos;
     if (waitNanos > burstLimitNanos) {
@@ -131,6 +140,20 @@ public final class AdmissionController implements AdmissionStatistics {
             && waitNanos <= limit.getMaxRetryWaitNanos(context)
         ? null
         : ShedReason.QUEUE_DELAY;
+  }
+
+  private double getHedgeLimitNanos(
+      RequestContext context, double burstLimitNanos, long maxWaitNanos) {
+    return Math.min(
+        Math.min(
+            limit.getMaxRetryWaitNanos(context),
+            QueueDelayLimit.RETRY_SHARE * (double) maxWaitNanos),
+        policy.getLimitNanos(
+            context.priority(),
+            context.deadline(),
+            burstLimitNanos,
+            queue.getIntervalNanos(),
+            isChanging()));
   }
 
   private boolean isChanging() {

@@ -37,7 +37,7 @@ public record QueueDelayLimit(
   /**
    * Of the timeout. Otherwise a queue that outlasts the callers' hedge delay doubles its own load.
    */
-  private static final double RETRY_SHARE = 0.25;
+  static final double RETRY_SHARE = 0.25;
 
   /** Random arrivals at 80% utilization fill a queue this long about once in 100,000 requests. */
   private static final int MIN_QUEUE_LENGTH = 28;

@@ -55,6 +55,7 @@ final class ShedPolicy {
   private final Episode criticalOverload;
 
   private final Episode downstreamOverload;
+  private final Episode hedgeOverload;
   private final Episode crowding;
 
   ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
@@ -63,6 +64,7 @@ final class ShedPolicy {
     this.rankedOverload = new Episode(OVERLOAD_GAP_NANOS);
     this.criticalOverload = new Episode(OVERLOAD_GAP_NANOS);
     this.downstreamOverload = new Episode(OVERLOAD_GAP_NANOS);
+    this.hedgeOverload = new Episode(CROWDING_GAP_NANOS);
     this.crowding = new Episode(CROWDING_GAP_NANOS);
   }
 
@@ -87,6 +89,19 @@ final class ShedPolicy {
     if (!priority.equals(Priority.BACKGROUND)) {
       getOverload(priority).recordEvent();
     }
+  }
+
+  /**
+   * Returns whether a hedge may join the queue. While hedges are shed, {@code limitNanos} falls to
+   * a quarter, since their queue would delay first attempts and cause more hedges.
+   */
+  boolean tryAdmitHedge(double waitNanos, double limitNanos) {
+    double drainedNanos = DRAIN_RATE * hedgeOverload.getDurationNanos();
+    if (waitNanos <= Math.max(limitNanos / 4, limitNanos - drainedNanos)) {
+      return true;
+    }
+    hedgeOverload.recordEvent();
+    return false;
   }
 
   /** Returns whether {@code waitNanos} is within {@link #getLimitNanos}, and notes an overload. */

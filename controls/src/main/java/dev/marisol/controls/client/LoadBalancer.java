@@ -61,7 +61,9 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
     replicas
         .get(index)
         .sendCall(
-            call, listener.interceptReply(reply -> listener.onReply(recordReply(index, reply))));
+            call,
+            listener.interceptReply(
+                reply -> listener.onReply(recordReply(index, reply, call.context().isRetry()))));
   }
 
   @Override
@@ -100,14 +102,17 @@ public final class LoadBalancer<Q, R> implements Client<Q, R> {
    * Returns the reply to pass on. A shed becomes a failure if another replica has room for the
    * retry.
    */
-  private R recordReply(int index, R reply) {
+  private R recordReply(int index, R reply, boolean isRetry) {
     Outcome outcome = protocol.classifyReply(reply);
     if (outcome == Outcome.ANSWERED) {
       selector.recordAnswer(index);
     } else if (outcome != Outcome.SHED) {
       selector.recordFailure(index);
     } else if (selector.hasShorterQueue(index)) {
-      selector.recordFailure(index);
+      // Retries are shed while first attempts still fit, and those would all move to a neighbour.
+      if (!isRetry) {
+        selector.recordFailure(index);
+      }
       return protocol.createRefusal(Outcome.FAILED);
     }
     return reply;

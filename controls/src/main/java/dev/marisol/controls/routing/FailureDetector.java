@@ -119,8 +119,8 @@ public final class FailureDetector {
   }
 
   /**
-   * Returns {@code context} with a deadline that leaves time for the round trip, so that the
-   * endpoint refuses what it cannot answer in time.
+   * Returns {@code context} with the round trip counted as elapsed. The endpoint then refuses what
+   * it cannot answer in time, and knows when a refusal would be late too.
    *
    * @param countedNanos the part of the round trip that the endpoint deducts by itself
    */
@@ -130,7 +130,10 @@ public final class FailureDetector {
     return reservedNanos < CHECK_NANOS || deadline.getTimeoutNanos() == Deadline.NEVER
         ? context
         : context.withDeadline(
-            deadline.withExpiry(deadline.getExpiryNanos() - reservedNanos - CHECK_NANOS / 2));
+            Deadline.of(
+                scheduler,
+                scheduler.nanoTime() - deadline.getElapsedNanos() - reservedNanos - CHECK_NANOS / 2,
+                deadline.getTimeoutNanos()));
   }
 
   /** Probes now, and from now on keeps the health current while there are no calls. */

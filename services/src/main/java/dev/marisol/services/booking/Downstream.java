@@ -59,7 +59,8 @@ final class Downstream {
     }
     Endpoint leader = shards.get(Placement.getShard(key, topology)).findLeader();
     return leader != null
-        && (cache.getHealth() == Health.SUSPECT || cache.isSlowerThan(leader.getRoundTripNanos()));
+        && (cache.getHealth() == Health.SUSPECT
+            || cache.isSlowerThan(leader.getRoundTripNanos() + leader.getBacklogNanos()));
   }
 
   CacheClient getCache(int key) {

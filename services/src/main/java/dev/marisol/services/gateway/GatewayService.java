@@ -43,6 +43,7 @@ public final class GatewayService implements Service, CacheHolder {
   private final Metrics metrics;
   private final BookingTierClient bookingTier;
   private final CapacityAdvertiser advertiser;
+  private final RetryRanker retryRanker;
   private final Destination filteredBookingTier;
   private final @Nullable GatewayNearCache nearCache;
 
@@ -70,6 +71,7 @@ public final class GatewayService implements Service, CacheHolder {
             : new GatewayNearCache(
                 controls.caches(), nodeIndex, environment, filteredBookingTier, metrics);
 
+    this.retryRanker = new RetryRanker(settings.riderTimeoutNanos(), loop);
     RequestHandler staged =
         controls.calls().hasBudget()
             ? new RiderRetryLimiter(loop, metrics).wrapStage(stage, this::executeRequest)
@@ -130,21 +132,19 @@ public final class GatewayService implements Service, CacheHolder {
           Message checked =
               reply instanceof SeatSnapshot snapshot ? toRiderReply(snapshot, startNanos) : reply;
           advertiser.recordOutcome(request, !(checked instanceof Refusal));
+          retryRanker.recordReply(context.priority(), checked);
           countReply(checked, startNanos);
           responder.reply(checked);
         });
   }
 
-  /**
-   * With {@code priority}, bookings come first. A retried read precedes an original one if that has
-   * time for a retry of its own, and yields to it otherwise.
-   */
+  /** With {@code priority}, bookings come first. */
   private Priority classifyRequest(RiderRequest request, boolean isRetry) {
     if (!(request instanceof RiderRequest.ReadAvailability)) {
       return controls.bookingPriority();
     }
     return isRetry && controls.bookingPriority().isCritical()
-        ? Priority.ofRank(settings.riderTimeoutNanos() > Refusal.RETRY_AFTER_NANOS ? 1 : 0)
+        ? retryRanker.rankRetry()
         : Priority.NORMAL;
   }
 

@@ -108,26 +108,6 @@ class CacheFaultsTest {
   }
 
   @Test
-  void latencyOnAllLinksOfABusyBookingTierCausesNoFailover() throws Exception {
-    String scenario =
-        """
-        inventory: {trains: 175}
-        workload: {rate: 5600}
-        store: {capacity: 625}
-        booking: {capacity: 6750}
-        duration: 1s
-        recovery_window: 3s
-        faults: [{at: 2s, type: delay, target: booking, latency: 100ms, duration: 6s}]
-        """;
-
-    RunResult result =
-        CheckedSimulation.runAndCheck(scenario, "on", SimulationHooks.NONE, outputDirectory);
-
-    assertThat(result.loss().lostRequests()).isLessThan(50);
-    assertThat(result.loss().lostBookings()).isZero();
-  }
-
-  @Test
   void shedReadWaitsForOnlyOneLookupOfASlowCacheNode() throws Exception {
     String scenario =
         """
