@@ -73,6 +73,8 @@ scale 0.2 with HTTP/1.1 and a gateway out of CPU, and seed 770198; they were use
   outwaited (seed 320455: 385 lost became 10,964). At 30% of the timeout, the cooperative chain of `CpuLimitsTest` stayed degraded.
 - The checker used to count any connection error within 50 ms as a refusal, so this rule would have turned late failures into kept promises
   without one explicit reply. A connection error of a running gateway is now a late failure, as the dropped connection was.
+- Seed 8100243 still stays at 82% goodput: with a timeout of 160 ms, hedges on established connections keep its gateways out of CPU. Closing a
+  retry's connection while the listener is closed was worse: 431,429 lost against 150,757, and two of 17 other incidents no longer recovered.
 
 ## HTTP/1.1 without header maps
 
