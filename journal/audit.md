@@ -433,7 +433,76 @@ Each follows from a changed design, and none was restored.
 
 ## Seventh audit
 
-A model that wrote none of the code checked the changes from `2c4ab2c` to `a1a8f6d`, with a model-written client and checker that share nothing
-with the product. Eleven schedules on one machine, derived from the changed code, broke no safety promise. Each of 12 planted errors was reported.
+A model that wrote none of the code read the changes since `2c4ab2c`, derived schedules from them, and repeated those on `7472a239`. Its
+model-written client and checker share no code with the product. Open-loop riders sent 2,100 to 6,000 requests/s to 13 nodes, over h2c and
+HTTP/1.1, with hedges and retries. Two sold seats identified each key, and a third of the bookings was never retried, to test a lone 503.
 
-Two bugs were fixed. A read could wait twice for a slow cache node before it was shed, and a runner whose port was in use did not say so.
+| change | schedule |
+|---|---|
+| Reused cache rows | 40 to 200 rows a node, both eviction policies, with and without a feed; short pauses, partitions, and leaders that lose disks |
+| A slow cache node | Delayed or throttled, while the store fails, slows, pauses or is cut off |
+| The closed listener; local sheds; hedges | One or both gateways at 0.03 cores, with restarts, pauses and switches of the controls |
+| Rejoining hosts | A runner returns with its directory or an empty one; or with another seat count, secret, control set, index or host's directory |
+| Three virtual machines | Power loss with and without the disk, two partitions, 4 Mbit/s, busy loops, and power loss of all before the read-back |
+
+| commit | runs | attempts | reads checked | acknowledged bookings | bookings only refused | worst amplification |
+|---|--:|--:|--:|--:|--:|--:|
+| `a1a8f6d` | 11 | 2,847,012 | 1,572,430 | 137,125 | 5,633 | 1.08 |
+| `7472a239` | 12 | 3,031,596 | 1,736,451 | 151,418 | 5,622 | 1.06 |
+| The same, on three machines | 1 | 825,071 | 691,961 | 25,536 | 741 | 0.34 |
+
+No booking was lost, sold twice or saved after only refusals. No read was staler than its `age_ms` or of another key, and every run recovered. Each of
+12 errors planted in a record was reported, among them 720 stale reads with every age lowered by 50 ms. Two more runs were discarded for mistakes in
+the audit's own client and schedule.
+
+Smaller checks, in both rounds:
+
+- 8,000 random HTTP/1.1 pipelines got the same replies whole, split at random, and split so that only Netty's decoder could parse them.
+- 897,593 reads of a `LookAsideCache` by 24 threads, on a store that reorders writes, kept order, invalidations and the staleness bound, with as
+  few as two tracked keys. Planted old values failed all three checks.
+- Three runs of `run --hosts` with a killed and restarted runner lost nothing and passed every promise.
+
+### Found and fixed
+
+**A read could wait twice for a slow cache node.** One that preferred the store shared the open lookup of a repeated read of its key. When that failed,
+it asked the same node again. It now takes the shared result. With the cache delayed by 200 ms and a slow store, real processes had 4,869 late refusals before,
+and none in the repeat. The table sums 64 simulated incidents, each with a slow cache tier and all but eight with a second fault.
+
+| commit | lost requests | late failures | break `shed_latency` | break `amplification` |
+|---|--:|--:|--:|--:|
+| `2c4ab2c` | 231,806 | 84,275 | 26 | 3 |
+| `a1a8f6d` | 241,367 | 181,943 | 30 | 0 |
+| With only this fix | 243,524 | 96,742 | 29 | 0 |
+| `7472a239` | 243,406 | 102,741 | 29 | 0 |
+
+The fix loses 0.9% more requests there, and 281 for 88 in one incident, since such a read gets no store query of its own. On 150 random
+incidents it lost 42,945 for 42,944.
+
+A runner whose port was in use, as with a repeated `--host-index`, printed only `runner failed`. It now names the address and the cause.
+
+### Found and not fixed
+
+- `shed_latency` still breaks when a slow cache tier overlaps a store fault, and when inner nodes are throttled, as `docs/controls.md` says. Four of the
+  64 incidents kept it on `2c4ab2c` and no longer do.
+- With both gateways at 0.03 cores, goodput is near 0 until the limit ends, although 0.05 cores serve the whole h2c load. Over h2c they refuse almost every
+  read, and `2c4ab2c` does the same. With hedging HTTP/1.1 riders, one run each gave 0 to 3% against its 1 to 14%; at 0.08 cores the new code did better.
+- A host that starts with another seat count never joins, but its gateway answers 400 for the seats that it lacks, where 503 would be right.
+- While a host has another secret, scenario or control set, every runner logs a warning for each connection attempt, without a rate limit.
+
+### Changed tests
+
+No asserted limit was relaxed.
+
+| test | against `2c4ab2c` |
+|---|---|
+| `HealthyService` | Up to four slowdowns for one, but looser in concurrency: three of five cases now have at most 500, where all had up to 2,000 |
+| `LookAsideCacheTest`, a missed invalidation | 4,000 other keys for 400,000, with a limit of 1,000. It still evicts, but no longer at the default limit |
+| `AcceptQueueLimitTest` | Deleted with its class. `ConnectionAdmissionTest` uses real sockets |
+| `CacheModelTest`, `ShedLatencyTest` | Stricter. On real processes too, a running gateway's connection errors failed `shed_latency` |
+| The others | As strict, or with new cases |
+
+### Not covered
+
+Rates of the shipped scenarios, and so nodes compiled by C2; five replicas and zones; malformed messages between runners; the library's gate and adaptive limit.
+The audit's check of shed latency is coarser than the product's: it excuses every attempt during a fault of a gateway or a host. On the three machines it reported
+five resets, of attempts in flight at a power loss that came half a second before its declared time.
