@@ -296,3 +296,7 @@ A first validation had 3 failures in 10,000 healthy services, against 18 before.
 - With nine hits to each miss on one route, at twice the capacity, goodput is 1.81: about the hits alone. This was not traced.
 - In observe-only mode the experiment does not change the real concurrency. The count of sheds is rough, and was before: 29% at twice a pool's capacity (before: 8%),
   and 5% for the mixed routes at 80% load (11%).
+
+**Real runs** of 1dc0952, alternating with 0.2.0 for seeds 1 to 3, are in `docs/library-benchmarks.md`. Two benchmarks ran at once, each with two cores for the server and
+one for the client. No row's mean is over 3% below 0.2.0. Three single pairs are over 5% below: CPU-bound 323 against 349 (then 327 against 340, and 356 against 339), virtual threads
+343 against 362, and the pool 369 against 399. They were not traced. No real run separates `BacklogDetector` from the verification. The three healthy rows ran once each.
