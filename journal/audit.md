@@ -491,7 +491,7 @@ A runner whose port was in use, as with a repeated `--host-index`, printed only 
 
 ### Changed tests
 
-No asserted limit was relaxed.
+No asserted limit was relaxed. Four changes of behaviour came without a test of their own: `1b518a73`, `946e05a2`, `0aaf31f3` and `62061f7b`.
 
 | test | against `2c4ab2c` |
 |---|---|
@@ -503,6 +503,7 @@ No asserted limit was relaxed.
 
 ### Not covered
 
-Rates of the shipped scenarios, and so nodes compiled by C2; five replicas and zones; malformed messages between runners; the library's gate and adaptive limit.
-The audit's check of shed latency is coarser than the product's: it excuses every attempt during a fault of a gateway or a host. On the three machines it reported
-five resets, of attempts in flight at a power loss that came half a second before its declared time.
+Rates above 6,000 requests/s; five replicas and zones; malformed messages between runners; the library's gate and adaptive limit.
+The audit's check of shed latency is coarser than the product's: it excuses every attempt during a fault of a gateway or a host, and refusals
+that overlap a stall of its own client. On the three machines it reported five resets, of attempts in flight at a power loss that came
+half a second before its declared time.
