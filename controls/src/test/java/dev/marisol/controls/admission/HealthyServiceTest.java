@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A default gate leaves a service alone unless its latency rises with its concurrency. */
 class HealthyServiceTest {
-  @Property(tries = 80, seed = "1")
+  @Property(tries = 200, seed = "1")
   void shedsAtMostOneRequestInAThousand(@ForAll long seed) {
     HealthyService service = new HealthyService(seed);
 
