@@ -222,7 +222,7 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
       writer.writeReset(oldest.id, Http2Error.CANCEL);
     }
     writeUnsentCalls();
-    batcher.closeIfUnreachable();
+    batcher.closeIfStalled();
     resetScheduled = false;
     scheduleResets();
   }

@@ -192,13 +192,21 @@ public final class Sockets {
   /**
    * Resets {@code channel} if the remote host has stopped acknowledging. TCP doubles its
    * retransmission timeout, so after a partition it would stay silent for up to as long again. The
-   * host of a paused process still acknowledges. Costs a system call; no effect without epoll.
+   * host of a paused process still acknowledges, but may drop a segment once its buffer is full.
+   * That connection is reset when the process sends again, instead of waiting for the next
+   * retransmission. Costs a system call; no effect without epoll.
    */
-  static void closeIfUnreachable(Channel channel) {
+  static void closeIfStalled(Channel channel) {
     if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
       EpollTcpInfo info = socket.tcpInfo();
-      if (Math.max(info.retransmits(), info.probes()) >= MAX_RETRANSMISSIONS
-          && info.lastAckRecv() > MAX_SILENCE_MILLIS) {
+      boolean isUnreachable =
+          Math.max(info.retransmits(), info.probes()) >= MAX_RETRANSMISSIONS
+              && info.lastAckRecv() > MAX_SILENCE_MILLIS;
+      boolean hasResumed =
+          info.unacked() > 0
+              && info.backoff() >= MAX_RETRANSMISSIONS
+              && info.lastDataRecv() < info.lastDataSent();
+      if (isUnreachable || hasResumed) {
         socket.config().setSoLinger(0);
         close(socket);
       }

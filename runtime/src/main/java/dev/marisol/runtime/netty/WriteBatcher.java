@@ -67,12 +67,12 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
         + (queue == null ? 0 : queue.totalPendingWriteBytes());
   }
 
-  /** Closes the connection if its remote host has stopped acknowledging. Each flush calls this. */
-  public void closeIfUnreachable() {
+  /** Closes the connection if it is stalled by retransmission timeouts. Each flush calls this. */
+  public void closeIfStalled() {
     long nowNanos = loop.nanoTime();
     if (nowNanos - lastCheckNanos > CHECK_INTERVAL_NANOS) {
       lastCheckNanos = nowNanos;
-      Sockets.closeIfUnreachable(channel);
+      Sockets.closeIfStalled(channel);
     }
   }
 
@@ -101,7 +101,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
 
   private void flushBatch() {
     flushRequested = false;
-    closeIfUnreachable();
+    closeIfStalled();
     writeBuffer();
     if (lastQueuedWrite != null && countUnsentBytes() > maxUnsentBytes) {
       channel.close();
