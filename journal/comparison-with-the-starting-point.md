@@ -24,6 +24,21 @@ shares the backoff of pings and searches (client-stack.md), the near cache and t
 On the tuning seeds, 2% of incidents without CPU limits broke `shed_latency`, and 12% of all. A process that is throttled for 57 ms
 at a time cannot refuse within 50 ms, and `cpu_limit` has no exemption. Others are riders' attempts at a slow gateway, which no server sees in time.
 
+## At the release
+
+The same search on 2,016 seeds from 8100000. Here the old build is 3116bd8 itself, with its own CPU model and checker, so its CPU limits differ.
+
+| | 3116bd8 | `industry` at 7472a239 | `on` at 7472a239 | goal |
+|---|--:|--:|--:|---|
+| Avoidable requests | 27,441 (18,096 to 37,612) | 5,497 | 3,183 | Half of each: met, and missed at 0.58 |
+| Avoidable bookings | 619.4 | 102.8 | 59.9 | The same |
+| Slow losses | 26,276 | 4,872 | 2,134 | Half: met |
+| Collapsed, degraded, invalid | 37, 22, 70 | 0, 8, 15 | 0, 5, 6 | |
+| Broke a promise; with a single fault | 352 | 319; 28 | 279; 28 | 5; 0: missed |
+| Lost over 1.1 times `off` plus 50; with a single fault | | | 46; 6 | 5; 0: missed |
+
+The seeds also ran at 946e05a, with 3,197 and 59.7. One of them was then examined, and no change came of it.
+
 ## Shipped scenarios
 
 Seed 1, 29 scenarios: none loses over 10% more plus 50. `gateway-cpu` went from a collapse to 294,141 lost, `store-cpu` from 18,600 to

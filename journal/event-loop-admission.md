@@ -130,6 +130,9 @@ up to 0.8 s, and the leader timeout is 0.2 s. It committed about 2,000 bookings 
 **`gateway-cpu` has little headroom.** Its healthy gateway needs 0.21 to 0.27 of its 0.3 cores on a busy host, and the compiler counts against the limit.
 One of two runs lost 4,002 requests before the trigger. A read at that rate costs 10.1 µs, and 11.1 in 0.2.0, so the gateway has not become slower.
 
+On a faster host, controls off served the whole surge of 100,000/s in one of two runs. With controls on, the gateway answered 26,000 to 44,000 a second during it.
+Before the trigger it used 0.21 to 0.30 cores, and afterwards 0.15, so it was probably still compiling. The cause of that gap was not traced.
+
 ## Not built
 
 - Retrying at another gateway after a shed by one gateway's own loop. It needs a refusal that says so, and would multiply the
