@@ -507,3 +507,9 @@ Rates above 6,000 requests/s; five replicas and zones; malformed messages betwee
 The audit's check of shed latency is coarser than the product's: it excuses every attempt during a fault of a gateway or a host, and refusals
 that overlap a stall of its own client. On the three machines it reported five resets, of attempts in flight at a power loss that came
 half a second before its declared time.
+
+### Repeat on `701487f1`
+
+One [fix to connections](several-machines.md#a-partition-outlived-itself) followed. Its author reran eight of the schedules on one machine, with the audit's client and
+checker unchanged. There was no safety violation in 1,914,502 attempts and 104,802 acknowledged bookings. The same three schedules had findings as before: the 400s,
+and 10,068 and 609 late refusals, against 4,801 and 531. `HealthyServiceTest` now has 200 tries, so that about as many have a high concurrency as before.
