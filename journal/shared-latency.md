@@ -34,6 +34,7 @@ A grid around that incident found more: 5,600 requests/s, the gateway or booking
 
 - Sheds of hedges had raised a node's cost, so all first attempts moved to a neighbour and queued there for 550 ms.
 - Counting the round trip as elapsed, without the draining limit, lost about 1,100 requests in a cell when the fault ended.
+- The two changes of the third row, at 1 s: the draining limit took 8,905 to 720, in a build that did not reroute shed retries. Without the round trip as elapsed, the last row is 1,877.
 - Doubling the wait that a hedge counts was worse than draining its limit: 1,462 lost in a cell that had lost none.
 - What remains at 2 s is mostly the last column. An answer takes 1.1 s there, which with its age exceeds `max_staleness`. Controls off collapse in all of those cells.
 - A header that tells a hedge from a retry would be exact, but other riders would not send it.
