@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a call on a {@link RetryExecutor}, and reduces its attempts to one reply: an answer, or a
- * refusal that is true of all of them. Use it only for idempotent calls. Thread-safe.
+ * refusal that is true of all of them. Only a {@linkplain RetryPolicy#isRepeatable repeatable} call
+ * is sent while an earlier attempt may still execute. Thread-safe.
  *
  * @param <Q> the type of the requests
  * @param <R> the type of the replies
@@ -81,7 +82,8 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
     @Override
     public boolean canHedge() {
-      return policy.hasTimeLeft(call, next.getRoundTripNanos())
+      return policy.isRepeatable(call.request())
+          && policy.hasTimeLeft(call, next.getRoundTripNanos())
           && next.getHealth() == Health.HEALTHY
           && (mayBeLost
               || next.getRoundTripNanos() + next.getBacklogNanos() < MAX_HEDGED_DELAY_NANOS);
@@ -169,7 +171,9 @@ public record RetryFilter<Q, R>(RetryExecutor executor, Protocol<R> protocol, Re
 
       private AttemptStatus classifyFailure(Outcome outcome) {
         if (!policy.isRetryable(call, outcome)
-            || (outcome != Outcome.UNKNOWN && wouldRefuseLate())) {
+            || (outcome == Outcome.UNKNOWN
+                ? !policy.isRepeatable(call.request())
+                : wouldRefuseLate())) {
           return AttemptStatus.REJECTED;
         }
         return outcome == Outcome.NOT_FORWARDED

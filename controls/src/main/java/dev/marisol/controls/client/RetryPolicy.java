@@ -3,8 +3,8 @@ package dev.marisol.controls.client;
 import dev.marisol.controls.Deadline;
 
 /**
- * Which calls a {@link RetryFilter} repeats, within its budget. The defaults retry every failure
- * but a shed, and hedge unless a queue or a slow link explains the wait.
+ * Which calls a {@link RetryFilter} repeats, within its budget. The defaults take each call for a
+ * write, and retry it only after a failure that had no effect and was not a shed.
  *
  * @param <Q> the type of the requests
  */
@@ -30,6 +30,16 @@ public interface RetryPolicy<Q> {
   /** Returns whether {@code request} changes nothing, so that its outcome is never unknown. */
   default boolean isReadOnly(Q request) {
     return false;
+  }
+
+  /**
+   * Returns whether {@code request} may be hedged, or retried after {@link Outcome#UNKNOWN}. The
+   * earlier attempt can then execute after the call has returned. That is safe for a read, and for
+   * a write that the server deduplicates by a unique id. Idempotence is not enough, since the late
+   * attempt would overwrite a later write.
+   */
+  default boolean isRepeatable(Q request) {
+    return isReadOnly(request);
   }
 
   /** Runs {@code sender} once a retry may start, or else {@code onRefused}. */

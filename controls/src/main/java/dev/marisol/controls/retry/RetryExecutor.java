@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the attempts of calls to one service: retries with backoff after a failure, and hedges
  * beside an attempt that is overdue (Dean and Barroso, "The Tail at Scale"). Both count against
- * {@code maxRetries} and the budget. Use it only for idempotent calls. Thread-safe.
+ * {@code maxRetries} and the budget. An attempt can execute after its call has ended, so use it
+ * only for reads, and for writes that the server deduplicates. Thread-safe.
  */
 public final class RetryExecutor {
   final Scheduler scheduler;

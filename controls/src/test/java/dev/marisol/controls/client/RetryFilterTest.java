@@ -121,6 +121,24 @@ class RetryFilterTest {
     assertThat(replies).containsExactly(Outcome.FAILED);
   }
 
+  @Test
+  void defaultPolicyRepeatsNoAttemptThatMayStillExecute() {
+    budget.setMode(Mode.OFF);
+    RetryExecutor executor = RetryExecutor.builder(budget, clock).backoff(Backoff.NONE).build();
+    new RetryFilter<String, Outcome>(executor, PROTOCOL)
+        .filterCall(
+            new Call<>(WRITE, RequestContext.DEFAULT),
+            replies::add,
+            (call, listener) -> attempts.add(listener));
+
+    attempts.remove().onReply(Outcome.FAILED);
+    attempts.element().onSilence();
+    attempts.remove().onReply(Outcome.UNKNOWN);
+
+    assertThat(attempts).isEmpty();
+    assertThat(replies).containsExactly(Outcome.UNKNOWN);
+  }
+
   private void startCall(String request, Mode budgetMode) {
     budget.setMode(budgetMode);
     RetryExecutor executor =
@@ -131,6 +149,11 @@ class RetryFilterTest {
                 executor,
                 PROTOCOL,
                 new RetryPolicy<String>() {
+                  @Override
+                  public boolean isRepeatable(String unusedRequest) {
+                    return true;
+                  }
+
                   @Override
                   public long getRefusalBoundNanos() {
                     return refusalBoundNanos;

@@ -50,6 +50,12 @@ record ChainRetryPolicy(
     return !(request instanceof BookSeat);
   }
 
+  /** The store deduplicates a booking by its id. */
+  @Override
+  public boolean isRepeatable(Message request) {
+    return true;
+  }
+
   @Override
   public long getRefusalBoundNanos() {
     return hasBudget ? REFUSAL_BOUND_NANOS : Deadline.NEVER;

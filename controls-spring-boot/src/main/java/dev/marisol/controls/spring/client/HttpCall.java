@@ -3,6 +3,7 @@ package dev.marisol.controls.spring.client;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.Client;
+import dev.marisol.controls.client.Outcome;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.http.HttpRequest;
@@ -18,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request on its way through a client stack, and the thread that waits for it. */
 final class HttpCall {
-  private static final Set<String> IDEMPOTENT_METHODS =
-      Set.of("GET", "HEAD", "OPTIONS", "PUT", "DELETE");
+  private static final Set<String> READ_ONLY_METHODS = Set.of("GET", "HEAD", "OPTIONS");
 
   private final HttpRequest request;
   private final CompletableFuture<HttpReply> result = new CompletableFuture<>();
@@ -33,9 +33,16 @@ final class HttpCall {
     return request;
   }
 
-  boolean isIdempotent() {
-    return IDEMPOTENT_METHODS.contains(request.method())
-        || request.headers().firstValue("Idempotency-Key").isPresent();
+  boolean isReadOnly() {
+    return READ_ONLY_METHODS.contains(request.method());
+  }
+
+  boolean hasIdempotencyKey() {
+    return request
+        .headers()
+        .firstValue("Idempotency-Key")
+        .filter(key -> !key.isBlank())
+        .isPresent();
   }
 
   boolean hasEnded() {
@@ -47,9 +54,18 @@ final class HttpCall {
     var unused = result.whenComplete((reply, failure) -> exchange.cancel(true));
   }
 
-  /** Keeps what a server last replied, which says more than a filter's refusal. */
-  void recordReply(HttpReply reply) {
-    lastReply = reply;
+  /**
+   * Keeps the last reply that is true of all attempts, which says more than a filter's refusal. A
+   * shed does not replace an unknown outcome, and a refused connection replaces neither.
+   */
+  synchronized void recordReply(HttpReply reply) {
+    HttpReply previous = lastReply;
+    if (previous == null
+        || previous.outcome() == Outcome.NOT_FORWARDED
+        || previous.outcome() == reply.outcome()
+        || reply.outcome() == Outcome.UNKNOWN) {
+      lastReply = reply;
+    }
   }
 
   /** Blocks until the deadline of {@code context} at most. */

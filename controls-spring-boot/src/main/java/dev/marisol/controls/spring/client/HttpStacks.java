@@ -27,6 +27,11 @@ final class HttpStacks {
   private static final RetryPolicy<HttpCall> POLICY =
       new RetryPolicy<>() {
         @Override
+        public boolean isRepeatable(HttpCall call) {
+          return call.isReadOnly() || call.hasIdempotencyKey();
+        }
+
+        @Override
         public boolean hasTimeLeft(Call<HttpCall> call, long delayNanos) {
           return !call.request().hasEnded() && RetryPolicy.super.hasTimeLeft(call, delayNanos);
         }
@@ -44,18 +49,16 @@ final class HttpStacks {
     balancer = replicas.size() < 2 ? null : createBalancer(replicas);
     retries = createRetries(RetryExecutor.builder(budget, Scheduler.SYSTEM));
     hedgedRetries =
-        createRetries(
-            RetryExecutor.builder(budget, Scheduler.SYSTEM)
-                .hedgeAfter(MIN_HEDGE_DELAY)
-                .refundOnSuccess());
+        createRetries(RetryExecutor.builder(budget, Scheduler.SYSTEM).hedgeAfter(MIN_HEDGE_DELAY));
   }
 
   Client<HttpCall, HttpReply> createClient(HttpCall call) {
     URI uri = call.getRequest().uri();
     ClientStack<HttpCall, HttpReply> stack = new ClientStack<>();
+    // A server may answer 409 to the hedge of a write whose Idempotency-Key is in progress.
     return balancer != null && replicas.stream().anyMatch(replica -> replica.servesUri(uri))
-        ? stack.add(call.isIdempotent() ? hedgedRetries : null).build(balancer)
-        : stack.add(call.isIdempotent() ? retries : null).build(new OriginClient(client, uri));
+        ? stack.add(call.isReadOnly() ? hedgedRetries : retries).build(balancer)
+        : stack.add(retries).build(new OriginClient(client, uri));
   }
 
   private static CallFilter<HttpCall, HttpReply> createRetries(RetryExecutor.Builder executor) {

@@ -47,16 +47,17 @@ final class OriginClient implements Client<HttpCall, HttpReply> {
       listener.onReply(HttpReply.PROTOCOL.createRefusal(Outcome.SHED));
       return;
     }
+    HttpAttempt attempt = new HttpAttempt(call.request());
     CompletableFuture<HttpResponse<byte[]>> exchange =
-        client.sendAsync(createAttempt(call), HttpResponse.BodyHandlers.ofByteArray());
+        client.sendAsync(createAttempt(call, attempt), HttpResponse.BodyHandlers.ofByteArray());
     call.request().addExchange(exchange);
     var unused =
         exchange.whenComplete(
             (response, failure) -> {
               HttpReply reply =
                   failure == null
-                      ? HttpReply.fromResponse(response)
-                      : HttpReply.fromFailure(failure);
+                      ? attempt.classifyResponse(response)
+                      : attempt.classifyFailure(failure);
               if (reply.outcome() == Outcome.NOT_FORWARDED) {
                 reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
               }
@@ -65,12 +66,13 @@ final class OriginClient implements Client<HttpCall, HttpReply> {
             });
   }
 
-  private HttpRequest createAttempt(Call<HttpCall> call) {
+  private HttpRequest createAttempt(Call<HttpCall> call, HttpRequest.BodyPublisher body) {
     HttpRequest request = call.request().getRequest();
     URI uri = request.uri();
     String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
     HttpRequest.Builder attempt =
         HttpRequest.newBuilder(request, (name, value) -> true)
+            .method(request.method(), body)
             .uri(URI.create(origin + uri.getRawPath() + query));
     ContextHeaders.writeContext(call.context(), attempt::setHeader);
     return attempt.build();

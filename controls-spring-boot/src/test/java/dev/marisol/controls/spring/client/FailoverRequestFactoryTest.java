@@ -15,10 +15,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,6 +51,8 @@ class FailoverRequestFactoryTest {
   private final class Server {
     final HttpServer http;
     final List<Headers> requests = new CopyOnWriteArrayList<>();
+    final Queue<Integer> firstStatuses = new ConcurrentLinkedQueue<>();
+    final Headers responseHeaders = new Headers();
     final int status;
 
     Server(int status) throws IOException {
@@ -71,7 +77,8 @@ class FailoverRequestFactoryTest {
       } else if (status != SILENT) {
         // A response in two writes would wait for a delayed ACK.
         exchange.getResponseHeaders().add("Echo", exchange.getRequestURI() + " " + body);
-        exchange.sendResponseHeaders(status, -1);
+        exchange.getResponseHeaders().putAll(responseHeaders);
+        exchange.sendResponseHeaders(Objects.requireNonNullElse(firstStatuses.poll(), status), -1);
         exchange.close();
       }
     }
@@ -84,10 +91,26 @@ class FailoverRequestFactoryTest {
   }
 
   private RestClient createClient(Server... replicas) {
+    return createClient(FailoverRequestFactory.builder(budget), replicas);
+  }
+
+  private RestClient createRedirectingClient(Server... replicas) {
+    HttpClient client = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
+    return createClient(FailoverRequestFactory.builder(budget).httpClient(client), replicas);
+  }
+
+  private Server startRedirectingServer(Server target) throws IOException {
+    Server server = new Server(303);
+    server.responseHeaders.add("Location", target.getOrigin() + "/receipt");
+    return server;
+  }
+
+  private static RestClient createClient(
+      FailoverRequestFactory.Builder builder, Server... replicas) {
     List<URI> origins = Stream.of(replicas).map(Server::getOrigin).toList();
     return RestClient.builder()
         .baseUrl(origins.get(0).toString())
-        .requestFactory(FailoverRequestFactory.builder(budget).replicas(origins).build())
+        .requestFactory(builder.replicas(origins).build())
         .build();
   }
 
@@ -120,7 +143,13 @@ class FailoverRequestFactoryTest {
     try (RequestContext.Scope unused = attachTimeout(Duration.ofSeconds(50))) {
       while (failing.requests.isEmpty()) {
         var response =
-            client.put().uri("/a?b={b}", "c d").body("fare").retrieve().toBodilessEntity();
+            client
+                .put()
+                .uri("/a?b={b}", "c d")
+                .header("Idempotency-Key", "1")
+                .body("fare")
+                .retrieve()
+                .toBodilessEntity();
         assertThat(response.getHeaders().getFirst("Echo")).isEqualTo("/a?b=c%20d fare");
       }
     }
@@ -139,6 +168,83 @@ class FailoverRequestFactoryTest {
 
     assertThat(sendRequests(createClient(server), method, 100)).containsOnly(status);
     assertThat(server.requests).hasSize(expectedAttemptCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT", "DELETE"})
+  void doesNotHedgeAWrite(String method) throws IOException {
+    RestClient client = createClient(new Server(SILENT), new Server(SILENT));
+    addCredit();
+
+    try (RequestContext.Scope unused = attachTimeout(Duration.ofMillis(400))) {
+      assertThatThrownBy(() -> sendRequests(client, method, 1))
+          .hasCauseInstanceOf(HttpTimeoutException.class);
+    }
+
+    assertThat(budget.getGrantedCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT", "DELETE"})
+  void doesNotRetryAWriteThatMayStillExecute(String method) throws IOException {
+    Server server = new Server(200);
+    server.firstStatuses.add(504);
+    addCredit();
+
+    assertThat(sendRequests(createClient(server), method, 1)).containsExactly(504);
+    assertThat(server.requests).hasSize(1);
+  }
+
+  @Test
+  void doesNotReportAShedAfterAnAttemptThatMayHaveExecuted() throws IOException {
+    Server server = new Server(429);
+    server.firstStatuses.add(504);
+    RestClient client = createClient(server).mutate().defaultHeader("Idempotency-Key", "1").build();
+    addCredit();
+
+    assertThat(sendRequests(client, "PUT", 1)).containsExactly(504);
+    assertThat(server.requests).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writeWhoseRedirectIsRefusedHasAnUnknownOutcome(boolean isTargetStopped) throws IOException {
+    Server target = new Server(429);
+    Server first = startRedirectingServer(target);
+    Server second = startRedirectingServer(target);
+    RestClient client = createRedirectingClient(first, second);
+    addCredit();
+    if (isTargetStopped) {
+      target.http.stop(0);
+    }
+
+    assertThatThrownBy(() -> sendRequests(client, "POST", 1))
+        .rootCause()
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("may have been executed");
+    assertThat(first.requests.size() + second.requests.size()).isOne();
+  }
+
+  @Test
+  void clientThatFollowsRedirectsStillLeavesAStoppedReplica() throws IOException {
+    Server stopped = new Server(200);
+    RestClient client = createRedirectingClient(stopped, new Server(200));
+    stopped.http.stop(0);
+
+    assertThat(sendRequests(client, "POST", 40)).containsOnly(200);
+  }
+
+  @Test
+  void successfulRetriesAcrossReplicasSpendTheBudget() throws IOException {
+    Server first = new Server(200);
+    Server second = new Server(200);
+    for (int index = 0; index < 100; index++) {
+      servers.forEach(server -> server.firstStatuses.addAll(List.of(200, 200, 200, 500)));
+    }
+
+    sendRequests(createClient(first, second), "GET", 200);
+
+    assertThat(first.requests.size() + second.requests.size()).isBetween(201, 220);
   }
 
   @Test

@@ -1,0 +1,64 @@
+package dev.marisol.controls.spring.client;
+
+import dev.marisol.controls.client.Outcome;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Flow;
+
+/**
+ * The body of one attempt, and the outcome that follows from its use. A client that follows
+ * redirects reports only how the last exchange ended. It cannot send the first one without reading
+ * the body or its length, which it does once it has a connection. Thread-safe.
+ */
+final class HttpAttempt implements HttpRequest.BodyPublisher {
+  private final HttpCall call;
+  private final HttpRequest.BodyPublisher body;
+  private volatile boolean mayBeSent;
+
+  HttpAttempt(HttpCall call) {
+    this.call = call;
+    body = call.getRequest().bodyPublisher().orElseGet(HttpRequest.BodyPublishers::noBody);
+  }
+
+  @Override
+  public long contentLength() {
+    mayBeSent = true;
+    return body.contentLength();
+  }
+
+  @Override
+  public void subscribe(Flow.Subscriber<? super ByteBuffer> subscriber) {
+    mayBeSent = true;
+    body.subscribe(subscriber);
+  }
+
+  HttpReply classifyResponse(HttpResponse<byte[]> response) {
+    HttpReply reply = HttpReply.fromResponse(response);
+    // A redirect that keeps the method, such as 307, says that the request was not executed.
+    boolean isSameMethod = response.request().method().equals(call.getRequest().method());
+    return reply.outcome() != Outcome.SHED || isSameMethod || call.isReadOnly()
+        ? reply
+        : createRedirectFailure("status " + response.statusCode());
+  }
+
+  HttpReply classifyFailure(Throwable failure) {
+    HttpReply reply = HttpReply.fromFailure(failure);
+    if (reply.outcome() != Outcome.NOT_FORWARDED || !mayBeSent) {
+      return reply;
+    }
+    return call.isReadOnly()
+        ? new HttpReply(Outcome.UNKNOWN, null, reply.failure())
+        : createRedirectFailure(String.valueOf(reply.failure()));
+  }
+
+  /** The exception has no cause, since callers take a {@code ConnectException} for "not sent". */
+  private HttpReply createRedirectFailure(String detail) {
+    return HttpReply.fromFailure(
+        new IOException(
+            call.getRequest().method()
+                + " may have been executed, but its redirect failed with "
+                + detail));
+  }
+}
