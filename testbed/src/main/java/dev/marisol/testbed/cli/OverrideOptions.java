@@ -35,6 +35,7 @@ final class OverrideOptions {
     for (String assignment : assignments) {
       document = document.withAssignment(assignment);
     }
+    document.rejectIneffectiveOverrides();
     if (seed != null) {
       document = document.withValue("seed", seed, "--seed");
     }

@@ -82,8 +82,8 @@ final class RunCommand implements Callable<Integer> {
             ? loaded
             : scenarioOptions.getOverrides().sizeForMachine(loaded, out);
     document.describeRateCsv().ifPresent(out::println);
-    Scenario scenario = document.resolve();
     List<PlannedRun> runs = planRuns(document);
+    Scenario scenario = Variant.resolveWithVariants(document);
     try (LockedDirectory directory =
         LockedDirectory.acquire(output.createDirectory(scenario.name()))) {
       Path path = directory.getPath();

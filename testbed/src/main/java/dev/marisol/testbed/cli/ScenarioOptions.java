@@ -1,9 +1,7 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ShippedScenarios;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -26,11 +24,6 @@ public final class ScenarioOptions {
   /** Returns the scenario's keys with the overrides applied, at the size that they state. */
   public ScenarioDocument loadDocument() {
     return overrides.loadDocument(pathOrName);
-  }
-
-  /** See {@link OverrideOptions#sizeForMachine}. */
-  public Scenario resolveForMachine(PrintWriter out) {
-    return overrides.resolveForMachine(loadDocument(), out);
   }
 
   /** Returns the scenario's file; nothing for a shipped name. */

@@ -23,6 +23,7 @@ import dev.marisol.testbed.sweep.VulnerabilityMap;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Confirmation;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,10 @@ final class SweepCommand implements Callable<Integer> {
         scenarioOptions.getOverrides().hasScale() ? plan : plan.withReducedScale();
     Scenario scenario = simulatedPlan.document().resolve();
     int jobCount = batch.getJobCount();
+    if (confirmsBoundary || randomPointCount > 0) {
+      // Refuses a scenario that this machine cannot run before the map is simulated.
+      scenarioOptions.getOverrides().sizeForMachine(document, new PrintWriter(Writer.nullWriter()));
+    }
     try (LockedDirectory directory =
         LockedDirectory.acquire(output.createDirectory(scenario.name() + "-sweep"))) {
       directory.archiveEntries(
@@ -146,9 +151,9 @@ final class SweepCommand implements Callable<Integer> {
     out.printf(
         "%s: simulating %s against %s at scale %s, %d at a time. Output: %s%n",
         scenario.name(), plan.x().key(), plan.y().key(), scenario.scale(), jobCount, directory);
-    double limitScale = plan.document().resolve().scale();
+
     PointClassifier simulation =
-        new RunClassifier(new SimulatedRunner(), directory, !completesRuns, limitScale);
+        new RunClassifier(new SimulatedRunner(), directory, !completesRuns);
     VulnerabilityMap map;
     try (JobPool jobs = new JobPool(jobCount)) {
       map =
@@ -162,7 +167,7 @@ final class SweepCommand implements Callable<Integer> {
             simulatedPlan,
             simulation,
             plan,
-            new RunClassifier(new ProcessRunner(), directory, false, limitScale),
+            new RunClassifier(new ProcessRunner(), directory, false),
             document -> scenarioOptions.getOverrides().resolveForMachine(document, out));
     int status = confirmPoints(map, confirmer, directory);
     out.println("Map: " + directory.resolve(MapFiles.HTML_FILE));

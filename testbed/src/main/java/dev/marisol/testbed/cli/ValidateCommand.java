@@ -2,6 +2,7 @@ package dev.marisol.testbed.cli;
 
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Durations;
+import dev.marisol.testbed.scenario.IrreducibleScenarioException;
 import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
@@ -47,11 +48,13 @@ final class ValidateCommand implements Callable<Integer> {
     document.describeRateCsv().ifPresent((printsYaml ? spec.commandLine().getErr() : out)::println);
     Variant.readVariants(document).forEach(variant -> variant.document().resolve());
     if (printsYaml) {
-      out.print(scenarioOptions.resolveForMachine(spec.commandLine().getErr()).yaml());
+      out.print(
+          Variant.resolveWithVariants(sizeForMachine(document, spec.commandLine().getErr()))
+              .yaml());
       return ExitStatus.EXPECTED;
     }
     // This reports the size that a run would have here, or refuses the scenario as a run would.
-    scenarioOptions.resolveForMachine(out);
+    sizeForMachine(document, out);
     Scenario scenario = document.resolve();
     ServiceSpec service = scenario.service();
     if (service != null) {
@@ -67,6 +70,16 @@ final class ValidateCommand implements Callable<Integer> {
     printPeak(scenario, prediction, out);
     printWarnings(scenario, prediction, out);
     return ExitStatus.EXPECTED;
+  }
+
+  /** A scenario that cannot be reduced enough is still valid, since it can be simulated. */
+  private ScenarioDocument sizeForMachine(ScenarioDocument document, PrintWriter out) {
+    try {
+      return scenarioOptions.getOverrides().sizeForMachine(document, out);
+    } catch (IrreducibleScenarioException e) {
+      out.println("Warning: " + e.getMessage() + ".");
+      return document;
+    }
   }
 
   private static void printPrediction(Scenario scenario, Prediction prediction, PrintWriter out) {

@@ -54,8 +54,7 @@ record Assertion(String name, Status status, String message, List<String> exampl
 
   static List<Assertion> assessRun(RunResult result) {
     List<Assertion> assertions = new ArrayList<>(List.of(assessVerdict(result)));
-    ExpectedLimit.listLimits(result, 1)
-        .forEach(limit -> assertions.add(assessLimit(result, limit)));
+    ExpectedLimit.listLimits(result).forEach(limit -> assertions.add(assessLimit(result, limit)));
     ServiceReport.assessVerify(result).ifPresent(assertions::add);
     Arrays.stream(Promise.values())
         .map(promise -> assessPromise(result, promise))

@@ -14,18 +14,16 @@ import org.jspecify.annotations.Nullable;
 public record ExpectedLimit(String name, double limit, double value) {
   static final String MAX_LOST_BOOKINGS = "max_lost_bookings";
 
-  /** Returns the limits that are set, with the run's counts multiplied by {@code countFactor}. */
-  public static List<ExpectedLimit> listLimits(RunResult result, double countFactor) {
+  /** Returns the limits that are set. */
+  public static List<ExpectedLimit> listLimits(RunResult result) {
     RunDescription.Limits limits = result.run().limits();
     return Stream.of(
             streamLimit(
                 "max_lost_requests",
                 limits.maxLostRequests(),
-                countFactor * result.loss().lostRequests()),
+                (double) result.loss().lostRequests()),
             streamLimit(
-                MAX_LOST_BOOKINGS,
-                limits.maxLostBookings(),
-                countFactor * result.loss().lostBookings()),
+                MAX_LOST_BOOKINGS, limits.maxLostBookings(), (double) result.loss().lostBookings()),
             streamLimit(
                 "max_recovery_seconds", limits.maxRecoverySeconds(), getRecoverySeconds(result)),
             streamLimit(

@@ -22,6 +22,8 @@ public final class MachineSizing {
    * none does. Returns empty if {@code document} fits as it is or cannot be shrunk.
    *
    * @throws ScenarioException if the document sets node counts that the memory cannot hold
+   * @throws IrreducibleScenarioException if a key keeps the scenario so large that it would exhaust
+   *     {@code machine}
    */
   public static Optional<ScenarioDocument> shrinkToFit(ScenarioDocument document, Machine machine) {
     if (ResourceEstimate.of(document.resolve()).fits(machine)) {
@@ -36,13 +38,19 @@ public final class MachineSizing {
     ScenarioShrinker shrinker = new ScenarioShrinker(document);
     ScenarioDocument smallest = null;
     for (double factor : FACTORS) {
-      if (factor < shrinker.getMinFactor()) {
+      if (factor < shrinker.getMinFactor() - 1e-9) {
         break;
       }
       smallest = shrinker.shrinkChain(factor);
       if (ResourceEstimate.of(smallest.resolve()).fits(machine)) {
         break;
       }
+    }
+    ResourceEstimate estimate =
+        ResourceEstimate.of((smallest == null ? document : smallest).resolve());
+    Optional<Field> limitingKey = shrinker.findLimitingKey();
+    if (limitingKey.isPresent() && estimate.exhaustsMachine(machine)) {
+      throw new IrreducibleScenarioException(limitingKey.get(), estimate, machine);
     }
     return Optional.ofNullable(smallest).map(shrinker::restoreHitRatio);
   }

@@ -99,6 +99,11 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
     return cores <= machine.cores() && memoryBytes <= machine.memoryBytes();
   }
 
+  /** Returns whether {@code machine} is too small even without spare cores. */
+  boolean exhaustsMachine(Machine machine) {
+    return cores * MAX_CPU_UTILIZATION > machine.cores() || memoryBytes > machine.memoryBytes();
+  }
+
   public static String formatMemory(long bytes) {
     return String.format(Locale.ROOT, "%.1f GiB", bytes / (1024.0 * MEBIBYTE));
   }

@@ -30,12 +30,19 @@ public final class ScenarioDocument {
   /** The YAML text of each value that was set after loading, by path. */
   private final Map<String, String> overrides;
 
+  private final Reduction reduction;
+
   private ScenarioDocument(Value root, String defaultName, RateCsvImport csvImport) {
-    this(root, defaultName, csvImport, Map.of());
+    this(root, defaultName, csvImport, Map.of(), Reduction.NONE);
   }
 
   private ScenarioDocument(
-      Value root, String defaultName, RateCsvImport csvImport, Map<String, String> overrides) {
+      Value root,
+      String defaultName,
+      RateCsvImport csvImport,
+      Map<String, String> overrides,
+      Reduction reduction) {
+    this.reduction = reduction;
     this.overrides = overrides;
     this.root = new Field("", root).readMapping();
     this.defaultName = defaultName;
@@ -97,13 +104,22 @@ public final class ScenarioDocument {
     changedOverrides.remove(path);
     changedOverrides.put(path, YamlCodec.formatInline(value));
     return new ScenarioDocument(
-        KeyPaths.replaceValue(root, path, value), defaultName, csvImport, changedOverrides);
+        KeyPaths.replaceValue(root, path, value),
+        defaultName,
+        csvImport,
+        changedOverrides,
+        reduction);
   }
 
   ScenarioDocument withoutVariants() {
     Value none = new Value.Sequence(DEFAULTS_ORIGIN, List.of());
     return new ScenarioDocument(
-        root.withEntry("variants", none), defaultName, csvImport, overrides);
+        root.withEntry("variants", none), defaultName, csvImport, overrides, reduction);
+  }
+
+  ScenarioDocument withReduction(Reduction further) {
+    return new ScenarioDocument(
+        root, defaultName, csvImport, overrides, reduction.multiplyBy(further));
   }
 
   public boolean hasService() {
@@ -112,7 +128,12 @@ public final class ScenarioDocument {
 
   /** Returns each change since loading as {@code KEY=VALUE}, in the order of the changes. */
   public List<String> listOverrides() {
-    return overrides.entrySet().stream()
+    Map<String, String> changes = new LinkedHashMap<>(overrides);
+    if (reduction.ttlFactor() != 1) {
+      Field ttl = reduction.convertKeys(getRootField()).get("cache").get("ttl");
+      changes.put(ttl.path(), ttl.readText());
+    }
+    return changes.entrySet().stream()
         .map(entry -> entry.getKey() + "=" + entry.getValue())
         .toList();
   }
@@ -139,16 +160,53 @@ public final class ScenarioDocument {
   /** Validates the document and returns the effective scenario. */
   public Scenario resolve() {
     Field document =
-        ServiceKeys.resolveFile(csvImport.inlineProfile(getRootField()), csvImport.getDirectory());
-    Field rate = document.get("workload").get("rate");
-    if (isAssigned(rate) && !document.get("workload").get("rate_profile").readList().isEmpty()) {
-      throw rate.createError("has no effect with a rate profile; set workload.rate_factor instead");
+        ServiceKeys.resolveFile(
+            csvImport.inlineProfile(reduction.convertKeys(getRootField())),
+            csvImport.getDirectory());
+    if (isAssigned(document.get("workload").get("rate"))) {
+      rejectIneffectiveKey("workload.rate");
     }
     Scenario withoutRandomFaults = ScenarioReader.readScenario(document);
     Field withRandomFaults = RandomFaults.inlineFaults(document, withoutRandomFaults);
     return withRandomFaults.get("faults").readList().size() == withoutRandomFaults.faults().size()
         ? withoutRandomFaults
         : ScenarioReader.readScenario(withRandomFaults);
+  }
+
+  /** Returns the document that {@link Scenario#yaml} loads to. */
+  ScenarioDocument toEffectiveDocument() {
+    return new ScenarioDocument(resolve().text().getDocument(), defaultName, csvImport);
+  }
+
+  /** Refuses the override of {@code path} if other keys make its value irrelevant. */
+  void rejectIneffectiveKey(String path) {
+    Field document = getRootField();
+    Field field = KeyPaths.findField(document, path);
+    if (field.isAbsent()) {
+      return;
+    }
+    boolean hasCsv = findText("workload.rate_csv.file").isPresent();
+    if (path.equals("workload.rate")
+        && (hasCsv || !document.get("workload").get("rate_profile").readList().isEmpty())) {
+      throw field.createError(
+          "has no effect with a rate profile; set workload.rate_factor instead");
+    }
+    if (path.startsWith("workload.rate_csv.") && !hasCsv) {
+      throw field.createError("has no effect without workload.rate_csv.file");
+    }
+    Field count = document.get("random_faults").get("count");
+    if (path.startsWith("random_faults.")
+        && !path.equals(count.path())
+        && count.readInt(0, FaultScheduleReader.MAX_FAULTS) == 0) {
+      throw field.createError("has no effect while random_faults.count is 0");
+    }
+  }
+
+  /** Refuses each override that has no effect. With variants, one of them may give it one. */
+  public void rejectIneffectiveOverrides() {
+    if (getRootField().get("variants").readList().isEmpty()) {
+      overrides.keySet().forEach(this::rejectIneffectiveKey);
+    }
   }
 
   /** Returns the whole document with its defaults filled in. */

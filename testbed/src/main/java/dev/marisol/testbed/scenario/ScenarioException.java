@@ -1,7 +1,7 @@
 package dev.marisol.testbed.scenario;
 
 /** A scenario that cannot run. The message names the file, the key and the value. */
-public final class ScenarioException extends RuntimeException {
+public class ScenarioException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   public ScenarioException(String message) {

@@ -1,16 +1,18 @@
 package dev.marisol.testbed.scenario;
 
-import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Derives a smaller scenario with the same behavior: a lower scale, fewer nodes with the same total
- * pool and cache sizes, and a TTL that keeps the hit ratio.
+ * pool and cache sizes, proportional limits on counts, and a TTL that keeps the hit ratio. No fault
+ * is changed; see {@link ShrinkConstraint}.
  */
 public final class ScenarioShrinker {
   /** Smaller shards have so few workers that they collapse unprovoked. */
@@ -18,35 +20,74 @@ public final class ScenarioShrinker {
 
   private static final String ORIGIN = "automatic sizing";
 
-  /** A tier keeps this many nodes, if it had them, so that one of them can fail. */
+  /** A tier keeps this many nodes, if it had them, so that its callers still have a choice. */
   private static final int MIN_TIER_NODES = 2;
 
-  /** With fewer, the loss of one cache node would be a different trigger. */
   private static final int MIN_CACHE_NODES = 4;
 
   private static final int TTL_BISECTION_STEPS = 10;
 
   private final ScenarioDocument document;
   private final Scenario original;
+  private final List<Scenario> scenarios;
+  private final List<ShrinkConstraint> constraints;
 
+  /** Creates a shrinker whose reductions suit {@code document} and all its variants. */
   public ScenarioShrinker(ScenarioDocument document) {
-    this.document = document;
-    original = document.resolve();
+    this(document, Variant.readVariants(document).stream().map(Variant::document).toList());
   }
 
-  /** Returns the factor at which one shard of {@link #MIN_SHARD_CAPACITY} is left, at most 1. */
+  /** Creates a shrinker whose reductions also suit the changes in {@code derivedDocuments}. */
+  public ScenarioShrinker(ScenarioDocument document, List<ScenarioDocument> derivedDocuments) {
+    this.document = document;
+    List<ScenarioDocument> documents =
+        Stream.concat(Stream.of(document), derivedDocuments.stream()).toList();
+    scenarios = documents.stream().map(ScenarioDocument::resolve).toList();
+    original = scenarios.get(0);
+    constraints =
+        documents.stream().map(ShrinkConstraint::findConstraints).flatMap(List::stream).toList();
+  }
+
+  /** Returns the lowest factor for {@link #shrinkChain}, at most 1. */
   public double getMinFactor() {
+    return computeMinFactor(isFixed(Tier.STORE));
+  }
+
+  /** Returns the lowest factor for {@link #reduceScale}, at most 1. */
+  public double getMinScaleFactor() {
+    return computeMinFactor(true);
+  }
+
+  private double computeMinFactor(boolean keepsShards) {
     double minFactor =
-        Math.max(
-            MIN_SHARD_CAPACITY / original.store().capacity(),
-            ScenarioReader.MIN_SCALE / original.scale());
-    return Math.min(1, minFactor);
+        constraints.stream().mapToDouble(ShrinkConstraint::minFactor).max().orElse(0);
+    for (Scenario scenario : scenarios) {
+      int shardCount = keepsShards ? scenario.topology().storeShards() : 1;
+      minFactor =
+          Math.max(minFactor, shardCount * MIN_SHARD_CAPACITY / scenario.store().capacity());
+    }
+    return Math.min(1, Math.max(minFactor, ScenarioReader.MIN_SCALE / original.scale()));
+  }
+
+  /** Returns the key that restricts a reduction most, if any does. */
+  Optional<Field> findLimitingKey() {
+    return constraints.stream()
+        .max(
+            Comparator.comparingDouble(ShrinkConstraint::minFactor)
+                .thenComparing(constraint -> constraint.fixedTiers().contains(Tier.STORE)))
+        .map(ShrinkConstraint::key);
+  }
+
+  private boolean isFixed(Tier tier) {
+    return constraints.stream().anyMatch(constraint -> constraint.fixedTiers().contains(tier));
   }
 
   /** Multiplies the scale by {@code factor} and shrinks the topology with it. */
   public ScenarioDocument shrinkChain(double factor) {
     Topology before = original.topology();
-    int maxShards = (int) (factor * original.store().capacity() / MIN_SHARD_CAPACITY + 1e-9);
+    double capacity =
+        scenarios.stream().mapToDouble(scenario -> scenario.store().capacity()).min().orElseThrow();
+    int maxShards = (int) (factor * capacity / MIN_SHARD_CAPACITY + 1e-9);
     Topology after =
         new Topology(
             shrinkCount(before.gateways(), factor, MIN_TIER_NODES),
@@ -57,31 +98,16 @@ public final class ScenarioShrinker {
             before.replicas());
     ScenarioDocument result = reduceScale(factor);
     for (Tier tier : Tier.values()) {
-      result = resizeTier(result, tier, countGroups(before, tier), countGroups(after, tier));
-    }
-    for (Field fault : document.getRootField().get("faults").readList()) {
-      if (fault.get("type").readEnum(FaultType.class) != FaultType.EXTERNAL) {
-        result = remapTargets(result, fault.get("target"), after);
-      }
-      result = remapTargets(result, fault.get("from"), after);
-    }
-    for (Field action : document.getRootField().get("actions").readList()) {
-      result = remapTargets(result, action.get("target"), after);
+      int newCount = countGroups(isFixed(tier) ? before : after, tier);
+      result = resizeTier(result, tier, countGroups(before, tier), newCount);
     }
     return result;
   }
 
   /** Multiplies the scale by {@code factor} and keeps the topology. */
   public ScenarioDocument reduceScale(double factor) {
-    ScenarioDocument result = setNumber(document, "scale", original.scale() * factor);
-    double lastTrain = Math.max(0, Math.floor(original.inventory().trains() * factor) - 2);
-    for (Field fault : document.getRootField().get("faults").readList()) {
-      Field train = fault.get("train");
-      if (!train.isAbsent() && train.readInt(0, Integer.MAX_VALUE) > lastTrain) {
-        result = setNumber(result, train.path(), lastTrain);
-      }
-    }
-    return result;
+    return setNumber(document, "scale", original.scale() * factor)
+        .withReduction(new Reduction(factor, 1));
   }
 
   /**
@@ -94,17 +120,18 @@ public final class ScenarioShrinker {
     if (expectedHitRatio == 0 || !cache.getEntryLifetime().equals(cache.ttl())) {
       return shrunk;
     }
-    long lowMillis = Math.max(1, cache.ttl().toMillis() / 2);
-    long highMillis = Math.min(cache.ttl().toMillis() * 2, Field.MAX_DURATION.toMillis());
+    double lowFactor = 0.5;
+    double highFactor = 2;
     for (int step = 0; step < TTL_BISECTION_STEPS; step++) {
-      long middleMillis = (lowMillis + highMillis) / 2;
-      if (Prediction.of(setTtl(shrunk, middleMillis).resolve()).hitRatio() < expectedHitRatio) {
-        lowMillis = middleMillis;
+      double middleFactor = (lowFactor + highFactor) / 2;
+      Scenario candidate = shrunk.withReduction(new Reduction(1, middleFactor)).resolve();
+      if (Prediction.of(candidate).hitRatio() < expectedHitRatio) {
+        lowFactor = middleFactor;
       } else {
-        highMillis = middleMillis;
+        highFactor = middleFactor;
       }
     }
-    return setTtl(shrunk, highMillis);
+    return shrunk.withReduction(new Reduction(1, highFactor));
   }
 
   /**
@@ -138,29 +165,6 @@ public final class ScenarioShrinker {
             .get(tier == Tier.CACHE ? "max_entries" : "max_concurrency");
     long limit = perNodeLimit.readLong(1, Integer.MAX_VALUE) * oldCount / newCount;
     return setNumber(resized, perNodeLimit.path(), (double) Math.min(limit, Integer.MAX_VALUE));
-  }
-
-  /** Reduces each node or shard index modulo the new count. */
-  private ScenarioDocument remapTargets(ScenarioDocument source, Field names, Topology topology) {
-    if (names.isAbsent()) {
-      return source;
-    }
-    List<String> remapped =
-        names.readOneOrMore().stream().map(name -> remapTarget(name.readText(), topology)).toList();
-    return source.withValue(names.path(), remapped.toString(), ORIGIN);
-  }
-
-  private String remapTarget(String name, Topology topology) {
-    String[] parts = name.split("-", -1);
-    if (parts.length > 1) {
-      int count = countGroups(topology, Target.parse(name, original.topology()).tier());
-      parts[1] = Integer.toString(Integer.parseInt(parts[1]) % count);
-    }
-    return String.join("-", parts);
-  }
-
-  private static ScenarioDocument setTtl(ScenarioDocument source, long ttlMillis) {
-    return source.withValue("cache.ttl", Durations.format(Duration.ofMillis(ttlMillis)), ORIGIN);
   }
 
   private static ScenarioDocument setNumber(ScenarioDocument source, String path, double value) {

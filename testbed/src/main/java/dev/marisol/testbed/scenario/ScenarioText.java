@@ -10,6 +10,10 @@ public final class ScenarioText {
     this.document = document;
   }
 
+  Value getDocument() {
+    return document;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ScenarioText text && toString().equals(text.toString());

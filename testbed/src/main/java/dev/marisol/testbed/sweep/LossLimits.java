@@ -17,12 +17,10 @@ final class LossLimits {
     return (double) result.loss().lostRequests() / result.loss().requestCount();
   }
 
-  /** {@code limitScale} is the scale for which the limits on counts were written. */
-  static boolean isWithinLimits(RunResult result, double limitScale) {
+  static boolean isWithinLimits(RunResult result) {
     return (result.run().limits().maxLostRequests() != null
             || getLossRatio(result) < MAX_LOSS_RATIO)
-        && ExpectedLimit.listLimits(result, limitScale / result.run().scale()).stream()
-            .allMatch(ExpectedLimit::isMet);
+        && ExpectedLimit.listLimits(result).stream().allMatch(ExpectedLimit::isMet);
   }
 
   /** Returns a phrase that follows "it also". */

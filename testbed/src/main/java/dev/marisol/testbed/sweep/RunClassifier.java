@@ -20,10 +20,8 @@ import org.apache.commons.io.file.PathUtils;
  * invalid or violated a safety promise.
  *
  * @param stopsEarly whether to use {@link EarlyStop}, which only a simulated runner supports
- * @param limitScale the scale for which the limits of {@code expect} were written
  */
-public record RunClassifier(
-    ChainRunner runner, Path outputDirectory, boolean stopsEarly, double limitScale)
+public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean stopsEarly)
     implements PointClassifier {
 
   @Override
@@ -70,6 +68,6 @@ public record RunClassifier(
         LossLimits.getLossRatio(result),
         result.loss().slowLostRequests(),
         Double.isNaN(maxP99LatencyMs) ? null : maxP99LatencyMs,
-        region == Region.STABLE && LossLimits.isWithinLimits(result, limitScale));
+        region == Region.STABLE && LossLimits.isWithinLimits(result));
   }
 }

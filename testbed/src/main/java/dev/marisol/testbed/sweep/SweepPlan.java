@@ -56,11 +56,7 @@ public record SweepPlan(
       throw new ScenarioException(
           "--x and --y must vary different keys, got " + x.key() + " twice");
     }
-    for (double xValue : List.of(x.min(), x.max())) {
-      for (double yValue : List.of(y.min(), y.max())) {
-        setValue(setValue(document, x, xValue), y, yValue).resolve();
-      }
-    }
+    listCorners(document, x, y).forEach(ScenarioDocument::resolve);
     if (List.of(x.key(), y.key()).contains(RATE_KEY) && hasRateProfile(document)) {
       throw new ScenarioException(
           RATE_KEY + " has no effect with a rate profile; vary " + RATE_FACTOR_KEY);
@@ -87,19 +83,19 @@ public record SweepPlan(
   }
 
   /**
-   * Returns this plan at the lowest scale that keeps the topology, the hit ratio and stable shards.
+   * Returns this plan at the lowest scale that keeps the topology, the hit ratio, stable shards and
+   * the meaning of every key, at each corner of the map.
    */
   public SweepPlan withReducedScale() {
     Scenario scenario = document.resolve();
-    double shardCapacity = scenario.store().capacity() / scenario.topology().storeShards();
+    ScenarioShrinker shrinker = new ScenarioShrinker(document, listCorners(document, x, y));
     double factor =
         Math.max(
             REDUCED_RATE / scenario.workload().rateProfile().getMaxRate(),
-            ScenarioShrinker.MIN_SHARD_CAPACITY / shardCapacity);
-    if (factor >= 1) {
+            shrinker.getMinScaleFactor());
+    if (factor >= 1 || List.of(x.key(), y.key()).contains("scale")) {
       return this;
     }
-    ScenarioShrinker shrinker = new ScenarioShrinker(document);
     ScenarioDocument reduced = shrinker.restoreHitRatio(shrinker.reduceScale(factor));
     return new SweepPlan(reduced, x, y, rowCount, controls, seeds);
   }
@@ -178,6 +174,13 @@ public record SweepPlan(
             "trigger.duration",
             Durations.format(reductionTime.minus(scenario.getTriggerStart())),
             ORIGIN);
+  }
+
+  private static List<ScenarioDocument> listCorners(ScenarioDocument source, Axis x, Axis y) {
+    return Stream.of(x.min(), x.max())
+        .map(xValue -> setValue(source, x, xValue))
+        .flatMap(side -> Stream.of(setValue(side, y, y.min()), setValue(side, y, y.max())))
+        .toList();
   }
 
   private static ScenarioDocument setValue(ScenarioDocument source, Axis axis, double value) {

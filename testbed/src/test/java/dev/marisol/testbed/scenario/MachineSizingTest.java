@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.marisol.checker.events.RunDescription.Limits;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,7 +41,7 @@ class MachineSizingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"cache-restart, 2, 24", "leader-failover, 2, 24", "surge, 4, 16", "cold-cache, 8, 8"})
+  @CsvSource({"cache-restart, 2, 24", "leader-failover, 6, 24", "surge, 4, 16", "cold-cache, 8, 8"})
   void shrunkScenarioFitsAndKeepsItsSteadyState(String name, int cores, int memoryGibibytes) {
     Machine machine = new Machine(cores, memoryGibibytes * GIBIBYTE);
     Scenario original = ScenarioDocument.load(name).resolve();
@@ -66,21 +68,60 @@ class MachineSizingTest {
         .isPresent();
   }
 
-  @Test
-  void movesTargetsOntoNodesThatRemain() {
-    ScenarioDocument document =
-        ScenarioDocument.parse(
-            """
-            faults:
-              - {at: 9s, type: partition, target: cache-15, from: [store-4-leader, booking], duration: 1s}
-              - {at: 9s, type: surge, train: 1399, share: 0.5, duration: 1s}
-            """,
-            "test.yaml");
-    Scenario shrunk = new ScenarioShrinker(document).shrinkChain(0.1).resolve();
-    Fault.Partition partition = (Fault.Partition) shrunk.faults().get(0);
+  @ParameterizedTest
+  @ValueSource(strings = {"machine-loss", "leader-failover", "cache-restart", "random-faults"})
+  void keepsEachFaultsTargetsAndTheirShareOfTheTier(String name) {
+    ScenarioDocument document = ScenarioDocument.load(name);
+    Scenario shrunk = shrinkToCores(document, 8).resolve();
 
-    assertThat(Target.joinNames(partition.targets())).isEqualTo("cache-3");
-    assertThat(Target.joinNames(partition.from())).isEqualTo("store-0-leader,booking");
+    assertThat(shrunk.scale()).isLessThan(1);
+    assertThat(describeTargets(shrunk)).isEqualTo(describeTargets(document.resolve()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "gateway.cpu | gateway: {cpu: 0.3}",
+        "store.cpu | variants: [{name: small, set: {store.cpu: 0.3}}]",
+        "faults.0.cpu | faults: [{at: 9s, type: cpu_limit, target: cache, cpu: 1, duration: 1s}]",
+        "faults.0.train | faults: [{at: 9s, type: surge, train: 1399, share: 0.5, duration: 1s}]",
+        "faults.0.target.0 | faults: [{at: 9s, type: kill, target: [store-1-0, store-3-2]}]",
+        "faults.0.from | faults: [{at: 9s, type: partition, target: cache-15, from: store-4-leader, duration: 1s}]"
+      })
+  void refusesAKeyWhoseEffectTheReductionWouldChange(String key, String yaml) {
+    assertThatThrownBy(() -> shrinkToCores(ScenarioDocument.parse(yaml, "test.yaml"), 2))
+        .isInstanceOf(ScenarioException.class)
+        .hasMessageStartingWith("test.yaml:1: " + key + " would have another effect");
+  }
+
+  @Test
+  void convertsTheCountLimitsAndTtlOfTheScenarioAndItsVariants() {
+    String yaml =
+        """
+        expect: {controls_on: {max_lost_requests: 30000, max_lost_bookings: 110, max_recovery_seconds: 5}}
+        variants: [{name: strict, set: {expect.controls_on.max_lost_requests: 1000, cache.ttl: 30s}}]
+        """;
+    ScenarioDocument document = shrinkToCores(ScenarioDocument.parse(yaml, "test.yaml"), 2);
+    Scenario shrunk = document.resolve();
+    Scenario variant = Variant.readVariants(document).get(0).document().resolve();
+
+    assertThat(shrunk.scale()).isEqualTo(0.06);
+    assertThat(shrunk.expectations().get("on").limits())
+        .isEqualTo(new Limits(1800L, 6L, 5.0, null));
+    assertThat(variant.expectations().get("on").limits()).isEqualTo(new Limits(60L, 6L, 5.0, null));
+    assertThat(variant.cache().ttl()).isEqualTo(shrunk.cache().ttl());
+  }
+
+  private static ScenarioDocument shrinkToCores(ScenarioDocument document, int cores) {
+    return MachineSizing.shrinkToFit(document, new Machine(cores, 64 * GIBIBYTE)).orElseThrow();
+  }
+
+  private static List<String> describeTargets(Scenario scenario) {
+    return scenario.faults().stream()
+        .flatMap(fault -> fault.targets().stream())
+        .map(target -> target.name() + " of " + scenario.topology().countNodes(target.tier()))
+        .toList();
   }
 
   @Test

@@ -31,7 +31,7 @@ class RunClassifierTest {
 
     for (boolean stopsEarly : new boolean[] {false, true}) {
       PointClassifier.Classification outcome =
-          new RunClassifier(new SimulatedRunner(), directory, true, 1)
+          new RunClassifier(new SimulatedRunner(), directory, true)
               .classifyPoint(scenario, ControlSet.parse(controls), stopsEarly);
       assertThat(outcome.region()).isEqualTo(expected);
       assertThat(outcome.stoppedEarly()).isEqualTo(stopsEarly && expected != Region.STABLE);
@@ -57,17 +57,16 @@ class RunClassifierTest {
         """;
     Scenario scenario = ScenarioDocument.parse(yaml, "test").resolve();
     assertThat(
-            new RunClassifier(new SimulatedRunner(), directory, true, 1)
+            new RunClassifier(new SimulatedRunner(), directory, true)
                 .classifyPoint(scenario, ControlSet.OFF, stopsEarly)
                 .region())
         .isEqualTo(Region.VULNERABLE);
   }
 
   @ParameterizedTest
-  @CsvSource({"null, 1, false", "5000, 1, true", "5000, 10, false"})
-  void appliesDefaultLossLimitOrThatOfExpectAtItsScale(
-      String maxLostRequests, double limitScale, boolean expected, @TempDir Path directory)
-      throws Exception {
+  @CsvSource({"null, false", "5000, true", "500, false"})
+  void appliesDefaultLossLimitOrThatOfExpect(
+      String maxLostRequests, boolean expected, @TempDir Path directory) throws Exception {
     Scenario scenario =
         ScenarioDocument.load("bronson-retries")
             .withAssignment("workload.rate=135")
@@ -75,7 +74,7 @@ class RunClassifierTest {
                 "expect={controls_off: {max_lost_requests: %s}}".formatted(maxLostRequests))
             .resolve();
     PointClassifier.Classification outcome =
-        new RunClassifier(new SimulatedRunner(), directory, true, limitScale)
+        new RunClassifier(new SimulatedRunner(), directory, true)
             .classifyPoint(scenario, ControlSet.OFF, true);
 
     assertThat(outcome.region()).isEqualTo(Region.STABLE);

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the search against a formula whose boundaries are known exactly. */
@@ -270,6 +271,25 @@ class SweepTest {
     assertThatThrownBy(() -> computeMap(createPlan(Axis.parse("booking.retries=0..3")), failing, 2))
         .isInstanceOf(IOException.class)
         .hasMessage("disk full");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "gateway.cpu=0.3, workload.rate=30000..90000",
+    "seed=1, gateway.cpu=0.1..2.0",
+    "seed=1, store.capacity=1000..9000"
+  })
+  void keepsTheScaleIfAReductionWouldChangeAPoint(String assignment, String axis) {
+    SweepPlan plan =
+        new SweepPlan(
+            DOCUMENT.withAssignment(assignment),
+            Axis.parse(axis),
+            SweepPlan.createDefaultY(DOCUMENT),
+            0,
+            List.of(ControlSet.ON),
+            List.of(1L));
+
+    assertThat(plan.withReducedScale().document().resolve().scale()).isEqualTo(1);
   }
 
   @Test

@@ -1,0 +1,82 @@
+package dev.marisol.testbed.scenario;
+
+import dev.marisol.checker.events.FaultType;
+import dev.marisol.services.settings.CachePlacement;
+import dev.marisol.services.settings.Tier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A key whose meaning a smaller chain would change.
+ *
+ * @param minFactor the lowest factor by which the scale may be multiplied
+ * @param fixedTiers the tiers that must keep their node count
+ */
+record ShrinkConstraint(Field key, double minFactor, Set<Tier> fixedTiers) {
+  private static final Set<Tier> ALL_TIERS = Set.of(Tier.values());
+  private static final Set<Tier> ALIGNED_TIERS = Set.of(Tier.CACHE, Tier.STORE);
+
+  /** Returns the constraints of {@code document}, without those of its variants. */
+  static List<ShrinkConstraint> findConstraints(ScenarioDocument document) {
+    Scenario scenario = document.resolve();
+    Field root = document.getRootField();
+    List<ShrinkConstraint> constraints = new ArrayList<>();
+    for (Tier tier : Tier.values()) {
+      constraints.addAll(constrainCpu(root.get(tier.getName()).get("cpu")));
+    }
+    Field randomCount = root.get("random_faults").get("count");
+    if (randomCount.readInt(0, Integer.MAX_VALUE) > 0) {
+      // Another topology would draw another schedule.
+      constraints.add(new ShrinkConstraint(randomCount, 0, ALL_TIERS));
+    }
+    for (Field fault : root.get("faults").readList()) {
+      constraints.addAll(constrainCpu(fault.get("cpu")));
+      constraints.addAll(constrainHotTrain(fault.get("train"), scenario));
+      if (fault.get("type").readEnum(FaultType.class) != FaultType.EXTERNAL) {
+        constraints.addAll(constrainTargets(fault.get("target"), scenario));
+      }
+      constraints.addAll(constrainTargets(fault.get("from"), scenario));
+    }
+    for (Field action : root.get("actions").readList()) {
+      constraints.addAll(constrainTargets(action.get("target"), scenario));
+    }
+    return constraints;
+  }
+
+  /** CPU use is not proportional to the load: an idle node polls, and a busy one batches. */
+  private static List<ShrinkConstraint> constrainCpu(Field cpu) {
+    return cpu.isAbsent() ? List.of() : List.of(new ShrinkConstraint(cpu, 1, ALL_TIERS));
+  }
+
+  /** The train must exist, and its node in each tier must keep its share of the capacity. */
+  private static List<ShrinkConstraint> constrainHotTrain(Field train, Scenario scenario) {
+    if (train.isAbsent()) {
+      return List.of();
+    }
+    return List.of(
+        new ShrinkConstraint(
+            train,
+            (train.readInt(0, Integer.MAX_VALUE) + 1.0) / scenario.inventory().trains(),
+            Arrays.stream(Tier.values())
+                .filter(tier -> scenario.getCapacity(tier) > 0)
+                .collect(Collectors.toSet())));
+  }
+
+  /** A node or shard that is named must remain distinct, and keep its share of the tier's load. */
+  private static List<ShrinkConstraint> constrainTargets(Field names, Scenario scenario) {
+    List<ShrinkConstraint> constraints = new ArrayList<>();
+    for (Field name : names.isAbsent() ? List.<Field>of() : names.readOneOrMore()) {
+      Tier tier = Target.parse(name.readText(), scenario.topology()).tier();
+      boolean isAligned =
+          scenario.topology().cachePlacement() == CachePlacement.ALIGNED
+              && ALIGNED_TIERS.contains(tier);
+      if (!name.readText().equals(tier.getName())) {
+        constraints.add(new ShrinkConstraint(name, 0, isAligned ? ALIGNED_TIERS : Set.of(tier)));
+      }
+    }
+    return constraints;
+  }
+}
