@@ -76,6 +76,7 @@ public final class AdmissionInterceptor implements ServerInterceptor {
       ServerCall.Listener<RequestT> listener = next.startCall(releasingCall, headers);
       return new ContextListener<>(
           isUnary ? new GatedListener<>(listener, releasingCall, gate, admission) : listener,
+          releasingCall,
           context);
     }
   }

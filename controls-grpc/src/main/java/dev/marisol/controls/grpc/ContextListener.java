@@ -1,31 +1,42 @@
 package dev.marisol.controls.grpc;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.ServerCall;
 
-/** Makes a call's context current in each callback, on whichever thread that runs. */
+/**
+ * Makes a call's context current in each callback, on whichever thread that runs. A {@link
+ * ShedException} from a callback sheds the call.
+ */
 final class ContextListener<RequestT> extends SimpleForwardingServerCallListener<RequestT> {
+  private final ReleasingCall<RequestT, ?> call;
   private final RequestContext context;
+  private boolean isShed;
 
-  ContextListener(ServerCall.Listener<RequestT> delegate, RequestContext context) {
+  ContextListener(
+      ServerCall.Listener<RequestT> delegate,
+      ReleasingCall<RequestT, ?> call,
+      RequestContext context) {
     super(delegate);
+    this.call = call;
     this.context = context;
   }
 
   @Override
   public void onMessage(RequestT message) {
-    context.runTask(() -> super.onMessage(message));
+    runCallback(() -> super.onMessage(message));
   }
 
   @Override
   public void onHalfClose() {
-    context.runTask(super::onHalfClose);
+    runCallback(super::onHalfClose);
   }
 
   @Override
   public void onReady() {
-    context.runTask(super::onReady);
+    runCallback(super::onReady);
   }
 
   @Override
@@ -35,6 +46,23 @@ final class ContextListener<RequestT> extends SimpleForwardingServerCallListener
 
   @Override
   public void onComplete() {
-    context.runTask(super::onComplete);
+    // gRPC cancels a call whose callback throws, so a service cleans up in onCancel.
+    context.runTask(isShed ? super::onCancel : super::onComplete);
+  }
+
+  private void runCallback(Runnable callback) {
+    if (isShed) {
+      return;
+    }
+    try {
+      context.runTask(callback);
+    } catch (RuntimeException e) {
+      ShedReason reason = ShedException.findReason(e);
+      if (reason == null) {
+        throw e;
+      }
+      isShed = true;
+      call.refuseCall(reason);
+    }
   }
 }

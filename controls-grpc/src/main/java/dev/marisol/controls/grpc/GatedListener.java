@@ -4,14 +4,11 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.AdmissionRequest;
 import dev.marisol.controls.admission.CurrentPermit;
 import dev.marisol.controls.admission.Permit;
-import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
-import io.grpc.Metadata;
 import io.grpc.ServerCall;
-import io.grpc.Status;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,7 +43,7 @@ final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<R
     }
     ShedReason reason = permit.getShedReason();
     if (reason != null) {
-      refuseCall(reason);
+      call.refuseCall(reason);
     } else if (Context.current().isCancelled()) {
       permit.discard();
     } else {
@@ -56,11 +53,22 @@ final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<R
 
   @Override
   public void onCancel() {
+    abandonPermit();
+    super.onCancel();
+  }
+
+  /** An outer interceptor can close the call while the service still works on it. */
+  @Override
+  public void onComplete() {
+    abandonPermit();
+    super.onComplete();
+  }
+
+  private void abandonPermit() {
     Permit permit = call.getPermit();
     if (permit != null) {
       gate.abandonPermit(permit);
     }
-    super.onCancel();
   }
 
   /** {@code onCancel} cannot run while this thread blocks, but the context's listeners can. */
@@ -82,21 +90,11 @@ final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<R
       super.onHalfClose();
     } catch (RuntimeException | Error e) {
       call.releasePermit();
-      ShedReason reason = ShedException.findReason(e);
-      if (reason == null) {
-        throw e;
-      }
-      refuseCall(reason);
+      throw e;
     }
-  }
-
-  private void refuseCall(ShedReason reason) {
-    Metadata trailers = new Metadata();
-    GrpcHeaders.setValue(trailers, GrpcHeaders.RETRY_PUSHBACK, "-1");
-    Status status =
-        reason == ShedReason.DEADLINE_EXPIRED
-            ? Status.DEADLINE_EXCEEDED
-            : Status.RESOURCE_EXHAUSTED;
-    call.close(status.withDescription("shed: " + reason.getName()), trailers);
+    if (call.isClosed()) {
+      // Has an effect only if an interceptor closed the call before it had the permit.
+      permit.discard();
+    }
   }
 }

@@ -1,15 +1,21 @@
 package dev.marisol.controls.grpc;
 
 import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
-/** Releases a call's permit when the service closes it, so that a slow reader holds no worker. */
+/**
+ * Releases a call's permit when the service closes it, so that a slow reader holds no worker. A
+ * {@link ShedException} that the service reports becomes a shed.
+ */
 final class ReleasingCall<RequestT, ReplyT> extends SimpleForwardingServerCall<RequestT, ReplyT> {
   private volatile @Nullable Permit permit;
+  private volatile boolean isClosed;
 
   ReleasingCall(ServerCall<RequestT, ReplyT> delegate) {
     super(delegate);
@@ -17,8 +23,31 @@ final class ReleasingCall<RequestT, ReplyT> extends SimpleForwardingServerCall<R
 
   @Override
   public void close(Status status, Metadata trailers) {
+    isClosed = true;
     releasePermit();
-    super.close(status, trailers);
+    Throwable cause = status.getCode() == Status.Code.UNKNOWN ? status.getCause() : null;
+    ShedReason reason = cause == null ? null : ShedException.findReason(cause);
+    if (reason == null) {
+      super.close(status, trailers);
+      return;
+    }
+    GrpcHeaders.setValue(trailers, GrpcHeaders.RETRY_PUSHBACK, "-1");
+    Status shedStatus =
+        reason == ShedReason.DEADLINE_EXPIRED
+            ? Status.DEADLINE_EXCEEDED
+            : Status.RESOURCE_EXHAUSTED;
+    super.close(shedStatus.withDescription("shed: " + reason.getName()), trailers);
+  }
+
+  /** Sheds the call, unless the service or an interceptor has closed it. */
+  void refuseCall(ShedReason reason) {
+    if (!isClosed) {
+      close(Status.fromThrowable(new ShedException(reason)), new Metadata());
+    }
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   void setPermit(Permit newPermit) {

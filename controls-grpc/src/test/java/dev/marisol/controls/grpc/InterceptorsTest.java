@@ -17,11 +17,15 @@ import dev.marisol.controls.retry.RetryBudget;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
@@ -47,6 +51,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,8 +75,45 @@ class InterceptorsTest {
   private final BlockingQueue<StreamObserver<String>> cancelledCalls = new LinkedBlockingQueue<>();
   private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), () -> 0);
   private final BlockingQueue<RequestContext> seenContexts = new LinkedBlockingQueue<>();
+  private final Semaphore completedCalls = new Semaphore(0);
   private Server server;
   private ManagedChannel channel;
+
+  /** Closes a call whose message is "invalid", and keeps its other events from the service. */
+  private final class ValidatingInterceptor implements ServerInterceptor {
+    @Override
+    public <RequestT, ReplyT> ServerCall.Listener<RequestT> interceptCall(
+        ServerCall<RequestT, ReplyT> call,
+        Metadata headers,
+        ServerCallHandler<RequestT, ReplyT> next) {
+      return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+        private boolean isRejected;
+
+        @Override
+        public void onMessage(RequestT message) {
+          isRejected = message.equals("invalid");
+          if (isRejected) {
+            call.close(Status.INVALID_ARGUMENT, new Metadata());
+          } else {
+            super.onMessage(message);
+          }
+        }
+
+        @Override
+        public void onHalfClose() {
+          if (!isRejected) {
+            super.onHalfClose();
+          }
+        }
+
+        @Override
+        public void onComplete() {
+          super.onComplete();
+          completedCalls.release();
+        }
+      };
+    }
+  }
 
   @BeforeEach
   void startServer() throws IOException {
@@ -82,6 +124,7 @@ class InterceptorsTest {
                     .addMethod(UNARY, ServerCalls.asyncUnaryCall(this::handleRequest))
                     .addMethod(STREAM, ServerCalls.asyncServerStreamingCall(this::handleRequest))
                     .build())
+            .intercept(new ValidatingInterceptor())
             .intercept(
                 new AdmissionInterceptor(gate, new ContextHeaders(Duration.ofMinutes(5), true)))
             .build()
@@ -139,13 +182,39 @@ class InterceptorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"reply,OK", "fail,NOT_FOUND", "throw,UNKNOWN", "shed,RESOURCE_EXHAUSTED"})
+  @CsvSource({
+    "reply,OK",
+    "fail,NOT_FOUND",
+    "throw,UNKNOWN",
+    "shed,RESOURCE_EXHAUSTED",
+    "async-shed,RESOURCE_EXHAUSTED"
+  })
   void releasesTheWorkerOnEveryOutcome(String request, Status.Code expected) throws Exception {
     Throwable failure = catchThrowable(sendRequest(request)::get);
 
     assertThat(failure == null ? Status.Code.OK : Status.fromThrowable(failure).getCode())
         .isEqualTo(expected);
     assertWorkerIsReleased();
+  }
+
+  @Test
+  void callThatAnInterceptorRejectsHoldsNoWorker() throws Exception {
+    for (int index = 0; index < 20; index++) {
+      assertThat(Status.fromThrowable(catchThrowable(sendRequest("invalid")::get)).getCode())
+          .isEqualTo(Status.Code.INVALID_ARGUMENT);
+      completedCalls.acquire();
+      assertThat(gate.getRunningCount()).isZero();
+    }
+  }
+
+  @Test
+  void shedInsideAStreamGetsTheShedStatus() {
+    Throwable failure =
+        catchThrowable(
+            ClientCalls.blockingServerStreamingCall(channel, STREAM, CallOptions.DEFAULT, "shed")
+                ::next);
+
+    assertThat(Status.fromThrowable(failure).getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
   }
 
   @Test
@@ -313,6 +382,7 @@ class InterceptorsTest {
       case "unavailable" -> observer.onError(Status.UNAVAILABLE.asException());
       case "aborted" -> observer.onError(Status.ABORTED.asException());
       case "shed" -> throw new ShedException(ShedReason.QUEUE_DELAY);
+      case "async-shed" -> observer.onError(new ShedException(ShedReason.QUEUE_DELAY));
       case "throw" -> throw new IllegalStateException("planned failure");
       default -> {}
     }

@@ -35,6 +35,8 @@ public final class AdmissionFilter extends HttpFilter {
 
   private static final long serialVersionUID = 1;
 
+  private record Admission(RequestContext context, Permit permit) {}
+
   /** Unique to this filter, so that a request also passes the gate of any other. */
   private final String admittedAttribute =
       AdmissionFilter.class.getName() + "." + UUID.randomUUID();
@@ -95,8 +97,10 @@ public final class AdmissionFilter extends HttpFilter {
   protected void doFilter(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws IOException, ServletException {
-    if (request.getAttribute(admittedAttribute) instanceof RequestContext context) {
-      runChain(request, response, chain, context);
+    if (request.getAttribute(admittedAttribute) instanceof Admission earlier) {
+      try (RequestContext.Scope unused = CurrentPermit.attach(earlier.permit())) {
+        runChain(request, response, chain, earlier.context());
+      }
       return;
     }
     if (request.getDispatcherType() == DispatcherType.ERROR
@@ -133,7 +137,7 @@ public final class AdmissionFilter extends HttpFilter {
       throws IOException, ServletException {
     boolean isReleaseDeferred = false;
     try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
-      request.setAttribute(admittedAttribute, context);
+      request.setAttribute(admittedAttribute, new Admission(context, permit));
       AdmittedRequest admitted = new AdmittedRequest(request, gate, permit);
       runChain(admitted, response, chain, context);
       if (request.isAsyncStarted() && !isEventStream(request, response)) {

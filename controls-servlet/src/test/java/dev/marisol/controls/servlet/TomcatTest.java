@@ -69,6 +69,9 @@ class TomcatTest {
           context.setTimeout(10);
           suspended.add(context);
         }
+        case "/async-dispatch" -> suspended.add(request.startAsync());
+        case "/nested" ->
+            response.getWriter().print(gate.acquireAsync(RequestContext.getCurrent()).isDone());
         case "/inner-shed" -> {
           response.setHeader("Access-Control-Allow-Origin", "*");
           response.getWriter().print("partial");
@@ -144,6 +147,13 @@ class TomcatTest {
   }
 
   @Test
+  void asynchronousDispatchDoesNotWaitForItsOwnWorker() throws Exception {
+    startServer(filter);
+
+    assertThat(sendRequest("/async-dispatch", 300_000).body()).isEqualTo("true");
+  }
+
+  @Test
   void shedOfAnInnerGateGetsTheShedResponse() throws Exception {
     startServer(filter);
 
@@ -183,6 +193,9 @@ class TomcatTest {
       ((HttpServletResponse) response).sendError(401);
     } else {
       chain.doFilter(request, response);
+      if (((HttpServletRequest) request).getRequestURI().equals("/async-dispatch")) {
+        suspended.remove().dispatch("/nested");
+      }
     }
   }
 

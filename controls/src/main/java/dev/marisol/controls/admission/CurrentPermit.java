@@ -3,35 +3,51 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RequestContext.Scope;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The permits of the request that this thread serves. A request never waits at a gate whose permit
- * it holds. While it waits for a resource that has a limit of its own, its worker is free for other
- * requests, so that cache hits do not wait behind misses.
+ * The permits of the request that this thread serves. A thread never waits at a gate whose permit
+ * it holds, and the tasks that it submits use that permit one at a time. While it waits for a
+ * resource that has a limit of its own, its worker is free for other requests, so that cache hits
+ * do not wait behind misses.
  */
 public final class CurrentPermit {
   /**
-   * What one request holds, on all of its threads.
+   * What one task of a request holds.
    *
    * @param attached the permit that an adapter attached, or an untracked one outside a request
+   * @param permits those that this task acquired
+   * @param inherited those that its ancestors held when it was submitted
+   * @param submitterPermits the live {@code permits} of the task that submitted it
    */
-  private record Holdings(Permit attached, Collection<GatePermit> permits) {
-    Holdings createChild(Permit newAttached) {
-      return new Holdings(newAttached, new CopyOnWriteArrayList<>(permits));
-    }
-  }
+  private record Holdings(
+      Permit attached,
+      Collection<SharedPermit> permits,
+      List<SharedPermit> inherited,
+      Collection<SharedPermit> submitterPermits) {}
 
   private static final Permit NO_REQUEST = new NotifyingPermit(UntrackedPermit.GRANTED, () -> {});
+
   private static final ThreadLocal<Holdings> CURRENT =
-      ThreadLocal.withInitial(() -> new Holdings(NO_REQUEST, new CopyOnWriteArrayList<>()));
+      ThreadLocal.withInitial(
+          () -> new Holdings(NO_REQUEST, new CopyOnWriteArrayList<>(), List.of(), List.of()));
 
   private CurrentPermit() {}
 
   /** Makes {@code permit} the current one of this thread until the scope is closed. */
   public static Scope attach(Permit permit) {
-    Scope scope = attachHoldings(CURRENT.get().createChild(permit));
+    Holdings current = CURRENT.get();
+    Scope scope =
+        attachHoldings(
+            new Holdings(
+                permit,
+                new CopyOnWriteArrayList<>(current.permits()),
+                current.inherited(),
+                current.submitterPermits()));
     recordPermit(permit);
     return scope;
   }
@@ -42,10 +58,20 @@ public final class CurrentPermit {
    */
   public static Supplier<Scope> capturePermits() {
     Holdings current = CURRENT.get();
-    // Tasks that are submitted outside a request are independent of each other.
-    Holdings holdings =
-        current.attached().equals(NO_REQUEST) ? current.createChild(NO_REQUEST) : current;
-    return () -> attachHoldings(holdings);
+    Permit attached = current.attached();
+    List<SharedPermit> inherited =
+        current.permits().isEmpty() && current.submitterPermits().isEmpty()
+            ? current.inherited()
+            : Stream.concat(current.permits().stream(), streamInherited(current))
+                .filter(held -> !held.isClosed())
+                .distinct()
+                .toList();
+    // Outside a request, the thread's later permits belong to unrelated work.
+    Collection<SharedPermit> submitterPermits =
+        attached.equals(NO_REQUEST) ? List.of() : current.permits();
+    return () ->
+        attachHoldings(
+            new Holdings(attached, new CopyOnWriteArrayList<>(), inherited, submitterPermits));
   }
 
   /**
@@ -66,10 +92,10 @@ public final class CurrentPermit {
   static void recordPermit(Permit permit) {
     if (permit instanceof NotifyingPermit wrapper) {
       recordPermit(wrapper.delegate);
-    } else if (permit instanceof GatePermit gatePermit) {
-      Collection<GatePermit> permits = CURRENT.get().permits();
-      permits.removeIf(held -> held.state == GatePermit.State.RELEASED);
-      permits.add(gatePermit);
+    } else if (permit instanceof SharedPermit sharedPermit) {
+      Collection<SharedPermit> permits = CURRENT.get().permits();
+      permits.removeIf(SharedPermit::isClosed);
+      permits.add(sharedPermit);
     }
   }
 
@@ -80,7 +106,29 @@ public final class CurrentPermit {
 
   static boolean holdsPermit(GateQueue queue) {
     return CURRENT.get().permits().stream()
-        .anyMatch(held -> held.queue == queue && held.state == GatePermit.State.RUNNING);
+        .anyMatch(held -> held.queue == queue && !held.isClosed());
+  }
+
+  /** Returns the open permit of {@code queue} that the nearest ancestor of this task holds. */
+  static @Nullable SharedPermit findInheritedPermit(GateQueue queue) {
+    Holdings current = CURRENT.get();
+    if (current.inherited().isEmpty() && current.submitterPermits().isEmpty()) {
+      return null;
+    }
+    return streamInherited(current)
+        .filter(held -> held.queue == queue && !held.isClosed())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * A submitter that acquires a permit later may wait for its task, or work beside it. A fixed
+   * limit does not allow the latter.
+   */
+  private static Stream<SharedPermit> streamInherited(Holdings holdings) {
+    return Stream.concat(
+        holdings.submitterPermits().stream().filter(held -> !held.queue.isFixed()),
+        holdings.inherited().stream());
   }
 
   private static Scope attachHoldings(Holdings holdings) {

@@ -2,28 +2,27 @@ package dev.marisol.controls.admission;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestFuture;
 import dev.marisol.controls.Timer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One request in a gate. Its mutable fields are guarded by the lock of its {@link GateQueue}. */
-final class GatePermit implements Permit {
+final class GatePermit extends SharedPermit {
   enum State {
     WAITING,
     RUNNING,
     RELEASED
   }
 
-  final GateQueue queue;
   final Partition partition;
   final Priority priority;
   final Deadline deadline;
   final boolean isServerFull;
   final long arrivalNanos;
-  final CompletableFuture<Permit> decision = new CompletableFuture<>();
+  final CompletableFuture<Permit> decision = new RequestFuture<>();
 
-  /** Volatile for {@link CurrentPermit}, which reads it without the lock. */
-  volatile State state = State.WAITING;
+  State state = State.WAITING;
 
   /** A refusal while the request is deferred. It does not change once the request has started. */
   Permit controllerPermit;
@@ -40,7 +39,7 @@ final class GatePermit implements Permit {
       Permit controllerPermit,
       AdmissionRequest request,
       long arrivalNanos) {
-    this.queue = queue;
+    super(queue);
     this.partition = partition;
     this.controllerPermit = controllerPermit;
     this.priority = request.context().priority();
@@ -50,25 +49,12 @@ final class GatePermit implements Permit {
   }
 
   @Override
-  public @Nullable ShedReason getShedReason() {
-    return null;
-  }
-
-  @Override
   public boolean isProbe() {
     return controllerPermit.isProbe();
   }
 
   @Override
-  public void start() {}
-
-  @Override
-  public void discard() {
-    queue.releasePermit(this, /* isMeasured= */ false);
-  }
-
-  @Override
-  public void close() {
-    queue.releasePermit(this, /* isMeasured= */ true);
+  void releaseWorker(boolean isMeasured) {
+    queue.releasePermit(this, isMeasured);
   }
 }

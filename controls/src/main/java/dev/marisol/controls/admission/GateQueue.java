@@ -185,6 +185,10 @@ final class GateQueue {
         });
   }
 
+  boolean isFixed() {
+    return bounds.isFixed();
+  }
+
   int getLimit() {
     return lock.callLocked(limit::getLimit);
   }
@@ -351,11 +355,18 @@ final class GateQueue {
           permit.partition.controller.grantPermit(permit.priority, /* isProbe= */ false);
     }
     startPermit(permit);
-    return () -> {
-      if (!permit.decision.complete(permit)) {
-        permit.discard(); // The caller cancelled after the grant.
-      }
-    };
+    return () -> completeOrDiscard(permit.decision, permit);
+  }
+
+  /** Grants {@code permit}, which this queue did not issue. Call it without a lock. */
+  void deliverPermit(CompletableFuture<Permit> decision, Permit permit) {
+    callbacks.runCallback(() -> completeOrDiscard(decision, permit));
+  }
+
+  private static void completeOrDiscard(CompletableFuture<Permit> decision, Permit permit) {
+    if (!decision.complete(permit)) {
+      permit.discard(); // The caller cancelled, or got another permit, after the grant.
+    }
   }
 
   private Runnable refuseWaiter(GatePermit permit, ShedReason reason) {

@@ -4,17 +4,15 @@ import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
-import java.util.Set;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
 
 /**
  * A connection pool behind a {@link WorkerGate}. Requests that need no connection are not delayed
- * by those that do. {@code getConnection} throws {@link ShedException} if refused. A request that
+ * by those that do. {@code getConnection} throws {@link ShedException} if refused. A thread that
  * already has a connection needs no second permit. Thread-safe.
  */
 public final class GatedDataSource implements DataSource {
-  private static final Set<String> RELEASING_METHODS = Set.of("close", "abort");
 
   private final DataSource pool;
   private final WorkerGate gate;
@@ -45,8 +43,7 @@ public final class GatedDataSource implements DataSource {
       throw new SQLException("interrupted while waiting for a connection permit", e);
     }
     try {
-      return ReleasingProxy.create(
-          Connection.class, opener.call(), permit, RELEASING_METHODS::contains);
+      return JdbcProxy.wrapConnection(opener.call(), permit);
     } catch (SQLException | RuntimeException | Error e) {
       permit.discard();
       throw e;

@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
  * <p>A request counts once: as admitted when it starts, or as shed. One that is cancelled in the
  * queue counts as neither. In {@link Mode#OBSERVE_ONLY} no request waits, and the statistics
  * estimate what enforcement would do. In {@link Mode#OFF}, for {@link Priority#EXEMPT}, and for a
- * request that already holds a {@link CurrentPermit} of this gate, nothing is counted.
+ * thread that already holds a {@link CurrentPermit} of this gate, nothing is counted.
  */
 public final class WorkerGate implements AdmissionStatistics {
   /** Abandoned work may hold its worker for at least this many mean service times. */
@@ -102,16 +102,20 @@ public final class WorkerGate implements AdmissionStatistics {
 
   /**
    * Returns a future of a refusal or a started permit, without blocking. It completes on the thread
-   * that frees the worker, or on the scheduler's, so its callbacks must not block. Cancelling this
-   * future, not one derived from it, leaves the queue. If {@code cancel} returns false the permit
-   * was delivered and must be closed.
+   * that frees the worker, or on the scheduler's, so its callbacks must not block. They have the
+   * current context of this call. Cancelling this future, not one derived from it, leaves the
+   * queue. If {@code cancel} returns false the permit was delivered and must be closed.
    */
   public CompletableFuture<Permit> acquireAsync(AdmissionRequest request) {
     boolean isExempt =
         request.context().priority().equals(Priority.EXEMPT) || CurrentPermit.holdsPermit(queue);
+    SharedPermit inherited = CurrentPermit.findInheritedPermit(queue);
     return switch (isExempt ? Mode.OFF : mode) {
-      case ENFORCE -> queue.submitRequest(request);
-      case OBSERVE_ONLY -> CompletableFuture.completedFuture(shadow.observeRequest(request));
+      case ENFORCE ->
+          inherited == null ? queue.submitRequest(request) : inherited.acquireForTask(request);
+      case OBSERVE_ONLY ->
+          CompletableFuture.completedFuture(
+              inherited == null ? shadow.observeRequest(request) : UntrackedPermit.GRANTED);
       case OFF -> CompletableFuture.completedFuture(UntrackedPermit.GRANTED);
     };
   }

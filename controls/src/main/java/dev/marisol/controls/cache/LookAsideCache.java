@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.RequestFuture;
 import dev.marisol.controls.admission.CurrentPermit;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
@@ -142,7 +143,7 @@ public final class LookAsideCache<K, V> {
                 .joinOrStart(shared.bound().floors().getSharingKey(key), () -> read.start(lookup))
             : read.start(lookup);
     boolean hasJoined = !read.isStarted();
-    CompletableFuture<CacheEntry<V>> entry = new CompletableFuture<>();
+    CompletableFuture<CacheEntry<V>> entry = new RequestFuture<>();
     Stages.subscribe(
         result,
         outcome -> {

@@ -1,6 +1,7 @@
 package dev.marisol.controls.retry;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.RequestFuture;
 import dev.marisol.controls.Scheduler;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -61,7 +62,7 @@ public final class RetryExecutor {
       Function<RequestContext, ? extends CompletionStage<T>> sender,
       Predicate<Throwable> isRetryable) {
     FutureCall<T> call =
-        new FutureCall<>(context.deadline(), sender, isRetryable, new CompletableFuture<>());
+        new FutureCall<>(context.deadline(), sender, isRetryable, new RequestFuture<>());
     execute(context, call);
     return call.future();
   }

@@ -23,6 +23,8 @@ import org.h2.jdbcx.JdbcDataSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class GatedDataSourceTest {
@@ -130,6 +132,27 @@ class GatedDataSourceTest {
 
       assertThat(gate.getRunningCount()).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"statement", "prepared", "callable", "rows", "metadata", "unwrap"})
+  void releasesThePermitThroughEveryReferenceToTheConnection(String source) throws SQLException {
+    Connection connection = dataSource.getConnection();
+    Connection reference =
+        switch (source) {
+          case "statement" -> connection.createStatement().getConnection();
+          case "prepared" -> connection.prepareStatement("select 1").getConnection();
+          case "callable" -> connection.prepareCall("call 1").getConnection();
+          case "rows" ->
+              connection.createStatement().executeQuery("select 1").getStatement().getConnection();
+          case "metadata" -> connection.getMetaData().getConnection();
+          default -> connection.unwrap(Connection.class);
+        };
+
+    reference.close();
+
+    assertThat(gate.getRunningCount()).isZero();
+    assertThat(reference).isSameAs(connection);
   }
 
   @Test

@@ -98,6 +98,73 @@ class WorkerGateTest {
   }
 
   @Test
+  void continuationOfAWaiterRunsInItsOwnContext() throws Exception {
+    Permit holder = gate.acquire(DEFAULT);
+    RequestContext waiterContext = DEFAULT.asRetry();
+    CompletableFuture<RequestContext> seenContext;
+    try (RequestContext.Scope unused = waiterContext.attach()) {
+      seenContext =
+          gate.acquireAsync(waiterContext)
+              .thenApplyAsync(
+                  permit -> RequestContext.getCurrent(),
+                  RequestContext.wrapExecutor(Runnable::run));
+    }
+
+    DEFAULT.withPriority(Priority.CRITICAL).runTask(holder::close);
+
+    assertThat(seenContext).isCompletedWithValue(waiterContext);
+  }
+
+  @Test
+  void parallelTasksOfOneRequestEachNeedAPermit() {
+    try (RequestContext.Scope unused = CurrentPermit.attach(UntrackedPermit.GRANTED)) {
+      assertThat(acquireInTask(gate)).isDone();
+      assertThat(acquireInTask(gate)).isNotDone();
+    }
+  }
+
+  @Test
+  void holderSharesItsWorkerWithOneTaskAtATime() throws Exception {
+    Permit holder = gate.acquire(DEFAULT);
+    try (RequestContext.Scope unused = CurrentPermit.attach(holder)) {
+      CompletableFuture<Permit> first = acquireInTask(gate);
+      CompletableFuture<Permit> second = acquireInTask(gate);
+      CompletableFuture<Permit> third = acquireInTask(gate);
+      assertThat(second).isNotDone();
+
+      first.get().close();
+      assertThat(second).isCompletedWithValueMatching(Permit::isGranted);
+      holder.close();
+      assertThat(third).isNotDone();
+      second.get().close();
+      third.get().close();
+    }
+
+    assertThat(gate.getRunningCount() + gate.getWaitingCount()).isZero();
+  }
+
+  @Test
+  void taskUsesTheAdaptivePermitThatItsSubmitterAcquiredLater() throws Exception {
+    WorkerGate adaptive =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
+    List<Runnable> tasks = new ArrayList<>();
+    try (RequestContext.Scope unused = CurrentPermit.attach(UntrackedPermit.GRANTED)) {
+      RequestContext.wrapExecutor(tasks::add)
+          .execute(() -> assertThat(adaptive.acquireAsync(DEFAULT)).isDone());
+      adaptive.acquireOrThrow();
+      tasks.get(0).run();
+    }
+  }
+
+  private static CompletableFuture<Permit> acquireInTask(WorkerGate target) {
+    try (RequestContext.Scope unused = RequestContext.captureRequest().get()) {
+      return target
+          .acquireAsync(DEFAULT)
+          .whenComplete((permit, failure) -> CurrentPermit.recordPermit(permit));
+    }
+  }
+
+  @Test
   void keepsTheLastServerThreadsFromAStalledRoute() {
     WorkerGate shared = WorkerGate.builder().scheduler(clock).build();
     AdmissionRequest query = new AdmissionRequest(DEFAULT, "query", 0, /* isServerFull= */ true);

@@ -16,6 +16,7 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.net.http.HttpTimeoutException;
 import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
 import java.time.Duration;
@@ -86,6 +87,21 @@ class LookAsideCacheTest {
     assertThat(context.isRetry()).isTrue();
     loads.get(0).value().complete("1");
     assertThat(second).isCompletedWithValue("1");
+  }
+
+  @Test
+  void continuationOfAJoinedReadRunsInItsOwnContext() {
+    var unusedFirst = readKey("a");
+    RequestContext context = RequestContext.DEFAULT.asRetry();
+    CompletableFuture<RequestContext> seenContext;
+    try (RequestContext.Scope unused = context.attach()) {
+      seenContext =
+          getCache().getAsync("a", context).thenApply(entry -> RequestContext.getCurrent());
+    }
+
+    loads.get(0).context().runTask(() -> loads.get(0).value().complete("1"));
+
+    assertThat(seenContext).isCompletedWithValue(context);
   }
 
   @Test
@@ -319,6 +335,9 @@ class LookAsideCacheTest {
         new IllegalStateException(new SQLTransientConnectionException()),
         new SQLException("statement timeout", "57014"),
         new SocketTimeoutException(),
+        new HttpTimeoutException("request timed out"),
+        new SQLException("lock timeout", "55P03"),
+        new SQLException("deadlock", "40P01"),
         new EOFException());
   }
 

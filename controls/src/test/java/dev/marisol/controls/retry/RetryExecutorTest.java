@@ -178,4 +178,22 @@ class RetryExecutorTest {
     clock.advance(Duration.ofMillis(1));
     assertThat(attempts).hasSize(attemptCount + 1);
   }
+
+  @Test
+  void continuationRunsInTheContextOfItsCaller() {
+    RequestContext callerContext = RequestContext.DEFAULT.asRetry();
+    CompletableFuture<String> reply = new CompletableFuture<>();
+    CompletableFuture<RequestContext> seenContext;
+    try (RequestContext.Scope unused = callerContext.attach()) {
+      seenContext =
+          RetryExecutor.builder(new RetryBudget(0), clock)
+              .build()
+              .execute(callerContext, attemptContext -> reply, failure -> false)
+              .thenApply(value -> RequestContext.getCurrent());
+    }
+
+    reply.complete("1");
+
+    assertThat(seenContext).isCompletedWithValue(callerContext);
+  }
 }

@@ -3,6 +3,7 @@ package dev.marisol.controls.spring.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -10,6 +11,9 @@ import com.sun.net.httpserver.HttpServer;
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.cache.CacheStore;
+import dev.marisol.controls.cache.KeyValueCacheStore;
+import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.retry.RetryBudget;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,10 +22,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -309,6 +317,39 @@ class FailoverRequestFactoryTest {
                 sendRequests(
                     RestClient.builder().baseUrl(url).requestFactory(factory).build(), "GET", 1))
         .hasCauseInstanceOf(HttpTimeoutException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "429, true", "503, true", "404, false"})
+  void cacheKeepsItsEntryOnlyAfterATransientFailure(int status, boolean isKept) throws IOException {
+    RestClient client = createClient(new Server(status));
+    Map<String, String> texts = new HashMap<>();
+    Queue<CompletableFuture<String>> loads = new ArrayDeque<>();
+    loads.add(CompletableFuture.completedFuture("12.50"));
+    try (RequestContext.Scope unused =
+        attachTimeout(Duration.ofMillis(status == SILENT ? 50 : 50_000))) {
+      loads.add(
+          CompletableFuture.failedFuture(
+              catchThrowable(() -> client.get().retrieve().toBodilessEntity())));
+    }
+    CacheStore<String, String> store =
+        new KeyValueCacheStore<>(
+            key -> CompletableFuture.completedFuture(texts.get(key)),
+            texts::put,
+            text -> text,
+            text -> text);
+    LookAsideCache<String, String> cache =
+        LookAsideCache.builder(store, (key, context) -> loads.remove())
+            .ttl(Duration.ofMillis(1))
+            .maxStaleness(Duration.ofHours(1))
+            .build();
+
+    CompletableFuture<?> read;
+    do {
+      read = cache.getAsync("fare", RequestContext.DEFAULT);
+    } while (!loads.isEmpty());
+
+    assertThat(read.isCompletedExceptionally()).isEqualTo(!isKept);
   }
 
   @Test

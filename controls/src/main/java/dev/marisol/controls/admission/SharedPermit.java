@@ -1,0 +1,136 @@
+package dev.marisol.controls.admission;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A permit whose holder shares its worker with one of its tasks at a time. A holder that waits for
+ * its tasks then cannot deadlock a full gate, and a fan-out does not bypass the limit. The worker
+ * is released once the holder and that task have both ended. Thread-safe.
+ */
+@SuppressWarnings("CollectionUndefinedEquality") // A CompletableFuture equals only itself.
+abstract class SharedPermit implements Permit {
+  final GateQueue queue;
+
+  /** The decisions of tasks that also wait in the gate's queue. */
+  private final Set<CompletableFuture<Permit>> waiters = new LinkedHashSet<>();
+
+  private boolean hasChild;
+  private boolean isMeasured;
+  private volatile boolean isClosed;
+
+  SharedPermit(GateQueue queue) {
+    this.queue = queue;
+  }
+
+  /** Called once, without a lock. */
+  abstract void releaseWorker(boolean isMeasured);
+
+  final boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns a future of this permit's worker or of the gate's decision, whichever comes first. */
+  final CompletableFuture<Permit> acquireForTask(AdmissionRequest request) {
+    if (tryReserveWorker()) {
+      return CompletableFuture.completedFuture(new ChildPermit(this));
+    }
+    CompletableFuture<Permit> decision = queue.submitRequest(request);
+    synchronized (this) {
+      waiters.add(decision);
+    }
+    var unused = decision.whenComplete((permit, failure) -> removeWaiter(decision));
+    grantToWaiter();
+    return decision;
+  }
+
+  @Override
+  public final @Nullable ShedReason getShedReason() {
+    return null;
+  }
+
+  @Override
+  public final void start() {}
+
+  @Override
+  public final void discard() {
+    closePermit(/* isSample= */ false);
+  }
+
+  @Override
+  public final void close() {
+    closePermit(/* isSample= */ true);
+  }
+
+  private void closePermit(boolean isSample) {
+    synchronized (this) {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+      isMeasured = isSample;
+      if (hasChild) {
+        return;
+      }
+    }
+    releaseWorker(isSample);
+  }
+
+  private synchronized boolean tryReserveWorker() {
+    boolean isFree = !hasChild && !isClosed;
+    hasChild |= isFree;
+    return isFree;
+  }
+
+  private synchronized void removeWaiter(CompletableFuture<Permit> decision) {
+    waiters.remove(decision);
+  }
+
+  private void grantToWaiter() {
+    CompletableFuture<Permit> decision;
+    synchronized (this) {
+      if (waiters.isEmpty() || !tryReserveWorker()) {
+        return;
+      }
+      decision = waiters.iterator().next();
+      waiters.remove(decision);
+    }
+    queue.deliverPermit(decision, new ChildPermit(this));
+  }
+
+  private void releaseChild() {
+    boolean isLast;
+    boolean isSample;
+    synchronized (this) {
+      hasChild = false;
+      isLast = isClosed;
+      isSample = isMeasured;
+    }
+    if (isLast) {
+      releaseWorker(isSample);
+    } else {
+      grantToWaiter();
+    }
+  }
+
+  private static final class ChildPermit extends SharedPermit {
+    private final SharedPermit parent;
+
+    ChildPermit(SharedPermit parent) {
+      super(parent.queue);
+      this.parent = parent;
+    }
+
+    @Override
+    public boolean isProbe() {
+      return false;
+    }
+
+    @Override
+    void releaseWorker(boolean isMeasured) {
+      parent.releaseChild();
+    }
+  }
+}

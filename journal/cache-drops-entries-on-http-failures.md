@@ -1,0 +1,12 @@
+# The cache dropped its entries when an HTTP source was overloaded
+
+Found by a model tester. The loader used `FailoverRequestFactory`. With the source paused or answering 429, 20 of 20 expired entries were removed, and reads failed.
+
+**Cause.** `TransientFailures` knew neither `HttpTimeoutException` nor Spring's exceptions for a status, so they counted as "the row may be gone".
+
+**Fix.** It also accepts any type named `*TimeoutException`, Spring's I/O errors and statuses 429, 502, 503 and 504, three gRPC codes, and SQL deadlocks and lock timeouts.
+It matches names, since the core has no dependency.
+
+**Tests.** `LookAsideCacheTest.transientFailureIsReportedAndKeepsTheExpiredEntry` and `FailoverRequestFactoryTest.cacheKeepsItsEntryOnlyAfterATransientFailure`.
+
+**Cost.** None known.
