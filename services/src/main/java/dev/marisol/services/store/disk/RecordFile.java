@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -27,6 +28,17 @@ final class RecordFile {
     this.storage = storage;
     this.name = name;
     this.identity = identity;
+  }
+
+  /** Returns the payload of the first record in {@code fileStart}, if it is whole and valid. */
+  static Optional<ByteBuf> findFirstPayload(byte[] fileStart) {
+    ByteBuf file = Unpooled.wrappedBuffer(fileStart);
+    int length = fileStart.length < PREFIX_BYTES ? 0 : file.getInt(0);
+    return length > 0
+            && length <= fileStart.length - PREFIX_BYTES
+            && file.getInt(8) == computeChecksum(file, PREFIX_BYTES, length)
+        ? Optional.of(file.slice(PREFIX_BYTES, length))
+        : Optional.empty();
   }
 
   boolean exists() throws IOException {

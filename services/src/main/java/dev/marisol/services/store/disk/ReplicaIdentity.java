@@ -3,6 +3,7 @@ package dev.marisol.services.store.disk;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import io.netty.buffer.ByteBuf;
+import java.util.Optional;
 
 /** The settings that a data directory is valid for. Every file begins with them. */
 public record ReplicaIdentity(
@@ -19,6 +20,20 @@ public record ReplicaIdentity(
         topology.storeShards(),
         topology.replicas(),
         inventory);
+  }
+
+  /**
+   * Returns the identity in {@code fileStart}, the first bytes of a replica's file, unless they are
+   * no valid header.
+   *
+   * @throws DataDirectoryException if the file has an unknown format version
+   */
+  public static Optional<ReplicaIdentity> parseFileStart(String fileName, byte[] fileStart) {
+    try {
+      return RecordFile.findFirstPayload(fileStart).map(payload -> readHeader(fileName, payload));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException invalidPayload) {
+      return Optional.empty();
+    }
   }
 
   public int getMajority() {
@@ -45,21 +60,24 @@ public record ReplicaIdentity(
   }
 
   void verifyHeader(String fileName, ByteBuf input) {
+    ReplicaIdentity found = readHeader(fileName, input);
+    if (!found.equals(this)) {
+      throw new DataDirectoryException(fileName + " belongs to " + found + ", expected " + this);
+    }
+  }
+
+  private static ReplicaIdentity readHeader(String fileName, ByteBuf input) {
     int formatVersion = input.readInt();
     if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
       throw new DataDirectoryException(
           "%s has format version %d, expected %d to %d"
               .formatted(fileName, formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
-    ReplicaIdentity stored =
-        new ReplicaIdentity(
-            input.readInt(),
-            input.readInt(),
-            input.readInt(),
-            input.readInt(),
-            new Inventory(input.readInt(), input.readInt(), input.readInt()));
-    if (!stored.equals(this)) {
-      throw new DataDirectoryException(fileName + " belongs to " + stored + ", expected " + this);
-    }
+    return new ReplicaIdentity(
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        new Inventory(input.readInt(), input.readInt(), input.readInt()));
   }
 }
