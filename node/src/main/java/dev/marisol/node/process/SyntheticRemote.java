@@ -73,11 +73,11 @@ final class SyntheticRemote implements RequestHandler {
       responder.reply(
           isRareCase
               ? Refusal.SHED
-              : new SeatSnapshot(sold, 0, nowNanos, nowNanos + TIMEOUT_NANOS));
+              : new SeatSnapshot(sold, 0, 0, nowNanos, nowNanos + TIMEOUT_NANOS));
     } else if (request instanceof BookSeat booking) {
       responder.reply(new BookingResult(BookingResult.Status.CREATED, 0, booking.rider()));
     } else if (request instanceof PollChanges) {
-      responder.reply(new Changes(0, List.of()));
+      responder.reply(new Changes(0, List.of(), 0));
     } else if (request instanceof ReadLeader) {
       responder.reply(new LeaderStatus(0, 1, 0));
     } else {
@@ -148,7 +148,7 @@ final class SyntheticRemote implements RequestHandler {
             reply -> {
               resultCount += reply instanceof Refusal ? 0 : 1;
               if (reply instanceof Miss miss && caller instanceof RpcClient cache) {
-                cache.send(new Fill(key, miss.token(), sold, 0, TIMEOUT_NANOS));
+                cache.send(new Fill(key, miss.token(), sold, 0, 0, TIMEOUT_NANOS));
               }
               sendRequest(caller, tier);
             },

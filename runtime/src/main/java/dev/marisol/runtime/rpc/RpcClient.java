@@ -82,6 +82,11 @@ public final class RpcClient implements Caller {
     return state == State.DOWN;
   }
 
+  /** Returns the open connection. A server that restarts gets another. */
+  public @Nullable Connection findConnection() {
+    return connection;
+  }
+
   public PendingCalls getPendingCalls() {
     return pendingCalls;
   }

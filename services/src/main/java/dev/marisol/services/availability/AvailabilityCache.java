@@ -62,7 +62,11 @@ public final class AvailabilityCache {
       table.putValue(
           fill.key(),
           new SeatSnapshot(
-              fill.sold(), fill.version(), currentAtNanos, currentAtNanos + fill.ttlNanos()));
+              fill.sold(),
+              fill.version(),
+              fill.salesHash(),
+              currentAtNanos,
+              currentAtNanos + fill.ttlNanos()));
     }
   }
 }

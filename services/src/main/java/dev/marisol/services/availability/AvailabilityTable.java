@@ -58,26 +58,29 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
     if (row == null) {
       return null;
     }
-    long currentAtNanos = findCurrentAtNanos(key, row);
-    if (clock.nanoTime() - currentAtNanos > maxAgeNanos) {
+    long currentAtNanos = findCurrentAtNanos(row);
+    if (!isServable(currentAtNanos)) {
       return null;
     }
-    long version =
-        row.feed.tryTrack(key, row) ? Math.max(row.version, row.feed.getVersion()) : row.version;
-    return new SeatSnapshot(row.copySeats(), version, currentAtNanos, row.expiryNanos);
+    boolean isTracked = row.feed.isTracking(row);
+    return new SeatSnapshot(
+        row.copySeats(),
+        isTracked ? row.feed.getVersion() : row.version,
+        isTracked ? row.feed.getSalesHash() : row.salesHash,
+        currentAtNanos,
+        row.expiryNanos);
   }
 
   /** Stores {@code value}, unless a more recent one exists. */
   public void putValue(int key, SeatSnapshot value) {
     CacheRow row =
         freeRows.isEmpty()
-            ? new CacheRow(value, getFeed(key))
-            : freeRows.pop().assignValue(value, getFeed(key));
+            ? new CacheRow(key, value, getFeed(key))
+            : freeRows.pop().assignValue(key, value, getFeed(key));
     CacheRow existing = rows.get(key);
     if (existing == null) {
       addRow(key, row);
-    } else if (row.version >= existing.version
-        && findCurrentAtNanos(key, row) >= findCurrentAtNanos(key, existing)) {
+    } else if (shouldReplace(existing, row)) {
       freeRows.push(rows.put(key, row));
     } else {
       freeRows.push(row);
@@ -127,6 +130,7 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
           new SeatSnapshot(
               empty,
               Math.max(0, getFeed(key).getVersion()),
+              getFeed(key).getSalesHash(),
               nowNanos - ageNanos,
               nowNanos + ttlNanos));
     }
@@ -151,13 +155,26 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
       }
       rows.put(key, row);
       // Replays now, while the sales since the row's version are few and still retained.
-      row.feed.tryTrack(key, row);
+      row.feed.tryTrack(row);
     }
+  }
+
+  /** A row that cannot be served may have a version from before a restore, which means nothing. */
+  private boolean shouldReplace(CacheRow existing, CacheRow row) {
+    long existingNanos = findCurrentAtNanos(existing);
+    long rowNanos = findCurrentAtNanos(row);
+    return row.version >= existing.version
+        ? rowNanos >= existingNanos || (row.feed.isBehind(row) && isServable(rowNanos))
+        : rowNanos > existingNanos && !isServable(existingNanos);
+  }
+
+  private boolean isServable(long currentAtNanos) {
+    return clock.nanoTime() - currentAtNanos <= maxAgeNanos;
   }
 
   private void applySale(Sale sale) {
     CacheRow row = rows.get(sale.key());
-    if (row != null) {
+    if (row != null && row.feed.isTracking(row)) {
       row.markSold(sale.seat());
     }
   }
@@ -166,8 +183,8 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
     return feeds.getFeed(Placement.getShard(key, settings.topology()));
   }
 
-  private static long findCurrentAtNanos(int key, CacheRow row) {
-    return row.feed.tryTrack(key, row)
+  private static long findCurrentAtNanos(CacheRow row) {
+    return row.feed.tryTrack(row)
         ? Math.max(row.readAtNanos, row.feed.getCurrentAtNanos())
         : row.readAtNanos;
   }

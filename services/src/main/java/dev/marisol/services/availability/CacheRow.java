@@ -9,10 +9,14 @@ import java.util.Arrays;
  * reused: each replaced object would stay in the old generation; see journal/node-memory.md.
  */
 final class CacheRow {
-  /** The shard's version at the store read that produced this entry. */
+  int key;
+
+  /** A version of the shard at which exactly these seats were sold, and its sales hash. */
   long version;
 
-  /** A time at which, or after which, that read was current. */
+  long salesHash;
+
+  /** A time at which, or after which, the store read was current. */
   long readAtNanos;
 
   long expiryNanos;
@@ -24,16 +28,18 @@ final class CacheRow {
   /** In the layout of {@link SeatMap}. Never shared. */
   private final byte[] soldBits;
 
-  CacheRow(SeatSnapshot value, ChangeFeed feed) {
+  CacheRow(int key, SeatSnapshot value, ChangeFeed feed) {
     this.soldBits = new byte[value.sold().getBytes().length];
     this.feed = feed;
-    assignValue(value, feed);
+    assignValue(key, value, feed);
   }
 
   /** Replaces all fields. {@code value} must have the seat count of the constructor's value. */
-  CacheRow assignValue(SeatSnapshot value, ChangeFeed valueFeed) {
+  CacheRow assignValue(int valueKey, SeatSnapshot value, ChangeFeed valueFeed) {
     System.arraycopy(value.sold().getBytes(), 0, soldBits, 0, soldBits.length);
+    key = valueKey;
     version = value.version();
+    salesHash = value.salesHash();
     readAtNanos = value.currentAtNanos();
     expiryNanos = value.expiresAtNanos();
     feed = valueFeed;
@@ -41,7 +47,10 @@ final class CacheRow {
     return this;
   }
 
+  /** Applies a sale of the feed, whose version the row then has. */
   void markSold(int seat) {
+    version = feed.getVersion();
+    salesHash = feed.getSalesHash();
     SeatMap.markSold(soldBits, seat);
   }
 

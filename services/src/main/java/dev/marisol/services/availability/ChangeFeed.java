@@ -1,11 +1,15 @@
 package dev.marisol.services.availability;
 
+import dev.marisol.controls.NanoClock;
 import dev.marisol.services.protocol.StoreMessage.Changes;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,24 +19,35 @@ final class ChangeFeed {
   static final int MAX_REPLAYED_SALES = 4096;
 
   private final int retainedSaleCount;
+  private final NanoClock clock;
   private final Consumer<Sale> onSale;
 
   // Rings that grow to retainedSaleCount, indexed by the version less epochVersion.
   private final IntArrayList recentKeys = new IntArrayList();
   private final IntArrayList recentSeats = new IntArrayList();
 
+  /** Rows of a later version, which are verified before the sales since then are too many. */
+  private final Set<CacheRow> pendingRows = new ObjectLinkedOpenHashSet<>();
+
   private long version = PollChanges.LATEST;
+  private long salesHash;
+  private long advancedAtNanos;
   private long epochVersion;
   private long currentAtNanos;
   private int epoch;
 
-  ChangeFeed(int retainedSaleCount, Consumer<Sale> onSale) {
+  ChangeFeed(int retainedSaleCount, NanoClock clock, Consumer<Sale> onSale) {
+    this.clock = clock;
     this.retainedSaleCount = retainedSaleCount;
     this.onSale = onSale;
   }
 
   long getVersion() {
     return version;
+  }
+
+  long getSalesHash() {
+    return salesHash;
   }
 
   /** Returns a time such that all earlier sales have been applied. */
@@ -47,21 +62,30 @@ final class ChangeFeed {
 
   /**
    * Advances by {@code changes}, which end after every sale made before {@code provenAtNanos}.
-   * Replies may overlap, come late, or come from different nodes.
+   * Replies may overlap, come late, or come from different nodes. The most recent proof decides
+   * between two histories of a restored shard.
    */
   void applyChanges(Changes changes, long provenAtNanos) {
-    if (version == PollChanges.LATEST || provenAtNanos > currentAtNanos) {
-      currentAtNanos = provenAtNanos;
+    if (isSuperseded(changes, provenAtNanos)) {
+      return;
     }
-    if (changes.fromVersion() > version) {
+    currentAtNanos = provenAtNanos;
+    if (changes.getEndVersion() != version || changes.endHash() != salesHash) {
+      advancedAtNanos = clock.nanoTime();
+    }
+    if (version < changes.fromVersion()
+        || version > changes.getEndVersion()
+        || changes.computeHash(version) != salesHash) {
       epoch++;
       version = changes.fromVersion();
+      salesHash = changes.computeHash(version);
       epochVersion = version;
     }
     List<Sale> sales = changes.sales();
     for (long index = version - changes.fromVersion(); index < sales.size(); index++) {
       Sale sale = sales.get((int) index);
       int slot = getSlot(version++);
+      salesHash += sale.getHash();
       if (slot == recentKeys.size()) {
         recentKeys.add(sale.key());
         recentSeats.add(sale.seat());
@@ -70,7 +94,11 @@ final class ChangeFeed {
         recentSeats.set(slot, sale.seat());
       }
       onSale.accept(sale);
+      if (version % MAX_REPLAYED_SALES == 0) {
+        trackPendingRows();
+      }
     }
+    trackPendingRows();
   }
 
   /** Returns the sales after {@code fromVersion}, or null unless all of them are retained. */
@@ -85,29 +113,75 @@ final class ChangeFeed {
     }
     List<Sale> sales = new ArrayList<>((int) (version - firstVersion));
     for (long next = firstVersion; next < version; next++) {
-      sales.add(new Sale(recentKeys.getInt(getSlot(next)), recentSeats.getInt(getSlot(next))));
+      sales.add(getSale(next));
     }
-    return new Changes(firstVersion, sales);
+    return new Changes(firstVersion, sales, salesHash);
   }
 
   /**
-   * Returns whether {@code row} has every sale up to the feed's version. A row from before a gap or
-   * from a fill is first brought up to date, if the sales since its version are retained.
+   * Returns whether {@code row} has exactly the sales up to the feed's version. A row from before a
+   * gap or from a fill is first brought up to date, if the sales since its version are retained and
+   * lead from its hash to the feed's.
    */
-  boolean tryTrack(int key, CacheRow row) {
-    if (row.feedEpoch == epoch) {
+  boolean tryTrack(CacheRow row) {
+    if (isTracking(row)) {
       return true;
     }
-    if (!hasSalesSince(row.version, MAX_REPLAYED_SALES)) {
+    if (isBehind(row)) {
+      pendingRows.add(row);
+      return false;
+    }
+    if (!hasSalesSince(row.version, MAX_REPLAYED_SALES)
+        || computeHash(row.version) != row.salesHash) {
       return false;
     }
     for (long next = row.version; next < version; next++) {
-      if (recentKeys.getInt(getSlot(next)) == key) {
+      if (recentKeys.getInt(getSlot(next)) == row.key) {
         row.markSold(recentSeats.getInt(getSlot(next)));
       }
     }
     row.feedEpoch = epoch;
     return true;
+  }
+
+  boolean isTracking(CacheRow row) {
+    return row.feedEpoch == epoch;
+  }
+
+  /** Returns whether the feed has a version, and that of {@code row} is later. */
+  boolean isBehind(CacheRow row) {
+    return version != PollChanges.LATEST && row.version > version;
+  }
+
+  /** An earlier version shows a restore only if it was read after the feed had passed it. */
+  private boolean isSuperseded(Changes changes, long provenAtNanos) {
+    return version != PollChanges.LATEST
+        && (provenAtNanos < currentAtNanos
+            || (changes.getEndVersion() < version && provenAtNanos <= advancedAtNanos));
+  }
+
+  private void trackPendingRows() {
+    for (Iterator<CacheRow> rows = pendingRows.iterator(); rows.hasNext(); ) {
+      CacheRow row = rows.next();
+      // A row may have been reused for a key of another shard.
+      if (row.feed != this || !isBehind(row)) {
+        rows.remove();
+        row.feed.tryTrack(row);
+      }
+    }
+  }
+
+  private long computeHash(long pastVersion) {
+    long hash = salesHash;
+    for (long next = pastVersion; next < version; next++) {
+      hash -= getSale(next).getHash();
+    }
+    return hash;
+  }
+
+  private Sale getSale(long saleVersion) {
+    int slot = getSlot(saleVersion);
+    return new Sale(recentKeys.getInt(slot), recentSeats.getInt(slot));
   }
 
   private boolean hasSalesSince(long fromVersion, int maxSaleCount) {

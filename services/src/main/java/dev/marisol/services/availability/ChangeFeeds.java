@@ -1,5 +1,6 @@
 package dev.marisol.services.availability;
 
+import dev.marisol.controls.NanoClock;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
@@ -16,10 +17,10 @@ public final class ChangeFeeds {
   private final List<Consumer<Sale>> listeners = new ArrayList<>();
 
   /** Creates feeds at no version. A relay retains as many sales as the store would send. */
-  ChangeFeeds(int shardCount, boolean isRelay) {
+  ChangeFeeds(int shardCount, boolean isRelay, NanoClock clock) {
     int retainedSaleCount = isRelay ? Changes.MAX_SALES : ChangeFeed.MAX_REPLAYED_SALES;
     feeds = new ChangeFeed[shardCount];
-    Arrays.setAll(feeds, shard -> new ChangeFeed(retainedSaleCount, this::publishSale));
+    Arrays.setAll(feeds, shard -> new ChangeFeed(retainedSaleCount, clock, this::publishSale));
   }
 
   ChangeFeed getFeed(int shard) {

@@ -54,7 +54,7 @@ public final class FeedPoller {
     this.metrics = metrics;
     this.settings = settings.cache();
     this.plan = FeedPlan.of(settings.topology(), nodeIndex, settings.cache().maxStalenessNanos());
-    this.feeds = new ChangeFeeds(shards.size(), plan.isRelay());
+    this.feeds = new ChangeFeeds(shards.size(), plan.isRelay(), loop);
     this.shards = shards;
     this.relays =
         plan.otherRelays().stream().map(relay -> new RpcClient(environment, relay)).toList();

@@ -48,7 +48,9 @@ public final class BookingService implements Service, CacheHolder {
             poller.getFeeds(),
             controls.limit(),
             metrics);
-    this.soldOutTrains = new SoldOutTrains(this::callShard, metrics);
+    this.soldOutTrains =
+        new SoldOutTrains(
+            this::callShard, key -> downstream.getShardClient(key).findLeaderConnection(), metrics);
     this.riderHandler =
         controls
             .calls()

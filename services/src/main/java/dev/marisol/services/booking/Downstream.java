@@ -57,7 +57,7 @@ final class Downstream {
     if (cache == null || !cache.checkSlowForHoldTime()) {
       return false;
     }
-    Endpoint leader = shards.get(Placement.getShard(key, topology)).findLeader();
+    Endpoint leader = getShardClient(key).findLeader();
     return leader != null
         && (cache.getHealth() == Health.SUSPECT
             || cache.isSlowerThan(leader.getRoundTripNanos() + leader.getBacklogNanos()));
@@ -71,6 +71,10 @@ final class Downstream {
       caches[index] = cache;
     }
     return cache;
+  }
+
+  ShardClient getShardClient(int key) {
+    return shards.get(Placement.getShard(key, topology));
   }
 
   List<ShardClient> getShardClients() {

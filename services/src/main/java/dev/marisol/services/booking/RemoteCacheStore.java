@@ -100,6 +100,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
                   token,
                   value.sold(),
                   value.version(),
+                  value.salesHash(),
                   entry.expiresAtNanos() - entry.currentAtNanos()));
     }
   }

@@ -13,6 +13,7 @@ import dev.marisol.controls.client.ReplyListener;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.Health;
 import dev.marisol.controls.routing.HoldQueue;
+import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -26,6 +27,7 @@ import dev.marisol.services.protocol.StoreMessage.ReadLeader;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,9 @@ public final class ShardClient implements Destination {
 
   /** Each search renews these, whereas an endpoint's own estimate can outlast a delay. */
   private final long[] statusRoundTripNanos;
+
+  /** The replicas whose last status, since {@link #leaderTerm} rose, had an earlier term. */
+  private final BitSet earlierTermReplicas = new BitSet();
 
   private final boolean hasFailover;
   private final long holdNanos;
@@ -127,6 +132,14 @@ public final class ShardClient implements Destination {
     return leaderReplica != StoreMessage.NO_LEADER
             && replicas[leaderReplica].getHealth() == Health.HEALTHY
         ? replicas[leaderReplica]
+        : null;
+  }
+
+  /** Returns the connection to the leader, if it has answered within two keep-alive intervals. */
+  public @Nullable Connection findLeaderConnection() {
+    Endpoint leader = findLeader();
+    return leader != null && loop.nanoTime() - confirmedNanos < 2 * KEEP_ALIVE_NANOS
+        ? leader.client.findConnection()
         : null;
   }
 
@@ -285,6 +298,11 @@ public final class ShardClient implements Destination {
 
   private void applyStatus(int replica, LeaderStatus status, long roundTripNanos) {
     statusRoundTripNanos[replica] = roundTripNanos;
+    earlierTermReplicas.set(replica, status.term() < leaderTerm);
+    if (earlierTermReplicas.cardinality() > replicas.length / 2) {
+      // A majority had reached leaderTerm, so the shard was restored from a backup.
+      leaderTerm = 0;
+    }
     if (status.leaderReplica() != replica) {
       forgetLeader(replica);
       if (hasFailover
@@ -335,6 +353,9 @@ public final class ShardClient implements Destination {
     boolean isNewTerm = term > leaderTerm;
     leaderReplica = replica;
     leaderTerm = term;
+    if (isNewTerm) {
+      earlierTermReplicas.clear();
+    }
     for (int other = 0; isNewTerm && hasFailover && other < replicas.length; other++) {
       if (other != replica) {
         replicas[other].warnPendingCalls();

@@ -41,6 +41,6 @@ public sealed interface CacheMessage extends Message {
   /**
    * Stores a value that was current at {@code version}, no earlier than {@code token}. No reply.
    */
-  record Fill(int key, FillToken token, SeatMap sold, long version, long ttlNanos)
+  record Fill(int key, FillToken token, SeatMap sold, long version, long salesHash, long ttlNanos)
       implements CacheMessage {}
 }

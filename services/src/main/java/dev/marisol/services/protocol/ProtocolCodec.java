@@ -85,12 +85,14 @@ public final class ProtocolCodec implements MessageCodec {
             writeSeatMap(
                     message.sold(), writeToken(message.token(), output.writeInt(message.key())))
                 .writeLong(message.version())
+                .writeLong(message.salesHash())
                 .writeLong(message.ttlNanos()),
         input ->
             new Fill(
                 input.readInt(),
                 readToken(input),
                 readSeatMap(input),
+                input.readLong(),
                 input.readLong(),
                 input.readLong())),
     new Format<>(
@@ -254,13 +256,14 @@ public final class ProtocolCodec implements MessageCodec {
   private static void writeSnapshot(SeatSnapshot snapshot, ByteBuf output) {
     writeSeatMap(snapshot.sold(), output)
         .writeLong(snapshot.version())
+        .writeLong(snapshot.salesHash())
         .writeLong(snapshot.currentAtNanos())
         .writeLong(snapshot.expiresAtNanos());
   }
 
   private static SeatSnapshot readSnapshot(ByteBuf input) {
     return new SeatSnapshot(
-        readSeatMap(input), input.readLong(), input.readLong(), input.readLong());
+        readSeatMap(input), input.readLong(), input.readLong(), input.readLong(), input.readLong());
   }
 
   private static void writeMiss(Miss miss, ByteBuf output) {
@@ -280,6 +283,7 @@ public final class ProtocolCodec implements MessageCodec {
     for (Sale sale : changes.sales()) {
       output.writeInt(sale.key()).writeInt(sale.seat());
     }
+    output.writeLong(changes.endHash());
   }
 
   private static Changes readChanges(ByteBuf input) {
@@ -293,7 +297,7 @@ public final class ProtocolCodec implements MessageCodec {
     for (int index = 0; index < saleCount; index++) {
       sales.add(new Sale(input.readInt(), input.readInt()));
     }
-    return new Changes(fromVersion, sales);
+    return new Changes(fromVersion, sales, input.readLong());
   }
 
   private static <T> void writeList(List<T> elements, ByteBuf output, Consumer<T> writer) {

@@ -1,6 +1,7 @@
 package dev.marisol.services.protocol;
 
 import dev.marisol.runtime.Message;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 
 /** What store replicas exchange with booking and cache nodes, besides rider requests. */
@@ -76,14 +77,35 @@ public sealed interface StoreMessage extends Message {
   }
 
   /** One sold seat. Each raises the shard's version by one. */
-  record Sale(int key, int seat) {}
+  record Sale(int key, int seat) {
+    /** Returns a term of the sales hash, which is the sum over all sales of a shard. */
+    public long getHash() {
+      return HashCommon.murmurHash3(~((long) key << Integer.SIZE | seat));
+    }
+  }
 
   /**
    * Every sale after {@code fromVersion}, up to the shard's current version. {@code fromVersion} is
-   * the polled version, unless that was {@code LATEST} or more than {@link #MAX_SALES} behind or no
-   * longer retained: it is then the current version, with no sales.
+   * the polled version, unless that was {@code LATEST} or more than {@link #MAX_SALES} behind or
+   * ahead: it is then the current version, with no sales.
+   *
+   * @param endHash the sales hash at {@link #getEndVersion}. A shard that is restored from a backup
+   *     repeats versions, so only the two together identify its sold seats
    */
-  record Changes(long fromVersion, List<Sale> sales) implements StoreMessage {
+  record Changes(long fromVersion, List<Sale> sales, long endHash) implements StoreMessage {
     public static final int MAX_SALES = 65_536;
+
+    public long getEndVersion() {
+      return fromVersion + sales.size();
+    }
+
+    /** Returns the sales hash at {@code version}, from {@code fromVersion} to the end version. */
+    public long computeHash(long version) {
+      long hash = endHash;
+      for (int index = (int) (version - fromVersion); index < sales.size(); index++) {
+        hash -= sales.get(index).getHash();
+      }
+      return hash;
+    }
   }
 }

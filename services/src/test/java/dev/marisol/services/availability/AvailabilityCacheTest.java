@@ -19,8 +19,10 @@ import dev.marisol.services.settings.Eviction;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metrics;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AvailabilityCacheTest {
@@ -31,7 +33,7 @@ class AvailabilityCacheTest {
 
   private final SimulatedWorld world = new SimulatedWorld(1, 1);
   private final Environment environment = world.getNode(0).start();
-  private final ChangeFeeds feeds = new ChangeFeeds(1, false);
+  private final ChangeFeeds feeds = new ChangeFeeds(1, false, environment.loop());
   private final AvailabilityCache cache = createCache();
 
   @Test
@@ -45,7 +47,12 @@ class AvailabilityCacheTest {
 
     assertThat(cache.get(KEY))
         .isEqualTo(
-            new SeatSnapshot(EMPTY.withSold(3), 1, polledAtNanos, polledAtNanos + 20 * SECOND));
+            new SeatSnapshot(
+                EMPTY.withSold(3),
+                1,
+                new Sale(KEY, 3).getHash(),
+                polledAtNanos,
+                polledAtNanos + 20 * SECOND));
     world.runFor(SECOND);
     assertThat(((Miss) cache.get(KEY)).expired()).isNull();
   }
@@ -56,7 +63,7 @@ class AvailabilityCacheTest {
     fillKey(KEY, readToken(KEY), EMPTY, 0);
     long sentNanos = environment.loop().nanoTime();
     world.runFor(5 * SECOND);
-    feeds.getFeed(0).applyChanges(new Changes(0, List.of()), sentNanos);
+    feeds.getFeed(0).applyChanges(new Changes(0, List.of(), 0), sentNanos);
 
     assertThat(cache.get(KEY)).isInstanceOf(Miss.class);
   }
@@ -95,6 +102,42 @@ class AvailabilityCacheTest {
   }
 
   @Test
+  void doesNotServeEntryOfAnotherHistoryWithTheSameVersion() {
+    applyPoll(0);
+    fillKey(KEY, readToken(KEY), EMPTY, 0);
+    applyPoll(0, new Sale(KEY, 1));
+    world.runFor(3 * SECOND);
+    applyPoll(0, new Sale(KEY, 2));
+
+    assertThat(((Miss) cache.get(KEY)).expired()).isNull();
+  }
+
+  @Test
+  void appliesNoSaleOfAnotherHistoryToALaterEntry() {
+    Sale restoredSale = new Sale(KEY, 2);
+    applyPoll(0);
+    cache.fill(
+        new Fill(KEY, readToken(KEY), EMPTY.withSold(2), 1, restoredSale.getHash(), TTL_NANOS));
+    applyPoll(0, new Sale(KEY, 1));
+    world.runFor(3 * SECOND);
+    applyPoll(0, restoredSale);
+
+    assertThat(((SeatSnapshot) cache.get(KEY)).sold()).isEqualTo(EMPTY.withSold(2));
+  }
+
+  @Test
+  void keepsEntryThatWasAheadOfTheFeedAndIsNotReadForManySales() {
+    applyPoll(0);
+    Sale[] sales = new Sale[3 * ChangeFeed.MAX_REPLAYED_SALES];
+    Arrays.setAll(sales, index -> new Sale(KEY + index, 1));
+    cache.fill(new Fill(KEY, readToken(KEY), EMPTY.withSold(1), 1, sales[0].getHash(), TTL_NANOS));
+    world.runFor(3 * SECOND);
+    applyPoll(0, sales);
+
+    assertThat(((SeatSnapshot) cache.get(KEY)).sold()).isEqualTo(EMPTY.withSold(1));
+  }
+
+  @Test
   void offersFreshEntryPastItsTtlOnlyAsExpired() {
     applyPoll(0);
     fillKey(KEY, readToken(KEY), EMPTY, 0);
@@ -103,7 +146,7 @@ class AvailabilityCacheTest {
 
     long nowNanos = environment.loop().nanoTime();
     assertThat(((Miss) cache.get(KEY)).expired())
-        .isEqualTo(new SeatSnapshot(EMPTY, 0, nowNanos, nowNanos));
+        .isEqualTo(new SeatSnapshot(EMPTY, 0, 0, nowNanos, nowNanos));
   }
 
   @Test
@@ -129,13 +172,17 @@ class AvailabilityCacheTest {
   }
 
   private void fillKey(int key, FillToken token, SeatMap sold, long version) {
-    cache.fill(new Fill(key, token, sold, version, TTL_NANOS));
+    cache.fill(new Fill(key, token, sold, version, 0, TTL_NANOS));
   }
 
+  /** The sales hash at {@code fromVersion} is 0, as is that of every fill. */
   private void applyPoll(long fromVersion, Sale... sales) {
     feeds
         .getFeed(0)
-        .applyChanges(new Changes(fromVersion, List.of(sales)), environment.loop().nanoTime());
+        .applyChanges(
+            new Changes(
+                fromVersion, List.of(sales), Stream.of(sales).mapToLong(Sale::getHash).sum()),
+            environment.loop().nanoTime());
   }
 
   private AvailabilityCache createCache() {

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 class ChangeFeedsTest {
   private static final int SUBSCRIBER_COUNT = 4;
 
+  private long clockNanos;
+
   /** Time is the step number. Replies are reordered and lost, and nodes restart. */
   @Property(seed = "1", tries = 200)
   void relayedProofNeverCoversASaleThatWasNotApplied(@ForAll long seed) {
@@ -29,6 +31,7 @@ class ChangeFeedsTest {
     Arrays.setAll(nodes, index -> createCheckedFeeds(ledger));
     for (int step = 0; step < 500; step++) {
       long nowNanos = step;
+      clockNanos = step;
       ChangeFeeds node = nodes[random.nextInt(SUBSCRIBER_COUNT)];
       int action = random.nextInt(40);
       if (action < 10) {
@@ -37,7 +40,10 @@ class ChangeFeedsTest {
         long version = node.getFeed(0).getVersion();
         int fromVersion = version == PollChanges.LATEST ? ledger.size() : (int) version;
         Changes changes =
-            new Changes(fromVersion, List.copyOf(ledger.subList(fromVersion, ledger.size())));
+            new Changes(
+                fromVersion,
+                List.copyOf(ledger.subList(fromVersion, ledger.size())),
+                ledger.stream().mapToLong(Sale::getHash).sum());
         replies.add(() -> node.getFeed(0).applyChanges(changes, nowNanos));
       } else if (action < 23) {
         RelayedChanges reply =
@@ -58,16 +64,16 @@ class ChangeFeedsTest {
 
   @Test
   void restartedRelayLeavesOutAShardRatherThanCauseAGap() {
-    ChangeFeeds relay = new ChangeFeeds(1, true);
-    relay.getFeed(0).applyChanges(new Changes(100, List.of()), 0);
+    ChangeFeeds relay = new ChangeFeeds(1, true, () -> clockNanos);
+    relay.getFeed(0).applyChanges(new Changes(100, List.of(), 7), 0);
 
     assertThat(relay.answerPoll(new PollRelay(List.of(99L))).shards()).isEmpty();
     assertThat(relay.answerPoll(new PollRelay(List.of(101L))).shards())
-        .containsExactly(new ShardChanges(0, 0, new Changes(100, List.of())));
+        .containsExactly(new ShardChanges(0, 0, new Changes(100, List.of(), 7)));
   }
 
-  private static ChangeFeeds createCheckedFeeds(List<Sale> ledger) {
-    ChangeFeeds feeds = new ChangeFeeds(1, true);
+  private ChangeFeeds createCheckedFeeds(List<Sale> ledger) {
+    ChangeFeeds feeds = new ChangeFeeds(1, true, () -> clockNanos);
     feeds.addListener(
         sale -> assertThat(sale).isEqualTo(ledger.get((int) feeds.getFeed(0).getVersion() - 1)));
     return feeds;

@@ -3,6 +3,8 @@ package dev.marisol.services.booking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.runtime.Connection;
+import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -18,6 +20,14 @@ import net.jqwik.api.Property;
 
 class SoldOutTrainsTest {
   private static final int SEAT_COUNT = 8;
+  private static final Connection LEADER =
+      new Connection() {
+        @Override
+        public void send(Frame frame) {}
+
+        @Override
+        public void close() {}
+      };
 
   /** The requests include resends, reused ids, and ids with equal hashes ("Aa" and "BB"). */
   @Property(seed = "1", tries = 200)
@@ -28,6 +38,7 @@ class SoldOutTrainsTest {
     SoldOutTrains trains =
         new SoldOutTrains(
             (request, context, responder) -> responder.reply(bookSeat(store, (BookSeat) request)),
+            key -> LEADER,
             metrics);
     SplittableRandom random = new SplittableRandom(seed);
     for (int index = 1; index <= 300; index++) {

@@ -47,7 +47,7 @@ import org.junit.jupiter.api.Test;
 
 class ProtocolCodecTest {
   private static final SeatMap SOLD = SeatMap.createEmpty(600).withSold(599);
-  private static final SeatSnapshot SNAPSHOT = new SeatSnapshot(SOLD, 1, 2, 3);
+  private static final SeatSnapshot SNAPSHOT = new SeatSnapshot(SOLD, 1, -9, 2, 3);
   private static final FillToken TOKEN = new FillToken(3, -4);
   private static final List<Message> MESSAGES =
       List.of(
@@ -57,7 +57,7 @@ class ProtocolCodecTest {
           new Availability(SOLD, 6),
           new Miss(TOKEN, null, true, 0, 0),
           new Miss(TOKEN, SNAPSHOT, false, 9, -7),
-          new Fill(3, TOKEN, SOLD, 4, 5),
+          new Fill(3, TOKEN, SOLD, 4, -9, 5),
           Refusal.OUTCOME_UNKNOWN,
           new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT),
           new BookingResult(BookingResult.Status.EXISTING, 6, 7),
@@ -65,8 +65,8 @@ class ProtocolCodecTest {
           new PollChanges(6),
           new PollRelay(List.of(1L, PollChanges.LATEST)),
           new RelayedChanges(
-              List.of(new ShardChanges(1, 2, new Changes(3, List.of(new Sale(4, 5)))))),
-          new Changes(7, List.of(new Sale(8, 9))),
+              List.of(new ShardChanges(1, 2, new Changes(3, List.of(new Sale(4, 5)), -9)))),
+          new Changes(7, List.of(new Sale(8, 9)), -9),
           new NotLeader(StoreMessage.NO_LEADER),
           new ReadLeader(),
           new LeaderStatus(2, 10, 12),

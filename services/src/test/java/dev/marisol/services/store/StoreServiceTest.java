@@ -43,7 +43,7 @@ class StoreServiceTest {
         .returns(SeatMap.createEmpty(600).withSold(9), SeatSnapshot::sold)
         .returns(1L, SeatSnapshot::version);
     assertThat(shard.call(leader, new PollChanges(0)))
-        .isEqualTo(new Changes(0, List.of(new Sale(4, 9))));
+        .isEqualTo(new Changes(0, List.of(new Sale(4, 9)), new Sale(4, 9).getHash()));
     assertThat(shard.call(leader, new ReadLeader())).isEqualTo(new LeaderStatus(leader, 1, 0));
     assertThat(shard.getMetric(leader, Metric.STORE_DISK_BYTES))
         .isEqualTo(shard.getDisk(leader).getUsedBytes());

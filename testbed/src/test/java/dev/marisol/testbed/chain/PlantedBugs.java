@@ -61,33 +61,56 @@ final class PlantedBugs {
         node, (request, reply) -> reply == Refusal.OUTCOME_UNKNOWN ? Refusal.UNAVAILABLE : reply);
   }
 
-  /** A replica that has led goes on claiming to, and tells the change feed that nothing changed. */
-  static Environment readAfterLosingLeadership(Environment node) {
+  /**
+   * A replica that has led goes on claiming to, and tells the change feed that nothing changed. The
+   * replicas share {@code hashesByVersion}, since a feed rejects a wrong hash.
+   */
+  static Environment readAfterLosingLeadership(Environment node, Map<Long, Long> hashesByVersion) {
     LeaderStatus[] claimedStatus = new LeaderStatus[1];
     boolean[] hasLed = new boolean[1];
+
     return rewriteReplies(
         node,
         (request, reply) -> {
           hasLed[0] |= reply instanceof Changes;
+          if (reply instanceof Changes changes) {
+            hashesByVersion.put(changes.getEndVersion(), changes.endHash());
+          }
           if (reply instanceof LeaderStatus status) {
             claimedStatus[0] = hasLed[0] ? claimedStatus[0] : status;
             return claimedStatus[0];
           }
           return request instanceof PollChanges poll && reply instanceof NotLeader
-              ? new Changes(Math.max(0, poll.version()), List.of())
+              ? new Changes(
+                  Math.max(0, poll.version()),
+                  List.of(),
+                  hashesByVersion.getOrDefault(poll.version(), 0L))
               : reply;
         });
   }
 
   /** The cache takes every fill to be current, so it replays no change that overtook the fill. */
   static Environment ignoreFillVersion(Environment node) {
+    Changes[] feed = {new Changes(0, List.of(), 0)};
+    CallInterceptor recordFeed =
+        CallInterceptor.rewriteReplies(
+            (request, reply) -> {
+              feed[0] = reply instanceof Changes changes ? changes : feed[0];
+              return reply;
+            });
     return interceptInbound(
-        node,
+        replaceTransport(
+            node, InterceptingTransport.interceptOutbound(node.transport(), recordFeed)),
         (request, caller, server) ->
             server.call(
                 request instanceof Fill fill
                     ? new Fill(
-                        fill.key(), fill.token(), fill.sold(), Integer.MAX_VALUE, fill.ttlNanos())
+                        fill.key(),
+                        fill.token(),
+                        fill.sold(),
+                        feed[0].getEndVersion(),
+                        feed[0].endHash(),
+                        fill.ttlNanos())
                     : request,
                 caller));
   }

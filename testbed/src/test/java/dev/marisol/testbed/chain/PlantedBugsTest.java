@@ -11,6 +11,8 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import net.bytebuddy.implementation.FixedValue;
 import net.bytebuddy.implementation.StubMethod;
@@ -84,12 +86,13 @@ class PlantedBugsTest {
         faults:
           - {at: 3s, type: partition, target: [store-0-1, store-0-2], from: [store-0-0, cache], duration: 6s}
         """;
+    Map<Long, Long> hashesByVersion = new HashMap<>();
     assertCaught(
         Promise.STALENESS,
         "on",
         MIXED + faults,
         Tier.STORE,
-        PlantedBugs::readAfterLosingLeadership);
+        node -> PlantedBugs.readAfterLosingLeadership(node, hashesByVersion));
   }
 
   @Test

@@ -49,6 +49,9 @@ public final class BookingLedger {
 
   private long lastLogIndex;
 
+  /** See {@link Changes}. */
+  private long salesHash;
+
   public BookingLedger(int seatCount) {
     this.seatCount = seatCount;
     this.noSeats = SeatMap.createEmpty(seatCount);
@@ -116,6 +119,7 @@ public final class BookingLedger {
     previousIndexes.add(latestIndexesByKey.put(key, bookings.size() - 1));
     idHashes.add(booking.request().bookingId().hashCode());
     hashes.add(booking.extendHash(hashes.topLong()));
+    salesHash += new Sale(key, seat).getHash();
     lastLogIndex = booking.logIndex();
   }
 
@@ -155,7 +159,8 @@ public final class BookingLedger {
   }
 
   public synchronized SeatSnapshot readAvailability(int key, long currentAtNanos) {
-    return new SeatSnapshot(getSoldSeats(key), bookings.size(), currentAtNanos, currentAtNanos);
+    return new SeatSnapshot(
+        getSoldSeats(key), bookings.size(), salesHash, currentAtNanos, currentAtNanos);
   }
 
   public synchronized BookingResult readBooking(int key, String bookingId) {
@@ -182,14 +187,14 @@ public final class BookingLedger {
   public synchronized Changes readChanges(long version) {
     int currentVersion = bookings.size();
     if (version < Math.max(0, currentVersion - Changes.MAX_SALES) || version > currentVersion) {
-      return new Changes(currentVersion, List.of());
+      return new Changes(currentVersion, List.of(), salesHash);
     }
     List<Sale> sales = new ArrayList<>(currentVersion - (int) version);
     for (int ledgerIndex = (int) version; ledgerIndex < currentVersion; ledgerIndex++) {
       SavedBooking booking = getBooking(ledgerIndex);
       sales.add(new Sale(booking.request().key(), booking.seat()));
     }
-    return new Changes(version, sales);
+    return new Changes(version, sales, salesHash);
   }
 
   private static int findFreeSeat(SeatMap sold) {

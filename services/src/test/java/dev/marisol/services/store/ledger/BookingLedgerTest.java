@@ -75,7 +75,7 @@ class BookingLedgerTest {
     }
     assertThat(ledger.readChanges(1).sales()).hasSize(Changes.MAX_SALES).startsWith(new Sale(1, 3));
     assertThat(LongStream.of(PollChanges.LATEST, 0, version + 1L).mapToObj(ledger::readChanges))
-        .containsOnly(new Changes(version, List.of()));
+        .containsOnly(new Changes(version, List.of(), ledger.readChanges(1).endHash()));
   }
 
   @ParameterizedTest
