@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.services.protocol.BookingResult;
@@ -140,6 +141,68 @@ class ForeignDirectoryTest {
 
     shard.restart(2, files -> Map.of());
     assertOnlyOwnBookings(shard);
+  }
+
+  /** Replica 0 leads, replica 2 lags, and the disks are copied at the acknowledgement. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 1, false",
+    "1, 0, 1, false",
+    "0, 30, 1, false",
+    "1, 0, 260, false",
+    "0, 0, 1, true",
+    "1, 0, 3, true"
+  })
+  void stopsIfLaterTermOfCopySkipsBookingOfOneReplica(
+      int replaced, int syncMillis, int copyRunCount, boolean isVersion1) {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    assertThat(shard.waitForLeader()).isZero();
+    SimulatedShard copy = createCopy(shard);
+    IntStream.range(1, copyRunCount).forEach(run -> restartAndElect(copy));
+    List<Map<String, byte[]>> foreign = runChain(copy, 0, isVersion1);
+    shard.getNode(2).kill();
+    IntStream.of(0, 1)
+        .forEach(
+            replica -> shard.getDisk(replica).setAddedLatency(MILLISECONDS.toNanos(syncMillis)));
+    assertThat(shard.call(0, ALICE)).isEqualTo(new BookingResult(Status.CREATED, 12, 1));
+    List<Map<String, byte[]>> disks = copyDisks(shard, isVersion1);
+    disks.set(replaced, foreign.get(replaced));
+    shard.restartAll(disks);
+    assertNoLeader(shard);
+    assertRefused(shard, replaced, disks, DirectoryConflict.UNDECIDED);
+    assertRefused(shard, 1 - replaced, disks, DirectoryConflict.SKIPPED_ENTRIES);
+    shard.restart(replaced, files -> Map.of());
+    assertOnlyOwnBookings(shard);
+  }
+
+  @Test
+  void stopsIfTwoCopiesOfFiveSkipBookingOfOneReplica() {
+    SimulatedShard shard = new SimulatedShard(1, 5);
+    assertThat(shard.waitForLeader()).isZero();
+    List<Map<String, byte[]>> foreign = runChain(createCopy(shard), 120, false);
+    IntStream.of(3, 4).forEach(replica -> shard.getNode(replica).kill());
+    assertThat(shard.call(0, ALICE)).isEqualTo(new BookingResult(Status.CREATED, 12, 1));
+    List<Map<String, byte[]>> disks = copyDisks(shard, false);
+    IntStream.of(0, 1).forEach(replica -> disks.set(replica, foreign.get(replica)));
+    shard.restartAll(disks);
+    assertNoLeader(shard);
+    IntStream.of(0, 1).forEach(replica -> shard.restart(replica, files -> Map.of()));
+    assertOnlyOwnBookings(shard);
+  }
+
+  /** These disks differ from those of a copy only in that the later term had no cold start. */
+  @Test
+  void opensWithDeposedLeaderAndOldDisk() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    assertThat(shard.waitForLeader()).isZero();
+    List<Map<String, byte[]>> backups = shard.copyDisks();
+    shard.isolate(0);
+    shard.call(0, BOB);
+    List<Map<String, byte[]>> disks = copyDisks(bookAlice(shard), false);
+    disks.set(2, backups.get(2));
+    shard.healLinks();
+    shard.restartAll(disks);
+    assertSeatIsAlices(shard);
   }
 
   @Test

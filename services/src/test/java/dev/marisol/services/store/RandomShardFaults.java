@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.services.store.disk.Version1Files;
+import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,8 +66,35 @@ final class RandomShardFaults {
     backups.replaceAll(Version1Files::convertFiles);
     IntStream.range(0, faultCount).forEach(index -> applyFault(waitForNextTarget()));
     removeFaults();
+    shard.runForMillis(2000);
+    resolveSkippedEntries();
     shard.waitUntil(
-        "repaired disks", 10_000, () -> damageTimes.keySet().stream().allMatch(this::isRepaired));
+        "repaired disks", 8000, () -> damageTimes.keySet().stream().allMatch(this::isRepaired));
+  }
+
+  /**
+   * In format version 1, a deposed leader beside a damaged disk looks like a shard beside a foreign
+   * directory. This applies the repair that the replica's message names, which must lose nothing.
+   */
+  private void resolveSkippedEntries() {
+    if (listConflicts(DirectoryConflict.UNDECIDED).isEmpty()) {
+      return;
+    }
+    shard.restartAll(shard.copyDisks());
+    shard.runForMillis(1000);
+    for (int replica : listConflicts(DirectoryConflict.SKIPPED_ENTRIES)) {
+      recordDamage(replica);
+      shard.restart(replica, files -> Map.of());
+    }
+  }
+
+  private List<Integer> listConflicts(DirectoryConflict conflict) {
+    return IntStream.range(0, shard.replicaCount)
+        .filter(
+            replica ->
+                shard.getMetric(replica, Metric.STORE_DIRECTORY_CONFLICT) == conflict.getCode())
+        .boxed()
+        .toList();
   }
 
   private int waitForNextTarget() {

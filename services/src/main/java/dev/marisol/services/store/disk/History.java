@@ -57,14 +57,31 @@ public record History(
 
   /** Returns false if the log holds {@code entry}, or if its term is older than the listed ones. */
   public boolean lacksEntry(LogPosition entry) {
-    boolean isUnlisted =
-        !termStarts.isEmpty() && getOrigin().index() > 1 && entry.term() < getOrigin().term();
-    return !isUnlisted && findEndIndex(entry.term()) < entry.index();
+    return !isUnlisted(entry.term()) && findEndIndex(entry.term()) < entry.index();
   }
 
   /** Returns whether the log has gone on to a later term without {@code entry}. */
   public boolean skipsEntry(LogPosition entry) {
     return position.term() > entry.term() && lacksEntry(entry);
+  }
+
+  /**
+   * Returns whether this log, which ends in a later term, may have left entries of {@code other}
+   * behind at a cold start. A shard resumes from its longest log, so that is the sign of a copy,
+   * whose original went on and may have acknowledged the entries.
+   */
+  public boolean mayHaveForkedFrom(History other) {
+    if (hasAllBookingsOf(other)) {
+      return false;
+    }
+    for (int offset = 1; offset < termStarts.size(); offset++) {
+      TermStart start = termStarts.get(offset);
+      if (start.mayFollowColdStart()
+          && other.findEndIndex(termStarts.get(offset - 1).term()) >= start.index()) {
+        return true;
+      }
+    }
+    return isUnlisted(other.position.term()) && other.position.index() > other.appliedIndex;
   }
 
   /** Returns the last index of the latest term that {@code other} has too, or 0. */
@@ -98,6 +115,15 @@ public record History(
       }
     }
     return hashes;
+  }
+
+  private boolean isUnlisted(int term) {
+    return !termStarts.isEmpty() && getOrigin().index() > 1 && term < getOrigin().term();
+  }
+
+  private boolean hasAllBookingsOf(History other) {
+    Long hash = ledgerHashes.get(other.position.index());
+    return hash != null && hash.equals(other.ledgerHashes.get(other.position.index()));
   }
 
   private boolean hasOtherIdForTerm(History other) {

@@ -8,7 +8,11 @@ import java.util.List;
  * The first entry of a term in a log. One process writes all entries of a term, so its random id
  * and an index identify the whole log up to that index, as a hash chain would.
  *
- * @param id drawn by the term's leader, or {@link #NO_ID}
+ * <p>In a <em>cold start</em>, every replica of a shard is in its start-up gate at once. A copy of
+ * a chain always begins with one.
+ *
+ * @param id drawn by the term's leader, or {@link #NO_ID}. It is positive only if the shard has had
+ *     no cold start since the previous entry. Release 0.3.0 drew only negative ids
  */
 public record TermStart(int term, long index, long id) {
   /** The id of every term that format version 1 wrote. */
@@ -16,6 +20,16 @@ public record TermStart(int term, long index, long id) {
 
   /** The most terms that a snapshot or a {@link History} lists. */
   static final int MAX_COUNT = 256;
+
+  /** Returns the id of a new term, made from {@code randomBits}. */
+  public static long createId(long randomBits, boolean followsColdStart) {
+    long negativeId = randomBits | Long.MIN_VALUE;
+    return followsColdStart ? negativeId : negativeId >>> 1;
+  }
+
+  boolean mayFollowColdStart() {
+    return id <= NO_ID;
+  }
 
   boolean hasId() {
     return id != NO_ID;

@@ -11,7 +11,12 @@ public enum DirectoryConflict {
       "holds a history that is not its shard's, such as that of a copy of the chain that ran by"
           + " itself"),
   /** No majority tells which side is the shard's. */
-  UNDECIDED(3, "holds a history that contradicts another replica's, and either may be the shard's");
+  UNDECIDED(3, "holds a history that contradicts another replica's, and either may be the shard's"),
+
+  /** The entries were never committed, unless the later term is foreign. */
+  SKIPPED_ENTRIES(
+      4,
+      "holds bookings that may have been acknowledged, which another replica's later term lacks");
 
   private final int code;
   private final String cause;
@@ -39,9 +44,17 @@ public enum DirectoryConflict {
   public String describeConflict(Topology topology, int nodeIndex) {
     String name = topology.getNodeName(nodeIndex);
     String repair =
-        this == UNDECIDED
-            ? "Stop the chain, move the directory that came from elsewhere out of DIR/data"
-            : "Stop the chain, put back its own directory or move DIR/data/" + name + " away";
+        switch (this) {
+          case UNDECIDED ->
+              "Stop the chain, move the directory that came from elsewhere out of DIR/data";
+          case SKIPPED_ENTRIES ->
+              "Stop the chain, move the directory that came from elsewhere out of DIR/data (only if"
+                  + " none did, move DIR/data/"
+                  + name
+                  + " away)";
+          default ->
+              "Stop the chain, put back its own directory or move DIR/data/" + name + " away";
+        };
     return ("%s does not vote or serve: its data directory %s. Its files are unchanged. %s, and"
             + " start again: an empty replica copies the bookings of the others")
         .formatted(name, cause, repair);

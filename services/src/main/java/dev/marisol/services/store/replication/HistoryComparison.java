@@ -38,7 +38,12 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
           ? DirectoryConflict.OTHER_CHAIN
           : DirectoryConflict.DIVERGED;
     }
-    return isDisputed(state) ? DirectoryConflict.UNDECIDED : DirectoryConflict.NONE;
+    if (isDisputed(state)) {
+      return DirectoryConflict.UNDECIDED;
+    }
+    return listPossibleForks(state).isEmpty()
+        ? DirectoryConflict.NONE
+        : DirectoryConflict.SKIPPED_ENTRIES;
   }
 
   private boolean isForeign(ProbeReply state) {
@@ -62,7 +67,32 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
 
   private boolean isDisputed(ProbeReply state) {
     return listOpponents(state).stream().anyMatch(opponent -> !isForeign(opponent))
-        || skipsEntryOfMajority(state.history());
+        || skipsEntryOfMajority(state.history())
+        || states.stream()
+            .anyMatch(other -> listPossibleForks(other).contains(state) && !isForeign(other));
+  }
+
+  /**
+   * Returns the states that may have forked from {@code original}, once every member has replied. A
+   * majority or a recovered replica with a later term proves that they have not. A recovered
+   * majority needs no such proof, because a starting replica drops the terms that it lacks.
+   */
+  private List<ProbeReply> listPossibleForks(ProbeReply original) {
+    if (states.size() < 2 * majority - 1 || listRecovered().size() >= majority) {
+      return List.of();
+    }
+    History history = original.history();
+    List<ProbeReply> laterStates =
+        states.stream()
+            .filter(state -> state.history().position().term() > history.position().term())
+            .filter(state -> !isForeign(state))
+            .toList();
+    if (laterStates.size() >= majority || laterStates.stream().anyMatch(ProbeReply::recovered)) {
+      return List.of();
+    }
+    return laterStates.stream()
+        .filter(state -> state.history().mayHaveForkedFrom(history))
+        .toList();
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.LogEntryFormat;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.RaftLogFile;
+import dev.marisol.services.store.disk.TermStart;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
@@ -38,6 +39,7 @@ final class RaftSession implements Leader {
   private final ReplicaContext context;
   private final DataDirectory directory;
   private final StartupGate gate;
+  private final int coldStartTerm;
   private final Consumer<ReplicaStatus> onStatus;
   private final Runnable onFailure;
   private final BookingStateMachine stateMachine;
@@ -63,17 +65,18 @@ final class RaftSession implements Leader {
       ReplicaContext context,
       DataDirectory directory,
       StartupGate gate,
-      LogPosition requiredPosition,
+      StartupGate.Bounds bounds,
       Consumer<ReplicaStatus> onStatus,
       Runnable onFailure) {
     this.context = context;
     this.directory = directory;
     this.gate = gate;
+    this.coldStartTerm = bounds.coldStartTerm();
     this.onStatus = onStatus;
     this.onFailure = onFailure;
     store = new RaftStoreAdapter(directory, context.loop());
     RestoredRaftState restoredState = store.restoreState(context.identity());
-    stateMachine = new BookingStateMachine(directory.getLedger(), context::createUniqueId);
+    stateMachine = new BookingStateMachine(directory.getLedger(), this::createTermId);
     node =
         RaftNodeFactory.createNode(
             restoredState,
@@ -86,7 +89,7 @@ final class RaftSession implements Leader {
     calls = new RaftCalls(node, context.members(), restarts, store, task -> runStep(task::run));
     campaignTimer = new CampaignTimer(context.identity(), context.random());
     elections =
-        new Elections(node, directory.getLog(), context, calls, campaignTimer, requiredPosition);
+        new Elections(node, directory.getLog(), context, calls, campaignTimer, bounds.position());
     SnapshotTransfer snapshotTransfer =
         new SnapshotTransfer(directory, restoredState.getInitialGroupMembers());
     followers = new Followers(node, context, calls, snapshotTransfer);
@@ -192,7 +195,8 @@ final class RaftSession implements Leader {
                           log.getTerm(),
                           directory.readHistory(probe.checkpoints()),
                           isRecovered(),
-                          getKnownTerm())));
+                          getKnownTerm(),
+                          coldStartTerm)));
         });
   }
 
@@ -221,6 +225,11 @@ final class RaftSession implements Leader {
     if (status.leader() != null) {
       runStep(() -> transfer.beginTransfer(new Member(replica)));
     }
+  }
+
+  private long createTermId() {
+    return TermStart.createId(
+        context.createUniqueId(), directory.getLog().getLastPosition().term() <= coldStartTerm);
   }
 
   private void scheduleFlush() {

@@ -220,7 +220,7 @@ public final class Replica {
             context,
             directory,
             openGate,
-            bounds.position(),
+            bounds,
             statusListener,
             () -> {
               session = null;

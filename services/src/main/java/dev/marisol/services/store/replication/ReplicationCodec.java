@@ -77,7 +77,10 @@ public final class ReplicationCodec implements MessageCodec {
     } else if (message instanceof ProbeReply reply) {
       output.writeByte(PROBE_REPLY).writeLong(reply.incarnation()).writeInt(reply.term());
       reply.history().writeTo(output);
-      output.writeBoolean(reply.recovered()).writeInt(reply.knownTerm());
+      output
+          .writeBoolean(reply.recovered())
+          .writeInt(reply.knownTerm())
+          .writeInt(reply.coldStartTerm());
     } else {
       throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
     }
@@ -109,6 +112,7 @@ public final class ReplicationCodec implements MessageCodec {
               input.readInt(),
               History.readFrom(input),
               input.readBoolean(),
+              input.readInt(),
               input.readInt());
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };

@@ -60,8 +60,15 @@ sealed interface ReplicationMessage extends Message {
    * @param recovered whether it has passed its own gate and has caught up since
    * @param knownTerm it votes for no log that ends in an earlier term. The maximum value until its
    *     gate opens, since that gate hears the asker first
+   * @param coldStartTerm see {@link StartupGate.Bounds}. Negative until its gate opens
    */
-  record ProbeReply(long incarnation, int term, History history, boolean recovered, int knownTerm)
+  record ProbeReply(
+      long incarnation,
+      int term,
+      History history,
+      boolean recovered,
+      int knownTerm,
+      int coldStartTerm)
       implements ReplicationMessage {}
 
   /**

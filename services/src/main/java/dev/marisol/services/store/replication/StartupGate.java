@@ -45,8 +45,9 @@ final class StartupGate {
    * @param term the replica must not vote in this term or an earlier one
    * @param position the replica must not vote for a log behind this, its own included
    * @param keptIndex the replica must drop the entries after this index
+   * @param coldStartTerm the shard's highest term when all of its replicas were last in their gates
    */
-  record Bounds(int term, LogPosition position, long keptIndex) {}
+  record Bounds(int term, LogPosition position, long keptIndex, int coldStartTerm) {}
 
   private record ReceivedReply(ProbeReply reply, long round, long arrivalNanos) {}
 
@@ -90,7 +91,8 @@ final class StartupGate {
         directory.getLog().getTerm(),
         directory.readHistory(checkpoints),
         false,
-        Integer.MAX_VALUE);
+        Integer.MAX_VALUE,
+        /* coldStartTerm= */ -1);
   }
 
   void probeMembers() {
@@ -147,7 +149,10 @@ final class StartupGate {
       return null;
     }
     int term = witnesses.stream().mapToInt(ProbeReply::term).reduce(ownState.term(), Math::max);
-    return new Bounds(term, findLastPosition(witnesses), keptIndex);
+    int inheritedTerm =
+        witnesses.stream().mapToInt(ProbeReply::coldStartTerm).reduce(-1, Math::max);
+    return new Bounds(
+        term, findLastPosition(witnesses), keptIndex, inheritedTerm < 0 ? term : inheritedTerm);
   }
 
   /** Returns the position that the latest replies require, or null if they prove none. */
