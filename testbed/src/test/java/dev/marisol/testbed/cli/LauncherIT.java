@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.commons.lang3.StringUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
@@ -84,11 +85,23 @@ class LauncherIT {
 
     writeFakeMaven("exit 1");
     assertThat(runCommand(2, launcher, "--version")).contains("the build failed");
-    writeFakeMaven("ln -s '" + TARGET.resolve("lib") + "' testbed/target/lib");
+    String build = "ln -s '" + TARGET.resolve("lib") + "' testbed/target/lib";
+    writeFakeMaven(build);
     assertThat(runCommand(0, launcher, "--version")).contains("building");
     assertThat(runCommand(0, launcher, "--version")).doesNotContain("building");
-    Files.setLastModifiedTime(source, FileTime.from(Instant.now().plusSeconds(5)));
-    assertThat(runCommand(0, launcher, "--version")).contains("building");
+    String settings =
+        runCommand(0, "env", "MARISOL_JAVA_OPTS=-XshowSettings:properties", launcher, "--version");
+    Path jar = Path.of(StringUtils.substringBetween(settings, "java.class.path = ", "\n"));
+    Files.setLastModifiedTime(source, FileTime.from(Instant.now().plusSeconds(600)));
+    // It stands for a chain, whose command line names the jars that it starts nodes from.
+    Process chain = new ProcessBuilder("sh", "-c", "read line", jar.toString()).start();
+    try {
+      writeFakeMaven("test -f '" + jar + "' && " + build);
+      assertThat(runCommand(0, launcher, "--version")).contains("building");
+      assertThat(jar).exists();
+    } finally {
+      chain.destroyForcibly().waitFor();
+    }
   }
 
   private void writeFakeMaven(String script) throws IOException {
