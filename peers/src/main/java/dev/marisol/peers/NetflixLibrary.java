@@ -38,8 +38,10 @@ final class NetflixLibrary implements PeerLibrary {
 
   NetflixLibrary(PresetParameters parameters, double defaultQueueMillis) {
     algorithm = parameters.getEnum("algorithm", Algorithm.FIXED);
-    minQueueMillis = parameters.getMillis("min_queue_ms", 20, 0);
     maxQueue = QueueLimit.parse(parameters, "max_queue_ms", defaultQueueMillis);
+    minQueueMillis =
+        parameters.getMillis(
+            "min_queue_ms", Math.min(parameters.scaleQueue(20), maxQueue.delayMillis()), 0);
     targetQueueMillis = parameters.getMillis("target_queue_ms", 150, 1);
     backoffRatio = parameters.getNumber("backoff_ratio", 0.9, 0.5, 0.999);
     rttTolerance = parameters.getNumber("rtt_tolerance", 2, 1, 1000);

@@ -23,6 +23,10 @@ public final class PeerPresets {
   /** Returns the preset of {@code peer} for the node at {@code nodeIndex}. */
   public static PeerPreset create(
       PeerLimiter peer, ChainSettings settings, int nodeIndex, EventLoop loop) {
+    return new PlacedPreset(configureForChain(peer, settings), settings, nodeIndex, loop);
+  }
+
+  private static PeerLibrary configureForChain(PeerLimiter peer, ChainSettings settings) {
     double queueMillis =
         settings.controls().has(Control.STALE_WHILE_REVALIDATE)
             ? INDUSTRY_QUEUE_MILLIS
@@ -30,11 +34,20 @@ public final class PeerPresets {
                 ? COMBINED_QUEUE_MILLIS
                 : ALONE_QUEUE_MILLIS;
     double queueScale = Math.min(1, settings.riderTimeoutNanos() / 1e9);
-    return new PlacedPreset(
-        configureLibrary(peer, settings.controlParameters(), queueMillis, queueScale),
-        settings,
-        nodeIndex,
-        loop);
+    return configureLibrary(peer, settings.controlParameters(), queueMillis, queueScale);
+  }
+
+  /**
+   * Checks the parameters against the defaults that the controls and the timeout of {@code
+   * settings} give.
+   *
+   * @throws IllegalArgumentException naming a bad value
+   */
+  public static void validateSettings(ChainSettings settings) {
+    PeerLimiter peer = settings.controls().peer();
+    if (peer != null) {
+      configureForChain(peer, settings);
+    }
   }
 
   /**
@@ -44,7 +57,8 @@ public final class PeerPresets {
    */
   public static void validateParameters(Map<String, String> parameters) {
     for (PeerLimiter peer : PeerLimiter.values()) {
-      configureLibrary(peer, parameters, ALONE_QUEUE_MILLIS, 1);
+      // The largest defaults accept whatever some control set accepts.
+      configureLibrary(peer, parameters, COMBINED_QUEUE_MILLIS, 1);
     }
   }
 
@@ -56,7 +70,7 @@ public final class PeerPresets {
    */
   public static void validateSimulation(ControlSet controls, Map<String, String> parameters) {
     if (controls.peer() != null) {
-      configureLibrary(controls.peer(), parameters, ALONE_QUEUE_MILLIS, 1).validateSimulation();
+      configureLibrary(controls.peer(), parameters, COMBINED_QUEUE_MILLIS, 1).validateSimulation();
     }
   }
 

@@ -176,6 +176,17 @@ class PeerPresetsTest {
         .withMessageContaining(key);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"netflix", "on-with-netflix", "resilience4j", "industry", "sentinel"})
+  void defaultsSuitEveryRiderTimeout(String name) {
+    for (long timeoutMillis : List.of(1L, 100L, 400L, 60_000L)) {
+      AdmissionPolicy policy =
+          createPreset(name, Map.of(), timeoutMillis * MILLISECOND).createStagePolicy();
+
+      assertThat(policy.tryAdmit(READ, CONTEXT)).isNotNull();
+    }
+  }
+
   @Test
   void ignoresKeysOfOtherControls() {
     assertThatNoException()
@@ -201,6 +212,11 @@ class PeerPresetsTest {
   }
 
   private PeerPreset createPreset(String name, Map<String, String> parameters) {
+    return createPreset(name, parameters, SECOND);
+  }
+
+  private PeerPreset createPreset(
+      String name, Map<String, String> parameters, long riderTimeoutNanos) {
     ChainSettings.Calls calls = new ChainSettings.Calls(SECOND, 0, Backoff.NONE);
     ChainSettings.Stage stage = new ChainSettings.Stage(1000, 5 * MILLISECOND, 100, SECOND);
     ChainSettings settings =
@@ -208,7 +224,7 @@ class PeerPresetsTest {
             1,
             TOPOLOGY,
             new Inventory(2, 2, 2),
-            SECOND,
+            riderTimeoutNanos,
             calls,
             calls,
             stage,

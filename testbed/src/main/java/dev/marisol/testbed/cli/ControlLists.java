@@ -36,12 +36,16 @@ final class ControlLists {
       throw new ParameterException(
           command, "--controls must list one or more distinct entries, got " + sets);
     }
-    if (!simulated) {
-      return;
-    }
     try {
-      Stream.concat(sets.stream(), scenario.streamSwitchedControls())
-          .forEach(set -> PeerPresets.validateSimulation(set, scenario.controlParameters()));
+      for (ControlSet set :
+          Stream.concat(sets.stream(), scenario.streamSwitchedControls()).toList()) {
+        if (set.peer() != null) {
+          PeerPresets.validateSettings(scenario.toChainSettings(set));
+        }
+        if (simulated) {
+          PeerPresets.validateSimulation(set, scenario.controlParameters());
+        }
+      }
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command, "--controls: " + e.getMessage(), e);
     }
