@@ -9,6 +9,7 @@ import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
+import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ShippedScenarios;
@@ -87,7 +88,13 @@ final class BenchmarkCommand implements Callable<Integer> {
     }
     List<BenchmarkRun> runs = planRuns();
     int jobCount = simulated ? batch.getJobCount() : 1;
-    Path directory = output.createDirectory("benchmark");
+    try (LockedDirectory directory = LockedDirectory.acquire(output.createDirectory("benchmark"))) {
+      return executeRuns(runs, jobCount, directory.getPath());
+    }
+  }
+
+  private int executeRuns(List<BenchmarkRun> runs, int jobCount, Path directory)
+      throws IOException, InterruptedException {
     spec.commandLine()
         .getOut()
         .printf("%d runs, %d at a time. Output: %s%n", runs.size(), jobCount, directory);

@@ -6,6 +6,7 @@ import dev.marisol.testbed.calibration.Observation;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.JsonFiles;
+import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.run.OutputDirectory;
 import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.simulation.CpuCosts;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Spec;
             + ". Needs an idle machine.")
 final class CalibrateCommand implements Callable<Integer> {
   private static final int CORES_PER_WORKLOAD = 6;
+  private static final String OBSERVATIONS_FILE = "observations.json";
 
   @Spec private CommandSpec spec;
   @Mixin private OutputOption output = new OutputOption();
@@ -47,8 +49,14 @@ final class CalibrateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     OptionRanges.requireInRange(spec, "--jobs", jobCount, 1, 100);
+    try (LockedDirectory directory = LockedDirectory.acquire(output.createDirectory("calibrate"))) {
+      directory.archiveEntries(List.of(OBSERVATIONS_FILE, CpuCosts.FILE_NAME), List.of());
+      return calibrateCosts(directory.getPath());
+    }
+  }
+
+  private int calibrateCosts(Path directory) throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    Path directory = output.createDirectory("calibrate");
     List<Observation> observations = observeWorkloads(directory, out);
     CpuCosts costs = CostFit.fitCosts(observations, CpuCosts.SHIPPED);
     String columns = "%-34s %-8s %8s %8s %8s%n";
@@ -62,7 +70,7 @@ final class CalibrateCommand implements Callable<Integer> {
           formatCores(each.predictCores(CpuCosts.SHIPPED)),
           formatCores(each.predictCores(costs)));
     }
-    JsonFiles.writeFile(directory.resolve("observations.json"), observations);
+    JsonFiles.writeFile(directory.resolve(OBSERVATIONS_FILE), observations);
     JsonFiles.writeFile(directory.resolve(CpuCosts.FILE_NAME), costs);
     out.println("Wrote " + directory.resolve(CpuCosts.FILE_NAME));
     return ExitStatus.EXPECTED;

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.cli;
 
 import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.hosts.HostAddressCheck;
 import dev.marisol.testbed.hosts.HostList;
 import java.util.List;
 import java.util.Objects;
@@ -59,6 +60,7 @@ final class HostOptions {
               bindHost,
               Objects.requireNonNullElse(System.getenv("MARISOL_TOKEN"), ""));
       hosts.checkTopology(topology);
+      HostAddressCheck.verifyAddress(hosts);
       return hosts;
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(command, exception.getMessage(), exception);

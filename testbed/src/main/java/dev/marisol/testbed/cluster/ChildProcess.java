@@ -44,9 +44,11 @@ final class ChildProcess {
     return process.pid();
   }
 
-  /** Returns the cause that the child logged, if it has ended with an uncaught exception. */
+  /** Returns why the child ended, if it has and was not killed. */
   Optional<String> findFailure() {
-    return failure;
+    return hasExited && !isKilled
+        ? failure.or(() -> Optional.of("exit status " + process.exitValue()))
+        : Optional.empty();
   }
 
   /** Passes each decoded output line to {@code handler}, and runs {@code onExit} after the last. */
@@ -65,12 +67,13 @@ final class ChildProcess {
                 line.append((char) character);
               }
             }
+          } catch (RuntimeException invalidLine) {
+            // A JVM that crashes prints its report to standard output.
+            failure = Optional.of("invalid output: " + invalidLine);
+            process.toHandle().destroyForcibly();
           }
           if (process.waitFor() == NodeMain.FAILURE_STATUS) {
-            failure =
-                new String(Files.readAllBytes(logFile), UTF_8)
-                    .lines()
-                    .reduce((previous, last) -> last);
+            failure = readLastLogLine();
           }
         },
         () -> handleExit(onExit));
@@ -132,12 +135,19 @@ final class ChildProcess {
         onSent);
   }
 
+  private Optional<String> readLastLogLine() {
+    try {
+      return new String(Files.readAllBytes(logFile), UTF_8)
+          .lines()
+          .reduce((previous, last) -> last);
+    } catch (IOException unreadable) {
+      return Optional.empty();
+    }
+  }
+
   private void handleExit(Runnable onExit) {
     hasExited = true;
-    if (!isKilled) {
-      group.reportDeath(
-          name, failure.orElse("exit status " + process.exitValue()) + "; see " + logFile);
-    }
+    findFailure().ifPresent(cause -> group.reportDeath(name, cause + "; see " + logFile));
     onExit.run();
     while (!confirmations.isEmpty()) {
       confirmLine();

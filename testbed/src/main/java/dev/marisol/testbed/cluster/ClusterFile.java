@@ -3,6 +3,7 @@ package dev.marisol.testbed.cluster;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.marisol.node.process.NodeAddress;
 import java.util.List;
+import org.apache.commons.lang3.Validate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 public record ClusterFile(int formatVersion, List<String> gateways, List<Node> nodes) {
   public static final String FILE_NAME = "cluster.json";
   static final int FORMAT_VERSION = 1;
+
+  public ClusterFile {
+    Validate.isTrue(formatVersion > 0, "format_version must be positive, got %d", formatVersion);
+    gateways = List.copyOf(gateways);
+    nodes = List.copyOf(nodes);
+  }
 
   /** One node and its latest process. Only a store replica has a {@code dataDirectory}. */
   @JsonInclude(JsonInclude.Include.NON_NULL)

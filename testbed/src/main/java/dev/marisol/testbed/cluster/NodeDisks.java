@@ -1,67 +1,97 @@
 package dev.marisol.testbed.cluster;
 
 import dev.marisol.testbed.fault.DiskImage;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.file.PathUtils;
 
-/** The data directories of the store replicas, and their saved copies. Every call may block. */
-final class NodeDisks {
+/** The data directories of the store replicas, and their saved images. Every call may block. */
+public final class NodeDisks implements Closeable {
+  public static final String DIRECTORY_NAME = "data";
+
+  /**
+   * The first {@code length} bytes of an open file. A replica only appends to a file or replaces
+   * it, so they need no copy, and the kernel frees them with this process.
+   */
+  private record SavedFile(Path name, FileChannel channel, long length) {}
+
   private final Path rootDirectory;
+  private final Map<String, List<SavedFile>> savedFilesByNode = new ConcurrentHashMap<>();
+  private final Queue<FileChannel> openChannels = new ConcurrentLinkedQueue<>();
 
   NodeDisks(Path clusterDirectory) {
-    rootDirectory = clusterDirectory.toAbsolutePath().resolve("data");
+    rootDirectory = clusterDirectory.toAbsolutePath().resolve(DIRECTORY_NAME);
   }
 
   boolean isEmpty() throws IOException {
-    return !Files.exists(rootDirectory) || listFiles(rootDirectory).isEmpty();
+    return !Files.exists(rootDirectory) || PathUtils.isEmptyDirectory(rootDirectory);
   }
 
   Path getDataDirectory(String nodeName) {
     return rootDirectory.resolve(nodeName);
   }
 
-  /** Copies the directory of a running replica, again if it deletes a file meanwhile. */
+  /** Saves the present contents of a running replica's files. */
   void saveDisk(String nodeName) throws IOException {
-    List<Path> files;
-    do {
-      files = listFiles(getDataDirectory(nodeName));
+    List<SavedFile> savedFiles = new ArrayList<>();
+    for (Path file : listFiles(getDataDirectory(nodeName))) {
       try {
-        replaceContents(getSavedDirectory(nodeName), files);
-      } catch (NoSuchFileException deleted) {
-        files = List.of();
+        FileChannel channel = FileChannel.open(file);
+        openChannels.add(channel);
+        savedFiles.add(new SavedFile(file.getFileName(), channel, channel.size()));
+      } catch (NoSuchFileException renamed) {
+        // It was the temporary file of a replacement.
       }
-    } while (!files.equals(listFiles(getDataDirectory(nodeName))));
+    }
+    savedFilesByNode.put(nodeName, savedFiles);
   }
 
   /** Gives a replica that is not running the contents of {@code image}. */
   void restoreDisk(String nodeName, DiskImage image) throws IOException {
-    if (image != DiskImage.CURRENT) {
-      replaceContents(
-          getDataDirectory(nodeName),
-          image == DiskImage.SAVED ? listFiles(getSavedDirectory(nodeName)) : List.of());
+    if (image == DiskImage.CURRENT) {
+      return;
+    }
+    Path directory = getDataDirectory(nodeName);
+    FileUtils.forceMkdir(directory.toFile());
+    for (Path file : listFiles(directory)) {
+      Files.delete(file);
+    }
+    if (image == DiskImage.SAVED) {
+      for (SavedFile saved : savedFilesByNode.getOrDefault(nodeName, List.of())) {
+        try (FileChannel copy =
+            FileChannel.open(
+                directory.resolve(saved.name()),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.WRITE)) {
+          copy.transferFrom(saved.channel().position(0), 0, saved.length());
+        }
+      }
     }
   }
 
-  private Path getSavedDirectory(String nodeName) {
-    return rootDirectory.resolve(nodeName + ".saved");
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(openChannels.toArray(FileChannel[]::new));
   }
 
-  private static void replaceContents(Path directory, List<Path> files) throws IOException {
-    for (Path oldFile : listFiles(Files.createDirectories(directory))) {
-      Files.delete(oldFile);
-    }
-    for (Path file : files) {
-      Files.copy(file, directory.resolve(file.getFileName()));
-    }
-  }
-
+  /** Omits subdirectories, such as {@code lost+found}: a replica creates and reads none. */
   private static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      return files.sorted().toList();
+      return files.filter(file -> !Files.isDirectory(file)).sorted().toList();
     }
   }
 }

@@ -18,7 +18,9 @@ import dev.marisol.testbed.load.CachePreload;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +34,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 
 /** The nodes of this host as real processes. Confined to the group's event loop. */
-public final class ProcessCluster implements ClusterControl {
+public final class ProcessCluster implements ClusterControl, Closeable {
   private final int coreCount = CoreSet.countUsableCores();
   private final ProcessGroup group;
 
@@ -47,6 +49,7 @@ public final class ProcessCluster implements ClusterControl {
   private final StartLimiter restarts;
   private final Map<Integer, ChildProcess> processesByNode = new ConcurrentSkipListMap<>();
   private final Map<Integer, CpuLimiter> limitersByNode = new HashMap<>();
+  private final Map<Integer, String> failuresByNode = new TreeMap<>();
   private ChainSettings settings;
 
   /** Creates a cluster that keeps its data and {@code cluster.json} in {@code directory}. */
@@ -119,15 +122,9 @@ public final class ProcessCluster implements ClusterControl {
     return pids;
   }
 
-  /** Returns a line for each node whose latest process ended with an uncaught exception. */
-  public List<String> describeFailures() {
-    List<String> lines = new ArrayList<>();
-    processesByNode.forEach(
-        (node, process) ->
-            process
-                .findFailure()
-                .ifPresent(cause -> lines.add(topology.getNodeName(node) + " died: " + cause)));
-    return lines;
+  /** Returns a line for each node that has died or had a file error since it was last killed. */
+  public Map<Integer, String> getFailures() {
+    return new TreeMap<>(failuresByNode);
   }
 
   /** Writes {@code cluster.json}. Blocks, and is thread-safe. */
@@ -139,28 +136,48 @@ public final class ProcessCluster implements ClusterControl {
             getPids().entrySet().stream()
                 .map(entry -> describeNode(entry.getKey(), entry.getValue()))
                 .toList());
+    group.getDirectory().requireAtPath();
     JsonFiles.replaceFile(directory.resolve(ClusterFile.FILE_NAME), contents);
   }
 
   @Override
   public void kill(int node, Runnable onExited) {
+    failuresByNode.remove(node);
     applyIfLocal(node, onExited, process -> process.kill(onExited));
   }
 
   @Override
-  public void start(int node, DiskImage disk, NodeConditions conditions, Runnable onReady) {
-    DiskImage image = topology.getTier(node) == Tier.STORE ? disk : DiskImage.CURRENT;
-    Runnable publish = () -> group.runBlocking(this::writeClusterFile, onReady);
+  public void replaceDisk(int node, DiskImage image, Runnable onReplaced) {
+    ProcessGroup.BlockingTask replacement =
+        () -> {
+          group.getDirectory().requireAtPath();
+          disks.restoreDisk(topology.getNodeName(node), image);
+        };
+    applyIfLocal(
+        node,
+        onReplaced,
+        previous ->
+            runFileTask(
+                replacement,
+                error -> reportDeath(node, "cannot replace its disk: " + error),
+                onReplaced));
+  }
+
+  @Override
+  public void start(int node, NodeConditions conditions, Runnable onReady) {
+    Runnable publish =
+        () ->
+            runFileTask(
+                this::writeClusterFile,
+                error ->
+                    addFailure(node, "has an old pid in " + ClusterFile.FILE_NAME + ": " + error),
+                onReady);
     applyIfLocal(
         node,
         onReady,
         previous ->
-            group.runBlocking(
-                () -> disks.restoreDisk(topology.getNodeName(node), image),
-                () ->
-                    restarts.submitStart(
-                        onStarted -> launchNode(node, true, false, conditions, onStarted),
-                        publish)));
+            restarts.submitStart(
+                onStarted -> launchNode(node, true, false, conditions, onStarted), publish));
   }
 
   @Override
@@ -223,6 +240,40 @@ public final class ProcessCluster implements ClusterControl {
         process -> group.runBlocking(() -> disks.saveDisk(topology.getNodeName(node)), onSaved));
   }
 
+  /** Frees the saved disks. */
+  @Override
+  public void close() throws IOException {
+    disks.close();
+  }
+
+  /**
+   * Runs {@code task} on a worker. Its file error goes to {@code onError}, and ends no other node.
+   */
+  private void runFileTask(
+      ProcessGroup.BlockingTask task, Consumer<IOException> onError, Runnable onDone) {
+    group.runBlocking(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException error) {
+            group.getLoop().execute(() -> onError.accept(error));
+          }
+        },
+        onDone);
+  }
+
+  private void reportDeath(int node, String cause) {
+    addFailure(node, "died: " + cause);
+    group.reportDeath(topology.getNodeName(node), cause);
+  }
+
+  private void addFailure(int node, String description) {
+    failuresByNode.merge(
+        node,
+        topology.getNodeName(node) + " " + description,
+        (first, second) -> first + "; " + second);
+  }
+
   private void launchNode(
       int node,
       boolean selfWarmUp,
@@ -230,11 +281,18 @@ public final class ProcessCluster implements ClusterControl {
       NodeConditions conditions,
       Runnable onReady) {
     String name = topology.getNodeName(node);
-    ChildProcess process =
-        group.startProcess(
-            name,
-            JvmCommand.buildNodeCommand(
-                settings, topology.getTier(node), requestRate, localNodeCount, isRescued));
+    ChildProcess process;
+    try {
+      process =
+          group.startProcess(
+              name,
+              JvmCommand.buildNodeCommand(
+                  settings, topology.getTier(node), requestRate, localNodeCount, isRescued));
+    } catch (UncheckedIOException error) {
+      reportDeath(node, "cannot start: " + error.getCause());
+      group.getLoop().execute(onReady);
+      return;
+    }
     processesByNode.put(node, process);
     NodeLaunch launch =
         new NodeLaunch(
@@ -262,6 +320,7 @@ public final class ProcessCluster implements ClusterControl {
         () -> {
           applyToLimiter(node, limiter -> limiter.setLimit(Double.POSITIVE_INFINITY));
           limitersByNode.remove(node);
+          process.findFailure().ifPresent(cause -> addFailure(node, "died: " + cause));
           group.getRecorder().getLatestSamples().removeSample(node);
         });
   }

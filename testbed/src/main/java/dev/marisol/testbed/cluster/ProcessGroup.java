@@ -7,6 +7,7 @@ import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.testbed.load.TlsProperties;
 import dev.marisol.testbed.phase.RunRecorder;
+import dev.marisol.testbed.run.PinnedDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.commons.io.FileUtils;
 
 /**
  * The child processes of one cluster and the threads that serve them. No child outlives the group
@@ -38,6 +40,7 @@ public final class ProcessGroup implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
+  private final PinnedDirectory directory;
   private final Path logDirectory;
   private final NettyEventLoop loop;
   private final RunRecorder recorder;
@@ -50,10 +53,16 @@ public final class ProcessGroup implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::killProcesses, "kill-children");
   private volatile boolean isClosing;
 
-  /** Creates a group that writes logs under {@code directory} and events to {@code eventSink}. */
-  public ProcessGroup(Path directory, Consumer<Event> eventSink) throws IOException {
-    logDirectory = Files.createDirectories(directory.resolve("logs"));
-    monitor = spawnProcess("host-monitor", HostMonitorMain.buildCommand());
+  /**
+   * Creates a group that writes logs under {@code path} and events to {@code eventSink}.
+   *
+   * @param addressFiles the files in {@code path} that the monitor deletes if this JVM is killed
+   */
+  public ProcessGroup(Path path, List<String> addressFiles, Consumer<Event> eventSink)
+      throws IOException {
+    logDirectory = Files.createDirectories(path.resolve("logs"));
+    directory = new PinnedDirectory(path);
+    monitor = spawnProcess("host-monitor", HostMonitorMain.buildCommand(path, addressFiles));
     loop = NettyEventLoop.start("runner", PollSchedule.IMMEDIATE);
     loop.execute(
         () -> Thread.currentThread().setUncaughtExceptionHandler((thread, cause) -> fail(cause)));
@@ -64,6 +73,10 @@ public final class ProcessGroup implements AutoCloseable {
 
   public NettyEventLoop getLoop() {
     return loop;
+  }
+
+  public PinnedDirectory getDirectory() {
+    return directory;
   }
 
   public Path resolveLogFile(String name) {
@@ -151,13 +164,14 @@ public final class ProcessGroup implements AutoCloseable {
   }
 
   @Override
-  public void close() throws InterruptedException {
+  public void close() throws IOException, InterruptedException {
     killProcesses();
     loop.close();
     limiterTimer.shutdownNow();
     workers.shutdownNow();
     var unused = workers.awaitTermination(THREAD_EXIT_TIMEOUT_SECONDS, SECONDS);
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    directory.close();
   }
 
   private synchronized ChildProcess spawnProcess(String name, List<String> command)
@@ -165,6 +179,8 @@ public final class ProcessGroup implements AutoCloseable {
     if (isClosing) {
       throw new IOException("the cluster is stopping");
     }
+    directory.requireAtPath();
+    FileUtils.forceMkdir(logDirectory.toFile());
     Path logFile = resolveLogFile(name);
     ProcessBuilder builder = new ProcessBuilder(command);
     TlsProperties.exportProperties(builder.environment());

@@ -83,7 +83,7 @@ public final class ProcessRunner implements ChainRunner {
                   .sum();
       try (EventLogWriter log =
               new EventLogWriter(runDirectory, layout.hostIndex(), startNanos, description);
-          ProcessGroup group = new ProcessGroup(runDirectory, log::writeEvent)) {
+          ProcessGroup group = new ProcessGroup(runDirectory, List.of(), log::writeEvent)) {
         Run run = new Run(scenario, controls, runDirectory, listener, layout, group);
         if (scenario.service() != null) {
           runService(run, log);
@@ -149,7 +149,14 @@ public final class ProcessRunner implements ChainRunner {
     }
 
     void runChain(HostGroup hosts) throws IOException, InterruptedException {
-      ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, directory);
+      try (ProcessCluster cluster =
+          new ProcessCluster(group, scenario, controls, layout, directory)) {
+        runCluster(cluster, hosts);
+      }
+    }
+
+    private void runCluster(ProcessCluster cluster, HostGroup hosts)
+        throws IOException, InterruptedException {
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
       Duration startupTime = startProcesses(cluster, load, hosts.findOriginNanos().isPresent());
       RunContext context = new RunContext(group.getLoop(), load, hosts, group.getRecorder());

@@ -16,13 +16,15 @@ public interface ClusterControl {
   /** Ends {@code node} at once, dropping its unsynced writes. */
   void kill(int node, Runnable onExited);
 
+  /** Replaces the contents of a killed store replica's disk. */
+  void replaceDisk(int node, DiskImage image, Runnable onReplaced);
+
   /**
    * Starts a killed {@code node}, which is under {@code conditions} from its first message.
    *
-   * @param disk the state of a store replica's disk; other tiers ignore it
    * @param onReady runs when the node accepts connections
    */
-  void start(int node, DiskImage disk, NodeConditions conditions, Runnable onReady);
+  void start(int node, NodeConditions conditions, Runnable onReady);
 
   void pause(int node, Runnable onPaused);
 
@@ -49,6 +51,6 @@ public interface ClusterControl {
   /** Replaces the contents of a node's caches by its seeded steady state. */
   void preloadCache(int node, Runnable onLoaded);
 
-  /** Copies a store replica's disk, for a later start with {@link DiskImage#SAVED}. */
+  /** Copies a store replica's disk, as its {@link DiskImage#SAVED} image. */
   void saveDisk(int node, Runnable onSaved);
 }

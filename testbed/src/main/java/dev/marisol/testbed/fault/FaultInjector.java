@@ -39,6 +39,7 @@ public final class FaultInjector {
   private final ClusterControl cluster;
   private final Consumer<LongFunction<Event>> eventSink;
   private final List<NodeFaultState> nodes;
+  private final LatestSamples samples;
   private final TargetResolver resolver;
   private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>();
   private final Set<Integer> killedNodes = new TreeSet<>();
@@ -71,6 +72,7 @@ public final class FaultInjector {
     this.loop = loop;
     this.cluster = cluster;
     this.eventSink = eventSink;
+    this.samples = samples;
     List<NodeFaultState> states =
         IntStream.range(0, topology.countNodes())
             .mapToObj(node -> new NodeFaultState(node, loop, cluster))
@@ -175,6 +177,21 @@ public final class FaultInjector {
   /** Returns whether no fault keeps {@code node} down or paused. */
   public boolean isRunning(int node) {
     return nodes.get(node).isRunning();
+  }
+
+  /** Returns whether a kill, a start, a pause or a resumption of {@code node} is in progress. */
+  public boolean isInTransition(int node) {
+    return nodes.get(node).isInTransition();
+  }
+
+  /** Returns whether {@code node} has yet to confirm an operation or a command. */
+  public boolean isUnconfirmed(int node) {
+    return isInTransition(node) || nodes.get(node).hasUnconfirmedCommand();
+  }
+
+  /** Returns whether a replica of this host has caught up since its disk was last damaged. */
+  public boolean hasIntactDisk(int node) {
+    return samples.hasRecoveredAfter(node, nodes.get(node).getLastDamageNanos());
   }
 
   private ActiveFault startFault(

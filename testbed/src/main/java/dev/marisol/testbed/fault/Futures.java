@@ -1,11 +1,14 @@
 package dev.marisol.testbed.fault;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -28,6 +31,13 @@ public final class Futures {
 
   public static CompletableFuture<Void> sleep(EventLoop loop, long delayNanos) {
     return call(onDone -> loop.schedule(Math.max(0, delayNanos), onDone));
+  }
+
+  /** Completes once {@code condition} holds, which is tested every 100 ms. */
+  public static CompletableFuture<Void> waitUntil(EventLoop loop, BooleanSupplier condition) {
+    return condition.getAsBoolean()
+        ? getCompleted()
+        : sleep(loop, MILLISECONDS.toNanos(100)).thenCompose(elapsed -> waitUntil(loop, condition));
   }
 
   /** Returns {@code future}, which fails if it is still incomplete after {@code timeout}. */

@@ -4,6 +4,7 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.tier.Metric;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ public final class LatestSamples {
 
   private final EventLoop loop;
   private final Map<Integer, Sample> samplesByNode = new TreeMap<>();
+  private final Map<Integer, Sample> recoveredSamplesByNode = new HashMap<>();
 
   /**
    * One reading of a node's metrics.
@@ -37,6 +39,24 @@ public final class LatestSamples {
 
   public void addSample(Sample sample) {
     samplesByNode.put(sample.node(), sample);
+    Sample recovered = recoveredSamplesByNode.get(sample.node());
+    if (sample.getValue(Metric.STORE_DIRECTORY_CONFLICT) != 0) {
+      recoveredSamplesByNode.remove(sample.node());
+    } else if (sample.getValue(Metric.STORE_RECOVERING) == 0) {
+      recoveredSamplesByNode.put(sample.node(), sample);
+    } else if (recovered != null
+        && sample.getValue(Metric.STORE_DISK_BYTES) < recovered.getValue(Metric.STORE_DISK_BYTES)) {
+      recoveredSamplesByNode.remove(sample.node());
+    }
+  }
+
+  /**
+   * Returns whether a replica was caught up at some time after {@code nanoTime}, and has not since
+   * started on smaller or foreign files.
+   */
+  boolean hasRecoveredAfter(int node, long nanoTime) {
+    Sample recovered = recoveredSamplesByNode.get(node);
+    return recovered != null && recovered.nanoTime() > nanoTime;
   }
 
   /** Forgets a node whose process has ended. */

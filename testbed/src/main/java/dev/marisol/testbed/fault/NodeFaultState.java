@@ -25,7 +25,9 @@ final class NodeFaultState {
   private final ClusterControl cluster;
   private final Map<Integer, Impairment> impairmentsById = new LinkedHashMap<>();
   private CompletableFuture<Void> lastOperation = Futures.getCompleted();
-  private DiskImage nextDisk = DiskImage.CURRENT;
+  private long lastDamageNanos = Long.MIN_VALUE;
+  private int pendingDamageCount;
+  private int unconfirmedCommandCount;
   private int downCount;
   private int pauseCount;
 
@@ -39,15 +41,36 @@ final class NodeFaultState {
     return downCount == 0 && pauseCount == 0 && lastOperation.isDone();
   }
 
-  /** Kills the node; it starts with {@code disk} once every kill is matched by a start. */
+  /** Returns whether a kill, a start, a pause or a resumption is in progress. */
+  boolean isInTransition() {
+    return !lastOperation.isDone();
+  }
+
+  boolean hasUnconfirmedCommand() {
+    return unconfirmedCommandCount > 0;
+  }
+
+  /** Returns when a fault last replaced the disk, or the maximum if one is about to. */
+  long getLastDamageNanos() {
+    return pendingDamageCount > 0 ? Long.MAX_VALUE : lastDamageNanos;
+  }
+
+  /** Kills the node and gives it {@code disk}. It starts once every kill is matched by a start. */
   CompletableFuture<Void> killNode(DiskImage disk) {
+    CompletableFuture<Void> killed =
+        enqueueOperation(() -> callIf(downCount++ == 0, onDone -> cluster.kill(node, onDone)));
+    if (disk == DiskImage.CURRENT) {
+      return killed;
+    }
+    pendingDamageCount++;
     return enqueueOperation(
-        () -> {
-          if (disk != DiskImage.CURRENT) {
-            nextDisk = disk;
-          }
-          return callIf(downCount++ == 0, onDone -> cluster.kill(node, onDone));
-        });
+        () ->
+            Futures.call(onDone -> cluster.replaceDisk(node, disk, onDone))
+                .thenRun(
+                    () -> {
+                      pendingDamageCount--;
+                      lastDamageNanos = loop.nanoTime();
+                    }));
   }
 
   CompletableFuture<Void> startNode() {
@@ -56,9 +79,7 @@ final class NodeFaultState {
           if (--downCount > 0) {
             return Futures.getCompleted();
           }
-          DiskImage disk = nextDisk;
-          nextDisk = DiskImage.CURRENT;
-          return Futures.call(onDone -> cluster.start(node, disk, combineImpairments(), onDone))
+          return Futures.call(onDone -> cluster.start(node, combineImpairments(), onDone))
               .thenCompose(ready -> callIf(pauseCount > 0, onDone -> cluster.pause(node, onDone)));
         });
   }
@@ -92,7 +113,8 @@ final class NodeFaultState {
     CompletableFuture<CompletableFuture<Void>> sent =
         lastOperation.thenApply(previous -> callIf(downCount == 0, command));
     lastOperation = sent.thenRun(() -> {});
-    return sent.thenCompose(confirmation -> confirmation);
+    unconfirmedCommandCount++;
+    return sent.thenCompose(confirmation -> confirmation).thenRun(() -> unconfirmedCommandCount--);
   }
 
   private CompletableFuture<Void> sendConditions() {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * Turns a fault's targets into node indexes, and waits until each role has a holder. Every host
  * proposes a holder among its own replicas, and all take the largest proposal.
  */
-final class TargetResolver {
+public final class TargetResolver {
   private static final long POLL_INTERVAL_NANOS = 50_000_000L;
   private static final long NO_HOLDER = -1;
 
@@ -24,7 +24,8 @@ final class TargetResolver {
   private final LatestSamples samples;
   private final IntPredicate isRunning;
 
-  TargetResolver(EventLoop loop, HostGroup hosts, LatestSamples samples, IntPredicate isRunning) {
+  public TargetResolver(
+      EventLoop loop, HostGroup hosts, LatestSamples samples, IntPredicate isRunning) {
     this.loop = loop;
     this.hosts = hosts;
     this.samples = samples;
@@ -43,6 +44,16 @@ final class TargetResolver {
         .thenApply(resolved -> nodes);
   }
 
+  /** Returns the nodes that {@code target} selects now: none for a role without a holder. */
+  public List<Integer> findNodes(Target target) {
+    if (!(target instanceof Target.Role role)) {
+      return target.nodeIndexes();
+    }
+    int leader = (int) proposeLeader(role);
+    int holder = role.isLeader() ? leader : (int) proposeFollower(role, leader);
+    return holder == NO_HOLDER ? List.of() : List.of(holder);
+  }
+
   private CompletableFuture<Integer> waitForHolder(String key, Target.Role role, int attempt) {
     return findHolder(key + "/" + attempt, role)
         .thenCompose(
@@ -54,26 +65,29 @@ final class TargetResolver {
   }
 
   private CompletableFuture<Long> findHolder(String key, Target.Role role) {
-    // The term in the upper half makes the newest leader win over one that is deposed.
-    long leaderProposal =
-        streamRunningReplicas(role)
-            .filter(sample -> sample.getValue(Metric.STORE_LEADER) == 1)
-            .mapToLong(sample -> sample.getValue(Metric.STORE_TERM) << Integer.SIZE | sample.node())
-            .max()
-            .orElse(NO_HOLDER);
     CompletableFuture<Long> leader =
-        hosts.agreeOnMaximum(key, leaderProposal).thenApply(value -> (long) value.intValue());
-    return role.isLeader() ? leader : leader.thenCompose(node -> findFollower(key, role, node));
+        hosts.agreeOnMaximum(key, proposeLeader(role)).thenApply(value -> (long) value.intValue());
+    return role.isLeader()
+        ? leader
+        : leader.thenCompose(
+            node -> hosts.agreeOnMaximum(key + "/follower", proposeFollower(role, node)));
   }
 
-  private CompletableFuture<Long> findFollower(String key, Target.Role role, long leader) {
-    long proposal =
-        streamRunningReplicas(role)
-            .mapToLong(Sample::node)
-            .filter(node -> node != leader)
-            .max()
-            .orElse(NO_HOLDER);
-    return hosts.agreeOnMaximum(key + "/follower", leader == NO_HOLDER ? NO_HOLDER : proposal);
+  /** The term in the upper half makes the newest leader win over one that is deposed. */
+  private long proposeLeader(Target.Role role) {
+    return streamRunningReplicas(role)
+        .filter(sample -> sample.getValue(Metric.STORE_LEADER) == 1)
+        .mapToLong(sample -> sample.getValue(Metric.STORE_TERM) << Integer.SIZE | sample.node())
+        .max()
+        .orElse(NO_HOLDER);
+  }
+
+  private long proposeFollower(Target.Role role, long leader) {
+    return streamRunningReplicas(role)
+        .mapToLong(Sample::node)
+        .filter(node -> leader != NO_HOLDER && node != leader)
+        .max()
+        .orElse(NO_HOLDER);
   }
 
   private Stream<Sample> streamRunningReplicas(Target.Role role) {

@@ -5,6 +5,7 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.ActionExecutor;
 import dev.marisol.testbed.fault.ClusterControl;
+import dev.marisol.testbed.fault.DiskGuard;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.scenario.Action;
@@ -31,6 +32,7 @@ public final class ChainUnderTest implements SystemUnderTest {
   private final List<WarmUpStep> warmUpSteps;
   private final ActionExecutor actions;
   private final FaultInjector injector;
+  private final DiskGuard diskGuard;
   private final QueueDrain drain;
   private final NodeBroadcast nodes;
 
@@ -56,6 +58,7 @@ public final class ChainUnderTest implements SystemUnderTest {
             context.recorder().getLatestSamples(),
             context.recorder()::recordEvent);
     actions = new ActionExecutor(scenario, controls, injector, context.recorder()::recordEvent);
+    diskGuard = new DiskGuard(scenario, context.loop(), context.hosts(), injector::hasIntactDisk);
     drain = new QueueDrain(context, injector::isRunning);
     nodes = new NodeBroadcast(scenario.topology(), cluster, injector::isRunning);
   }
@@ -80,14 +83,23 @@ public final class ChainUnderTest implements SystemUnderTest {
   @Override
   public CompletableFuture<Void> runFault(int faultIndex, Fault fault) {
     if (fault.type() != FaultType.KILL && fault.getEnd().compareTo(missedPeriod) < 0) {
+      diskGuard.recordStart(faultIndex);
       return Futures.getCompleted();
     }
     if (fault instanceof Fault.External external) {
       return injector.declareFault(faultIndex, external, findHostNodes(external.hosts())).removed();
     }
-    return injector
-        .injectFault(faultIndex, fault, getRemainingDuration(fault.at(), fault.duration()))
-        .thenCompose(FaultInjector.ActiveFault::removed);
+    return diskGuard
+        .waitUntilSafe(faultIndex)
+        .thenCompose(
+            safe ->
+                injector.injectFault(
+                    faultIndex, fault, getRemainingDuration(fault.at(), fault.duration())))
+        .thenCompose(
+            active -> {
+              diskGuard.recordStart(faultIndex);
+              return active.removed();
+            });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.run;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 
 /** Small JSON files with snake_case keys, which other programs may read at any time. */
 public final class JsonFiles {
@@ -26,6 +28,15 @@ public final class JsonFiles {
 
   public static <T> T readFile(Path file, Class<T> type) throws IOException {
     return MAPPER.readValue(file.toFile(), type);
+  }
+
+  /** Reads {@code file}, unless its contents are not a {@code type}. */
+  public static <T> Optional<T> findValue(Path file, Class<T> type) throws IOException {
+    try {
+      return Optional.ofNullable(readFile(file, type));
+    } catch (JsonProcessingException otherContents) {
+      return Optional.empty();
+    }
   }
 
   /** Reads the resource {@code name} of the package of {@code type}. */

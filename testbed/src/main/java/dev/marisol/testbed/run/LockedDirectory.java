@@ -6,9 +6,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -18,7 +21,11 @@ import java.util.regex.Pattern;
  * moved to a subdirectory, and never overwritten.
  */
 public final class LockedDirectory implements Closeable {
+  /** The file by which {@code marisol up} marks a directory whose bookings it reopens. */
+  public static final String LAYOUT_FILE = "data-layout.json";
+
   private static final String LOCK_FILE = ".marisol.lock";
+  private static final String REPLICA_LOCK_FILE = ".lock";
   private static final String ARCHIVE_NAME = "previous";
   private static final Pattern REPORT_FILE =
       Pattern.compile("result\\.json|report\\.html|junit\\.xml|timeline-[0-9]+\\.csv");
@@ -42,17 +49,55 @@ public final class LockedDirectory implements Closeable {
             Files.createDirectories(path).resolve(LOCK_FILE),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE);
-    if (!tryLock(lockFile)) {
+    if (!tryLock(lockFile, false)) {
       lockFile.close();
-      throw new OutputDirectoryException(
-          path + " is in use by another marisol command; give another --output");
+      throw createInUseError(path);
     }
     return new LockedDirectory(path, lockFile);
   }
 
-  private static boolean tryLock(FileChannel file) throws IOException {
+  /**
+   * Checks that no command or store replica holds a directory at or under {@code root}.
+   *
+   * @throws OutputDirectoryException if one does
+   */
+  public static void requireUnused(Path root) throws IOException {
+    if (!Files.isDirectory(root)) {
+      return;
+    }
+    Files.walkFileTree(
+        root.toRealPath(),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            if (attributes.isRegularFile()
+                && Files.isReadable(file)
+                && (file.endsWith(LOCK_FILE) || file.endsWith(REPLICA_LOCK_FILE))) {
+              try (FileChannel channel = FileChannel.open(file)) {
+                if (!tryLock(channel, true)) {
+                  throw createInUseError(file.resolveSibling(""));
+                }
+              }
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException unreadable) {
+            return FileVisitResult.CONTINUE;
+          }
+        });
+  }
+
+  private static OutputDirectoryException createInUseError(Path directory) {
+    return new OutputDirectoryException(
+        directory + " is in use by another marisol command; give another --output");
+  }
+
+  private static boolean tryLock(FileChannel file, boolean isShared) throws IOException {
     try {
-      return file.tryLock() != null;
+      return file.tryLock(0, Long.MAX_VALUE, isShared) != null;
     } catch (OverlappingFileLockException heldByThisProcess) {
       return false;
     }
@@ -109,9 +154,17 @@ public final class LockedDirectory implements Closeable {
     return entries;
   }
 
-  /** Moves nothing if one of {@code entries} is, or holds, a file that the command reads. */
+  /**
+   * Moves nothing if one of {@code entries} is in use, holds the bookings of {@code marisol up}, or
+   * is or holds a file that the command reads.
+   */
   private void moveToArchive(List<Path> entries, List<Path> inputFiles) throws IOException {
     for (Path entry : entries) {
+      requireUnused(entry);
+      if (Files.exists(entry.resolve(LAYOUT_FILE))) {
+        throw new OutputDirectoryException(
+            entry + " holds the bookings of marisol up; give another --output");
+      }
       for (Path input : inputFiles) {
         if (Files.exists(entry) && input.toRealPath().startsWith(entry.toRealPath())) {
           throw new OutputDirectoryException(

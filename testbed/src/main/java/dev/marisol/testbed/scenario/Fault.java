@@ -44,6 +44,12 @@ public sealed interface Fault {
     return Duration.ZERO;
   }
 
+  /** A power loss is no damage: it drops only writes that the replica never acknowledged. */
+  default boolean damagesDisk() {
+    return this instanceof Restart restart
+        && (restart.disk() == Disk.EMPTY || restart.disk() == Disk.OLD);
+  }
+
   /** Returns the scheduled end. The confirmed end of a run can be later. */
   default Duration getEnd() {
     return at().plus(duration());

@@ -28,7 +28,7 @@ final class FaultScheduleReader {
       Field entry = entries.get(index);
       Fault fault = faults.get(index);
       entry.get("at").readDuration(MIN_START);
-      if (damagesDisk(fault)) {
+      if (fault.damagesDisk()) {
         rejectDamagedMajority(entry, listActiveFaults(faults, fault.at()), chain.topology());
       }
       if (fault instanceof Fault.Release release) {
@@ -72,17 +72,11 @@ final class FaultScheduleReader {
         .toList();
   }
 
-  /** A power loss is no damage: it drops only writes that the replica never acknowledged. */
-  private static boolean damagesDisk(Fault fault) {
-    return fault instanceof Fault.Restart restart
-        && (restart.disk() == Fault.Disk.EMPTY || restart.disk() == Fault.Disk.OLD);
-  }
-
   /** Counts each role as one more replica, since its holder is unknown until the fault starts. */
   static void rejectDamagedMajority(Field entry, List<Fault> faults, Topology topology) {
     int[] damagedCounts = new int[topology.storeShards()];
     Set<Integer> damagedNodes = new HashSet<>();
-    for (Fault fault : faults.stream().filter(FaultScheduleReader::damagesDisk).toList()) {
+    for (Fault fault : faults.stream().filter(Fault::damagesDisk).toList()) {
       for (Target target : fault.targets()) {
         if (target instanceof Target.Role role) {
           damagedCounts[role.shard()]++;

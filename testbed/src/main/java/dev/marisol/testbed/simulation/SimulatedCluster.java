@@ -85,13 +85,18 @@ final class SimulatedCluster implements ClusterControl {
   }
 
   @Override
-  public void start(int node, DiskImage image, NodeConditions conditions, Runnable onReady) {
+  public void replaceDisk(int node, DiskImage image, Runnable onReplaced) {
     SimulatedDisk disk = world.getNode(node).getDisk();
     switch (image) {
       case CURRENT -> {}
       case EMPTY -> disk.restoreFiles(Map.of());
       case SAVED -> disk.restoreFiles(savedDisks.getOrDefault(node, Map.of()));
     }
+    onReplaced.run();
+  }
+
+  @Override
+  public void start(int node, NodeConditions conditions, Runnable onReady) {
     world
         .getLoop()
         .schedule(

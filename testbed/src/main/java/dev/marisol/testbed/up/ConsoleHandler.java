@@ -59,8 +59,12 @@ final class ConsoleHandler implements HttpHandler {
   private static Response describeFailure(Throwable completionFailure) {
     Throwable cause = completionFailure.getCause();
     boolean isBadInput = cause instanceof ScenarioException || cause instanceof BadRequestException;
+    HttpResponseStatus serverError =
+        cause instanceof NotReadyException
+            ? HttpResponseStatus.SERVICE_UNAVAILABLE
+            : HttpResponseStatus.INTERNAL_SERVER_ERROR;
     return createResponse(
-        isBadInput ? HttpResponseStatus.BAD_REQUEST : HttpResponseStatus.INTERNAL_SERVER_ERROR,
+        isBadInput ? HttpResponseStatus.BAD_REQUEST : serverError,
         "text/plain",
         String.valueOf((cause == null ? completionFailure : cause).getMessage()));
   }

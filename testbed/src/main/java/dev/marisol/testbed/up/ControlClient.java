@@ -1,19 +1,43 @@
 package dev.marisol.testbed.up;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.run.JsonFiles;
+import dev.marisol.testbed.run.PinnedDirectory;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongFunction;
 
 /** Reaches the cluster that is up in a directory. Replies are text for a terminal. */
 public final class ControlClient {
+  /** How long after it was made a request may take effect. */
+  private static final Duration REQUEST_LIFETIME = Duration.ofSeconds(10);
+
+  /**
+   * Longer than {@link #REQUEST_LIFETIME}, so that a request has expired when its command fails.
+   */
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
+
+  /** How long a request that the cluster is not ready for is repeated. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long RETRY_INTERVAL_MILLIS = 100;
+
+  private final HttpClient client = GatewayClient.createHttpClient();
   private final Path directory;
 
   public ControlClient(Path directory) {
@@ -22,7 +46,7 @@ public final class ControlClient {
 
   /** Returns the nodes, their limits, the active faults and the advertised capacity. */
   public String getStatus() throws IOException, InterruptedException {
-    String table = sendRequest(new ControlRequest.GetStatus());
+    String table = sendRequest(expiryNanos -> new ControlRequest.GetStatus());
     ClusterFile cluster =
         JsonFiles.readFile(directory.resolve(ClusterFile.FILE_NAME), ClusterFile.class);
     String capacity =
@@ -36,38 +60,92 @@ public final class ControlClient {
   /** Starts the fault that {@code keys} describe, and waits until it is applied or removed. */
   public String injectFault(Map<String, String> keys, boolean waitsForRemoval)
       throws IOException, InterruptedException {
-    return sendRequest(new ControlRequest.InjectFault(keys, waitsForRemoval));
+    return sendRequest(
+        expiryNanos -> new ControlRequest.InjectFault(keys, waitsForRemoval, expiryNanos));
   }
 
   /** Switches every node to {@code controls}, and waits until each running node has confirmed. */
   public String setControls(String controls) throws IOException, InterruptedException {
-    return sendRequest(new ControlRequest.SetControls(controls));
+    return sendRequest(expiryNanos -> new ControlRequest.SetControls(controls, expiryNanos));
   }
 
-  private String sendRequest(ControlRequest request) throws IOException, InterruptedException {
-    String notUpMessage = "no cluster is up in " + directory + "; start one with marisol up";
-    if (!Files.exists(directory.resolve(ClusterFile.FILE_NAME))
-        || !Files.exists(directory.resolve(ControlEndpoint.FILE_NAME))) {
-      throw new BadRequestException(notUpMessage);
+  /** All waiting for a role or a node happens here, so that it ends with this process. */
+  private String sendRequest(LongFunction<ControlRequest> requestForExpiry)
+      throws IOException, InterruptedException {
+    URI url = readUrl();
+    ControlRequest readClock = new ControlRequest.ReadClock(PinnedDirectory.readKey(directory));
+    HttpRequest clockRequest = createPost(url, readClock).timeout(REPLY_TIMEOUT).build();
+    long startNanos = System.nanoTime();
+    while (true) {
+      long expiryNanos = readClock(clockRequest) + REQUEST_LIFETIME.toNanos();
+      HttpResponse<String> response =
+          waitForResponse(
+              createPost(url, requestForExpiry.apply(expiryNanos)).build(), clockRequest);
+      if (response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE
+          || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+        return readBody(response);
+      }
+      Thread.sleep(RETRY_INTERVAL_MILLIS);
     }
-    ControlEndpoint endpoint =
-        JsonFiles.readFile(directory.resolve(ControlEndpoint.FILE_NAME), ControlEndpoint.class);
-    HttpRequest post =
-        HttpRequest.newBuilder(URI.create(endpoint.url()))
-            .POST(HttpRequest.BodyPublishers.ofString(ControlRequest.CODEC.encode(request)))
-            .build();
-    HttpResponse<String> response;
+  }
+
+  private URI readUrl() throws IOException {
+    Path file = directory.resolve(ControlEndpoint.FILE_NAME);
+    if (!Files.exists(directory.resolve(ClusterFile.FILE_NAME)) || !Files.exists(file)) {
+      throw new BadRequestException(describeNoCluster());
+    }
+    return URI.create(
+        JsonFiles.findValue(file, ControlEndpoint.class)
+            .orElseThrow(() -> new BadRequestException(describeNoCluster()))
+            .url());
+  }
+
+  private static HttpRequest.Builder createPost(URI url, ControlRequest request) {
+    return HttpRequest.newBuilder(url)
+        .POST(HttpRequest.BodyPublishers.ofString(ControlRequest.CODEC.encode(request)));
+  }
+
+  private long readClock(HttpRequest request) throws IOException, InterruptedException {
     try {
-      response = GatewayClient.createHttpClient().send(post, HttpResponse.BodyHandlers.ofString());
-    } catch (ConnectException killed) {
-      throw new BadRequestException(notUpMessage, killed);
+      return Long.parseLong(readBody(client.send(request, HttpResponse.BodyHandlers.ofString())));
+    } catch (ConnectException | NumberFormatException killed) {
+      throw new BadRequestException(describeNoCluster(), killed);
+    } catch (HttpTimeoutException timeout) {
+      throw new IOException(
+          "the cluster in %s gave no reply in %d s".formatted(directory, REPLY_TIMEOUT.toSeconds()),
+          timeout);
     }
+  }
+
+  /**
+   * A fault can take as long as its duration, so the wait lasts while the cluster is responsive.
+   */
+  private HttpResponse<String> waitForResponse(HttpRequest request, HttpRequest clockRequest)
+      throws IOException, InterruptedException {
+    CompletableFuture<HttpResponse<String>> response =
+        client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+    while (true) {
+      try {
+        return response.get(1, SECONDS);
+      } catch (TimeoutException pending) {
+        readClock(clockRequest);
+      } catch (ExecutionException failure) {
+        throw new IOException("the cluster in " + directory + " closed the connection", failure);
+      }
+    }
+  }
+
+  private String readBody(HttpResponse<String> response) throws IOException {
     return switch (response.statusCode()) {
       case HttpURLConnection.HTTP_OK -> response.body();
       case HttpURLConnection.HTTP_BAD_REQUEST -> throw new BadRequestException(response.body());
       // A later cluster has the port of one that was killed.
-      case HttpURLConnection.HTTP_NOT_FOUND -> throw new BadRequestException(notUpMessage);
+      case HttpURLConnection.HTTP_NOT_FOUND -> throw new BadRequestException(describeNoCluster());
       default -> throw new IOException(response.body());
     };
+  }
+
+  private String describeNoCluster() {
+    return "no cluster is up in " + directory + "; start one with marisol up";
   }
 }

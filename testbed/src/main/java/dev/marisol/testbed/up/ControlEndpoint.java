@@ -1,5 +1,7 @@
 package dev.marisol.testbed.up;
 
+import org.apache.commons.lang3.Validate;
+
 /**
  * The contents of {@code control.json}, which only the cluster's owner can read.
  *
@@ -8,4 +10,8 @@ package dev.marisol.testbed.up;
 record ControlEndpoint(int formatVersion, String url) {
   static final String FILE_NAME = "control.json";
   static final int FORMAT_VERSION = 1;
+
+  ControlEndpoint {
+    Validate.isTrue(formatVersion > 0 && url.contains("/control/"), "url must be a control URL");
+  }
 }

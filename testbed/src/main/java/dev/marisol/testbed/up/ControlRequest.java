@@ -10,12 +10,19 @@ import java.util.Map;
 sealed interface ControlRequest {
   JsonLineCodec<ControlRequest> CODEC = new JsonLineCodec<>(ControlRequest.class);
 
+  /**
+   * Asks for the time in nanoseconds on the cluster's clock, on which other requests expire. It is
+   * refused unless {@code directoryKey} is that of the cluster's directory.
+   */
+  record ReadClock(String directoryKey) implements ControlRequest {}
+
   /** Asks for the table of nodes. */
   record GetStatus() implements ControlRequest {}
 
   /** Switches every node to the control set named {@code controls}. */
-  record SetControls(String controls) implements ControlRequest {}
+  record SetControls(String controls, long expiryNanos) implements ControlRequest {}
 
   /** Starts the fault that {@code keys} describe, as in a scenario's {@code faults} entry. */
-  record InjectFault(Map<String, String> keys, boolean waitsForRemoval) implements ControlRequest {}
+  record InjectFault(Map<String, String> keys, boolean waitsForRemoval, long expiryNanos)
+      implements ControlRequest {}
 }

@@ -15,11 +15,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Blocking reads from the rider API of a cluster that is up. */
 final class GatewayClient {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
   private static final long POLL_INTERVAL_MILLIS = 50;
 
   private final HttpClient client = createHttpClient();
@@ -36,8 +38,16 @@ final class GatewayClient {
         .build();
   }
 
-  /** Waits until every gateway has answered a read of a shadow train on every shard. */
-  void waitUntilServing(Scenario scenario) throws IOException, InterruptedException {
+  /**
+   * Waits until every gateway has answered a read of a shadow train on every shard. If {@code
+   * isChainServing}, a fault or riders' load may prevent that for any time, so the wait is short
+   * and cannot fail.
+   */
+  void waitUntilServing(Scenario scenario, BooleanSupplier isChainServing)
+      throws IOException, InterruptedException {
+    long joinEndNanos = System.nanoTime() + JOIN_TIMEOUT.toNanos();
+    BooleanSupplier isCancelled =
+        () -> System.nanoTime() > joinEndNanos && isChainServing.getAsBoolean();
     Inventory inventory = scenario.inventory();
     Map<Integer, Integer> keysByShard = new HashMap<>();
     for (int key = inventory.countKeys();
@@ -49,7 +59,8 @@ final class GatewayClient {
       for (int key : keysByShard.values()) {
         waitForAnswer(
             "%s/v1/trains/%d/days/%d/availability"
-                .formatted(gatewayUrl, inventory.getTrain(key), inventory.getDay(key)));
+                .formatted(gatewayUrl, inventory.getTrain(key), inventory.getDay(key)),
+            isCancelled);
       }
     }
   }
@@ -66,9 +77,10 @@ final class GatewayClient {
     return Optional.empty();
   }
 
-  private void waitForAnswer(String url) throws IOException, InterruptedException {
+  private void waitForAnswer(String url, BooleanSupplier isCancelled)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    while (readBody(url).isEmpty()) {
+    while (!isCancelled.getAsBoolean() && readBody(url).isEmpty()) {
       if (System.nanoTime() - startNanos > SERVING_TIMEOUT.toNanos()) {
         throw new IOException(url + " gave no answer in " + SERVING_TIMEOUT.toSeconds() + " s");
       }

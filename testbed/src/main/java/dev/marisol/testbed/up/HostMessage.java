@@ -7,8 +7,9 @@ import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.hosts.HostList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.Validate;
-import org.jspecify.annotations.Nullable;
 
 /** What the runners of {@code marisol up --hosts} send each other. The receiver validates it. */
 sealed interface HostMessage {
@@ -19,18 +20,27 @@ sealed interface HostMessage {
    */
   default void checkBounds(HostList hosts, List<Integer> hostsByNode) {}
 
-  /** Sent to every other host at a fixed interval. {@code nodes} are those that have a process. */
+  /** Asks for a {@link Report}. */
+  record GetReport() implements HostMessage {}
+
+  /**
+   * The state of a host.
+   *
+   * @param nodes those that have a process
+   * @param awaitedFaultIds the faults that this host has sent, and that may still be applied
+   */
   record Report(
       int host,
-      long incarnation,
+      boolean isServing,
       List<NodeReport> nodes,
-      List<String> failures,
+      NodeStates states,
       Controls controls,
-      boolean damagesDisk)
+      Set<Long> awaitedFaultIds)
       implements HostMessage {
     public Report {
       nodes = List.copyOf(nodes);
-      failures = List.copyOf(failures);
+      awaitedFaultIds = Set.copyOf(awaitedFaultIds);
+      requireNonNull(states, "states");
       requireNonNull(controls, "controls");
     }
 
@@ -39,9 +49,12 @@ sealed interface HostMessage {
       hosts.checkOtherHost(host);
       controls.checkBounds(hosts, hostsByNode);
       int metricCount = Metric.values().length;
+      for (int node :
+          Stream.concat(states.streamNodes(), nodes.stream().map(NodeReport::node)).toList()) {
+        checkRange("node", node, 0, hostsByNode.size() - 1);
+        checkRange("host of node " + node, hostsByNode.get(node), host, host);
+      }
       for (NodeReport report : nodes) {
-        checkRange("node", report.node(), 0, hostsByNode.size() - 1);
-        checkRange("host of node " + report.node(), hostsByNode.get(report.node()), host, host);
         checkRange("values length", report.values().size(), metricCount, metricCount);
       }
     }
@@ -56,7 +69,7 @@ sealed interface HostMessage {
     /** The highest version would leave none for the next switch. */
     @Override
     public void checkBounds(HostList hosts, List<Integer> hostsByNode) {
-      checkRange("version", version, 0, Integer.MAX_VALUE);
+      checkRange("version", version, 0, Long.MAX_VALUE / 2);
     }
 
     boolean isNewerThan(Controls other) {
@@ -65,18 +78,23 @@ sealed interface HostMessage {
   }
 
   /** The keys of a fault, in which no target is a role. */
-  record FaultKeys(Map<String, String> keys, boolean waitsForRemoval) implements HostMessage {
+  record FaultKeys(long id, String label, Map<String, String> keys, boolean waitsForRemoval)
+      implements HostMessage {
     public FaultKeys {
+      requireNonNull(label, "label");
       Validate.noNullElements(keys.values(), "keys must have no null value");
     }
   }
 
-  /** The reply to every other message; {@code failure} is null if it was carried out. */
-  record Result(@Nullable String failure) implements HostMessage {}
+  /** The reply to a fault or a switch: lines for the terminal, or the reason for its failure. */
+  record Result(boolean isSuccess, String text) implements HostMessage {
+    public Result {
+      requireNonNull(text, "text");
+    }
+  }
 
   /** A node's latest sample, whose {@code nanoTime} is on the clock of its host. */
-  record NodeReport(
-      int node, long pid, long nanoTime, long ageNanos, boolean isRunning, List<Long> values) {
+  record NodeReport(int node, long pid, long nanoTime, long ageNanos, List<Long> values) {
     public NodeReport {
       values = List.copyOf(values);
     }

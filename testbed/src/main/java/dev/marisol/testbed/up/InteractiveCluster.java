@@ -4,6 +4,7 @@ import dev.marisol.checker.events.Event;
 import dev.marisol.node.http.HttpServer;
 import dev.marisol.node.process.ClassArchive;
 import dev.marisol.node.process.PortLease;
+import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
@@ -27,11 +28,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A chain without load that serves until this process gets SIGINT or SIGTERM. */
 public final class InteractiveCluster {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
+
+  /**
+   * How long a host waits for leaders if another serves already. A fault may deny them for any
+   * time. It is longer than a conflict needs to fail the start.
+   */
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(12);
 
   private final Scenario scenario;
   private final ControlSet controls;
@@ -39,6 +47,9 @@ public final class InteractiveCluster {
   private final PrintWriter out;
   private final LivePage page;
   private final @Nullable HostList hosts;
+
+  /** With several hosts, a replica can save bookings before its own host serves. */
+  private volatile boolean mayHaveSavedBookings;
 
   /** Creates a cluster with its data in {@code path}, or with {@code hosts}, this host's share. */
   public InteractiveCluster(
@@ -48,6 +59,7 @@ public final class InteractiveCluster {
       Path path,
       PrintWriter out) {
     this.hosts = hosts;
+    mayHaveSavedBookings = hosts != null;
     this.scenario = scenario;
     this.controls = controls;
     this.path = path;
@@ -57,34 +69,46 @@ public final class InteractiveCluster {
 
   /** Serves, and ends the JVM with status 0 on a signal. Leaves otherwise only by an exception. */
   public void serve() throws IOException, InterruptedException {
-    try (ClusterDirectory directory = ClusterDirectory.open(path)) {
+    try (ClusterDirectory directory = ClusterDirectory.open(path);
+        PortLease ports = new PortLease()) {
 
-      try (PortLease ports = new PortLease();
-          ProcessGroup group = new ProcessGroup(path, this::handleEvent)) {
-        Thread shutdownHook = new Thread(() -> stopOnSignal(group, directory), "stop-cluster");
+      Topology topology = scenario.topology();
+      ClusterLayout layout =
+          hosts == null
+              ? ClusterLayout.createLocal(topology, ports)
+              : ClusterLayout.createDistributed(
+                  topology, hosts, hosts.deriveRunToken(controls, "up\0" + scenario.yaml()));
+      ClusterData data = new ClusterData(path);
+      data.checkLayout(scenario, layout.listLocalNodes());
+      data.prepareStart(topology, layout.listLocalNodes());
+      try (ProcessGroup group =
+              new ProcessGroup(path, ClusterDirectory.ADDRESS_FILES, this::handleEvent);
+          ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path)) {
+        Thread shutdownHook =
+            new Thread(() -> stopOnSignal(group, directory, data), "stop-cluster");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try {
-          startCluster(directory, ports, group);
+          startCluster(directory, data, layout, ports, group, cluster);
           group.runOnLoop(CompletableFuture::new);
         } finally {
           Runtime.getRuntime().removeShutdownHook(shutdownHook);
+          stopNodes(group, data);
         }
       }
     }
   }
 
-  private void startCluster(ClusterDirectory directory, PortLease ports, ProcessGroup group)
+  private void startCluster(
+      ClusterDirectory directory,
+      ClusterData data,
+      ClusterLayout layout,
+      PortLease ports,
+      ProcessGroup group,
+      ProcessCluster cluster)
       throws IOException, InterruptedException {
     Topology topology = scenario.topology();
-    ClusterLayout layout =
-        hosts == null
-            ? ClusterLayout.createLocal(topology, ports)
-            : ClusterLayout.createDistributed(
-                topology, hosts, hosts.deriveRunToken(controls, "up\0" + scenario.yaml()));
-    directory.checkLayout(scenario, layout.listLocalNodes());
     OtherHosts otherHosts =
         hosts == null ? OtherHosts.NONE : new NetworkedHosts(hosts, topology, layout, group);
-    ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path);
     FaultInjector injector =
         new FaultInjector(
             scenario.topology(),
@@ -109,14 +133,18 @@ public final class InteractiveCluster {
                 group.getLoop(),
                 STARTUP_TIMEOUT,
                 "the start-up",
-                startNodes(cluster, injector, conflicts)));
+                startNodes(
+                    cluster, injector, conflicts, group.getLoop(), otherHosts::isChainServing)));
     List<String> gateways = layout.listGatewayUrls(scenario.topology());
     new GatewayClient(
             layout.listLocalNodes().stream()
                 .filter(node -> node < gateways.size())
                 .map(gateways::get)
                 .toList())
-        .waitUntilServing(scenario);
+        .waitUntilServing(scenario, otherHosts::isChainServing);
+    group.getDirectory().requireAtPath();
+    mayHaveSavedBookings = true;
+    data.recordLayout(scenario, layout.listLocalNodes());
     group.runOnLoop(
         () ->
             Futures.runAll(
@@ -146,18 +174,35 @@ public final class InteractiveCluster {
   }
 
   private CompletableFuture<Void> startNodes(
-      ProcessCluster cluster, FaultInjector injector, ConflictMonitor conflicts) {
+      ProcessCluster cluster,
+      FaultInjector injector,
+      ConflictMonitor conflicts,
+      EventLoop loop,
+      BooleanSupplier isChainServing) {
     List<Integer> replicas =
         cluster.listLocalNodes().stream()
             .filter(node -> scenario.topology().getTier(node) == Tier.STORE)
             .toList();
     return cluster
         .startNodes(true)
-        .thenCompose(ready -> conflicts.failIfBlocked(injector.waitForLeaders("election")))
+        .thenCompose(
+            ready -> conflicts.failIfBlocked(waitForLeaders(injector, loop, isChainServing)))
         .thenCompose(
             elected ->
                 Futures.runAll(
                     replicas, node -> Futures.call(done -> cluster.saveDisk(node, done))));
+  }
+
+  private static CompletableFuture<?> waitForLeaders(
+      FaultInjector injector, EventLoop loop, BooleanSupplier isChainServing) {
+    CompletableFuture<?> elections = injector.waitForLeaders("election");
+    return CompletableFuture.anyOf(
+        elections,
+        Futures.sleep(loop, JOIN_TIMEOUT.toNanos())
+            .thenCompose(
+                due ->
+                    Futures.waitUntil(
+                        loop, () -> elections.isDone() || isChainServing.getAsBoolean())));
   }
 
   private void handleEvent(Event event) {
@@ -168,12 +213,19 @@ public final class InteractiveCluster {
   }
 
   /** Acknowledged bookings are already synced, so SIGKILL is a clean stop. */
-  private void stopOnSignal(ProcessGroup group, ClusterDirectory directory) {
+  private void stopNodes(ProcessGroup group, ClusterData data) throws IOException {
     group.killProcesses();
+    if (!mayHaveSavedBookings && group.getDirectory().isAtPath()) {
+      data.undoFirstStart();
+    }
+  }
+
+  private void stopOnSignal(ProcessGroup group, ClusterDirectory directory, ClusterData data) {
     try {
+      stopNodes(group, data);
       directory.deleteAddresses();
     } catch (IOException exception) {
-      out.println("cannot delete the addresses in " + path + ": " + exception);
+      out.println("cannot clean up " + path + ": " + exception);
     }
     // Halting gives status 0, but does not wait for the other shutdown hooks.
     ClassArchive.deleteArchives();

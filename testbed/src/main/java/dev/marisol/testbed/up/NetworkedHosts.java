@@ -1,5 +1,7 @@
 package dev.marisol.testbed.up;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.cluster.ProcessGroup;
@@ -11,9 +13,9 @@ import dev.marisol.testbed.up.HostMessage.NodeReport;
 import dev.marisol.testbed.up.HostMessage.Report;
 import dev.marisol.testbed.up.HostMessage.Result;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -34,17 +38,22 @@ final class NetworkedHosts implements OtherHosts {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
-  private record ReceivedReport(Report report, long arrivalNanos) {}
+  /** A report is used for a decision only this long after it was asked for. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A report that was made after {@code requestNanos}, however long it was then under way. */
+  private record ReceivedReport(Report report, long requestNanos) {}
 
   private final HostList hosts;
   private final Topology topology;
   private final ClusterLayout layout;
   private final ProcessGroup group;
   private final HostLinks<HostMessage> links;
-  private final long incarnation = new SecureRandom().nextLong();
+  private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
   private final Map<Integer, Long> sampleTimesByNode = new HashMap<>();
   private boolean acceptsRequests;
+  private volatile boolean isChainServing;
 
   NetworkedHosts(HostList hosts, Topology topology, ClusterLayout layout, ProcessGroup group) {
     this.hosts = hosts;
@@ -65,13 +74,13 @@ final class NetworkedHosts implements OtherHosts {
     links.serveRequests(
         message ->
             CompletableFuture.completedFuture(message)
-                .thenCompose(
-                    request -> handleMessage(console, request).thenApply(done -> new Result(null)))
+                .thenCompose(request -> handleMessage(console, request))
                 .exceptionally(
                     failure ->
                         new Result(
+                            false,
                             String.valueOf(ExceptionUtils.getRootCause(failure).getMessage()))));
-    sendReports(console);
+    pollHosts(console);
   }
 
   @Override
@@ -80,36 +89,65 @@ final class NetworkedHosts implements OtherHosts {
   }
 
   @Override
-  public CompletableFuture<String> forwardRequest(
-      HostMessage request, Duration timeout, Set<Integer> requiredNodes) {
-    Map<Integer, String> failuresByHost = new TreeMap<>();
-    return Futures.runAll(
-            links.listOtherHosts(),
-            host ->
-                callHost(host, request, timeout)
-                    .thenAccept(
-                        failure -> failure.ifPresent(text -> failuresByHost.put(host, text))))
+  public boolean isChainServing() {
+    return isChainServing;
+  }
+
+  @Override
+  public CompletableFuture<String> forwardControls(
+      HostMessage.Controls controls, Duration timeout) {
+    return callHosts(links.listOtherHosts(), controls, timeout)
+        .thenApply(results -> describeResults(results, Set.of()));
+  }
+
+  @Override
+  public CompletableFuture<String> forwardFault(
+      HostMessage.FaultKeys fault,
+      Set<Integer> targets,
+      boolean isForAllHosts,
+      long expiryNanos,
+      Duration timeout) {
+    Set<Integer> targetHosts = findOtherHosts(targets);
+    Collection<Integer> receivers = isForAllHosts ? links.listOtherHosts() : targetHosts;
+    List<Integer> calledHosts = receivers.stream().filter(this::isServing).toList();
+    expiryNanosByFaultId.put(fault.id(), expiryNanos);
+    return callHosts(receivers, fault, timeout)
         .thenCompose(
-            done -> {
-              StringBuilder lines = new StringBuilder();
-              failuresByHost.forEach(
-                  (host, failure) ->
-                      lines.append(
-                          "%s did not confirm: %s%n".formatted(hosts.describeHost(host), failure)));
-              return requiredNodes.stream()
-                      .map(layout.hostsByNode()::get)
-                      .anyMatch(failuresByHost::containsKey)
-                  ? CompletableFuture.failedFuture(new IOException(lines.toString().strip()))
-                  : CompletableFuture.completedFuture(lines.toString());
+            results -> {
+              expiryNanosByFaultId.remove(fault.id());
+              // A silent host may hold a report that lists the fault, until that report is too old.
+              boolean hasSilentHost =
+                  calledHosts.stream()
+                      .anyMatch(host -> requireNonNull(results.get(host)).isEmpty());
+              return Futures.sleep(group.getLoop(), hasSilentHost ? REPORT_TIMEOUT.toNanos() : 0)
+                  .thenApply(elapsed -> describeResults(results, targetHosts));
             });
   }
 
   @Override
-  public List<Report> listReports() {
-    return reportsByHost.entrySet().stream()
-        .filter(entry -> isReplying(entry.getKey()))
-        .map(entry -> entry.getValue().report())
-        .toList();
+  public void requireHosts(Set<Integer> nodes, List<Report> reports) {
+    for (int host : findOtherHosts(nodes)) {
+      if (reports.stream().noneMatch(report -> report.host() == host && report.isServing())) {
+        throw new CompletionException(
+            new IOException(describeAbsence(host) + "; nothing was applied"));
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<List<Report>> refreshReports() {
+    long startNanos = group.getLoop().nanoTime();
+    return Futures.runAll(
+            links.listOtherHosts().stream().filter(this::isReplying).toList(), this::requestReport)
+        .thenApply(
+            done -> {
+              long minNanos =
+                  Math.max(startNanos, group.getLoop().nanoTime() - REPORT_TIMEOUT.toNanos());
+              return reportsByHost.values().stream()
+                  .filter(received -> received.requestNanos() >= minNanos)
+                  .map(ReceivedReport::report)
+                  .toList();
+            });
   }
 
   @Override
@@ -127,27 +165,84 @@ final class NetworkedHosts implements OtherHosts {
         .toList();
   }
 
-  /** Completes with the reason for which {@code host} did not carry out {@code request}, if any. */
-  private CompletableFuture<Optional<String>> callHost(
-      int host, HostMessage request, Duration timeout) {
-    CompletableFuture<Optional<HostMessage>> reply =
-        isReplying(host)
-            ? links.callHost(host, request, timeout)
-            : CompletableFuture.completedFuture(Optional.empty());
-    return reply.thenApply(
-        result ->
-            result.orElse(null) instanceof Result received
-                ? Optional.ofNullable(received.failure())
-                : Optional.of("no reply"));
+  private Set<Integer> findOtherHosts(Set<Integer> nodes) {
+    return nodes.stream()
+        .map(layout.hostsByNode()::get)
+        .filter(host -> host != layout.hostIndex())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Completes with each host's result, or with none for a host that is silent or still starts. */
+  private CompletableFuture<Map<Integer, Optional<Result>>> callHosts(
+      Collection<Integer> receivers, HostMessage request, Duration timeout) {
+    Map<Integer, Optional<Result>> resultsByHost = new TreeMap<>();
+    return Futures.runAll(
+            receivers,
+            host -> {
+              CompletableFuture<Optional<HostMessage>> reply =
+                  isServing(host)
+                      ? links.callHost(host, request, timeout)
+                      : CompletableFuture.completedFuture(Optional.empty());
+              cancelOnSilence(host, reply);
+              return reply.thenAccept(
+                  message ->
+                      resultsByHost.put(
+                          host, message.filter(Result.class::isInstance).map(Result.class::cast)));
+            })
+        .thenApply(done -> resultsByHost);
+  }
+
+  private void cancelOnSilence(int host, CompletableFuture<Optional<HostMessage>> reply) {
+    if (!isReplying(host)) {
+      reply.complete(Optional.empty());
+    } else if (!reply.isDone()) {
+      group.getLoop().schedule(REPORT_INTERVAL.toNanos(), () -> cancelOnSilence(host, reply));
+    }
+  }
+
+  /** Throws if a host reports a failure, or one of {@code requiredHosts} has no result. */
+  private String describeResults(
+      Map<Integer, Optional<Result>> resultsByHost, Set<Integer> requiredHosts) {
+    StringBuilder lines = new StringBuilder();
+    boolean isSuccess = true;
+    for (Map.Entry<Integer, Optional<Result>> entry : resultsByHost.entrySet()) {
+      int host = entry.getKey();
+      Result result = entry.getValue().orElse(null);
+      if (result == null) {
+        isSuccess &= !requiredHosts.contains(host);
+        lines.append(describeAbsence(host)).append(System.lineSeparator());
+      } else {
+        isSuccess &= result.isSuccess();
+        lines.append(
+            result.isSuccess()
+                ? result.text()
+                : "%s: %s%n".formatted(hosts.describeHost(host), result.text()));
+      }
+    }
+    if (!isSuccess) {
+      throw new CompletionException(new IOException(lines.toString().strip()));
+    }
+    return lines.toString();
+  }
+
+  private String describeAbsence(int host) {
+    return "%s did not confirm: %s"
+        .formatted(
+            hosts.describeHost(host),
+            isReplying(host) && !isServing(host) ? "it is still starting" : "no reply");
+  }
+
+  private boolean isServing(int host) {
+    return isReplying(host) && requireNonNull(reportsByHost.get(host)).report().isServing();
   }
 
   private boolean isReplying(int host) {
     ReceivedReport received = reportsByHost.get(host);
     return received != null
-        && group.getLoop().nanoTime() - received.arrivalNanos() < SILENCE_TIMEOUT.toNanos();
+        && group.getLoop().nanoTime() - received.requestNanos() < SILENCE_TIMEOUT.toNanos();
   }
 
-  private void sendReports(ClusterConsole console) {
+  private Report createReport(ClusterConsole console) {
     long nowNanos = group.getLoop().nanoTime();
     List<NodeReport> nodes =
         group.getRecorder().getLatestSamples().getSamples().stream()
@@ -159,42 +254,85 @@ final class NetworkedHosts implements OtherHosts {
                         sample.incarnation(),
                         sample.nanoTime(),
                         nowNanos - sample.nanoTime(),
-                        console.isRunning(sample.node()),
                         Arrays.stream(sample.values()).boxed().toList()))
             .toList();
-    Report report = console.createReport(layout.hostIndex(), incarnation, nodes);
+    Set<Long> awaitedFaultIds =
+        expiryNanosByFaultId.entrySet().stream()
+            .filter(entry -> nowNanos < entry.getValue())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    return new Report(
+        layout.hostIndex(),
+        acceptsRequests,
+        nodes,
+        console.getFaults().getLocalStates(),
+        console.getLatestControls(),
+        awaitedFaultIds);
+  }
+
+  private void pollHosts(ClusterConsole console) {
     for (int host : links.listOtherHosts()) {
-      var unused = links.callHost(host, report, SILENCE_TIMEOUT);
+      var unused =
+          requestReport(host)
+              .thenAccept(
+                  report ->
+                      report
+                          .filter(received -> acceptsRequests)
+                          .map(Report::controls)
+                          .ifPresent(
+                              controls -> {
+                                var unusedNotes = console.adoptControls(controls);
+                              }));
       if (!isReplying(host)) {
         removeSamples(host, List.of());
       }
     }
-    group.getLoop().schedule(REPORT_INTERVAL.toNanos(), () -> sendReports(console));
+    group.getLoop().schedule(REPORT_INTERVAL.toNanos(), () -> pollHosts(console));
   }
 
-  private CompletableFuture<?> handleMessage(ClusterConsole console, HostMessage message) {
-    if (message instanceof Report report) {
-      receiveReport(console, report);
-      return Futures.getCompleted();
+  private CompletableFuture<Optional<Report>> requestReport(int host) {
+    long requestNanos = group.getLoop().nanoTime();
+    return links
+        .callHost(host, new HostMessage.GetReport(), REPORT_TIMEOUT)
+        .thenApply(
+            reply -> {
+              if (reply.orElse(null) instanceof Report report && report.host() == host) {
+                receiveReport(report, requestNanos);
+                return Optional.of(report);
+              }
+              return Optional.empty();
+            });
+  }
+
+  private CompletableFuture<HostMessage> handleMessage(
+      ClusterConsole console, HostMessage message) {
+    if (message instanceof HostMessage.GetReport) {
+      return CompletableFuture.completedFuture(createReport(console));
     }
     if (!acceptsRequests) {
       throw new BadRequestException("it is still starting");
     }
     if (message instanceof HostMessage.Controls controls) {
-      return console.adoptControls(controls);
+      return console.adoptControls(controls).thenApply(notes -> new Result(true, notes));
     }
     if (message instanceof HostMessage.FaultKeys fault) {
-      return console.applyFault(fault);
+      // The message may have waited in a socket for any time, so its sender is asked again.
+      return console
+          .getFaults()
+          .applyShare(
+              fault,
+              reports ->
+                  reports.stream()
+                      .anyMatch(report -> report.awaitedFaultIds().contains(fault.id())))
+          .thenApply(notes -> new Result(true, notes));
     }
     throw new BadRequestException("message must be a request, got " + message);
   }
 
-  private void receiveReport(ClusterConsole console, Report report) {
-    long nowNanos = group.getLoop().nanoTime();
-    ReceivedReport previous =
-        reportsByHost.put(report.host(), new ReceivedReport(report, nowNanos));
-    if (previous != null && previous.report().incarnation() != report.incarnation()) {
-      console.forgetKills(Set.copyOf(layout.listNodes(report.host())));
+  private void receiveReport(Report report, long requestNanos) {
+    reportsByHost.put(report.host(), new ReceivedReport(report, requestNanos));
+    if (report.isServing()) {
+      isChainServing = true;
     }
     removeSamples(report.host(), report.nodes().stream().map(NodeReport::node).toList());
     for (NodeReport node : report.nodes()) {
@@ -202,11 +340,9 @@ final class NetworkedHosts implements OtherHosts {
         long[] values = node.values().stream().mapToLong(Long::longValue).toArray();
         group
             .getRecorder()
-            .recordSample(new Sample(node.node(), node.pid(), nowNanos - node.ageNanos(), values));
+            .recordSample(
+                new Sample(node.node(), node.pid(), requestNanos - node.ageNanos(), values));
       }
-    }
-    if (acceptsRequests) {
-      var unused = console.adoptControls(report.controls());
     }
   }
 

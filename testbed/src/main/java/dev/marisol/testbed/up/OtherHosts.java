@@ -15,18 +15,36 @@ interface OtherHosts {
 
   default void acceptRequests() {}
 
-  /**
-   * Completes with a line for each host that did not confirm {@code request}, or fails if such a
-   * host has one of {@code requiredNodes}.
-   */
-  default CompletableFuture<String> forwardRequest(
-      HostMessage request, Duration timeout, Set<Integer> requiredNodes) {
+  /** Completes with a line for each host or node that switches later, or fails if a node died. */
+  default CompletableFuture<String> forwardControls(
+      HostMessage.Controls controls, Duration timeout) {
     return CompletableFuture.completedFuture("");
   }
 
-  /** Returns the latest report of each host that replies. */
-  default List<HostMessage.Report> listReports() {
-    return List.of();
+  /**
+   * Sends {@code fault} to the hosts of {@code targets}, or with {@code isForAllHosts} to all. No
+   * host applies it after the result has completed, which fails unless the targets' hosts confirm.
+   */
+  default CompletableFuture<String> forwardFault(
+      HostMessage.FaultKeys fault,
+      Set<Integer> targets,
+      boolean isForAllHosts,
+      long expiryNanos,
+      Duration timeout) {
+    return CompletableFuture.completedFuture("");
+  }
+
+  /** Throws unless each other host of {@code nodes} accepts requests, by {@code reports}. */
+  default void requireHosts(Set<Integer> nodes, List<HostMessage.Report> reports) {}
+
+  /** Completes with a report from each host that replies, which it made after this call. */
+  default CompletableFuture<List<HostMessage.Report>> refreshReports() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /** Returns whether another host has been seen to serve riders. Thread-safe. */
+  default boolean isChainServing() {
+    return false;
   }
 
   /** Returns a line for each host, with its nodes and whether it replies. */

@@ -6,7 +6,6 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.replication.AwaitedReplicas;
 import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
-import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,16 +14,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Formats the nodes, controls and faults of a cluster for {@code marisol status}. */
-record StatusTable(Topology topology, FaultInjector injector, IntPredicate isRunning) {
+/**
+ * Formats the nodes, controls and faults of a cluster for {@code marisol status}.
+ *
+ * @param isCurrent whether a sample is recent enough to show its node's present state
+ */
+record StatusTable(
+    Topology topology, NodeStates states, Collection<Sample> samples, Predicate<Sample> isCurrent) {
   private static final String ROW_FORMAT = "%-12s %8s  %-10s %12s %7s %10s %10s %10s%n";
 
-  String formatStatus(ControlSet controls, Collection<Sample> samples, List<String> notes) {
+  String formatStatus(ControlSet controls, List<String> notes) {
     Map<Integer, Sample> samplesByNode =
         samples.stream().collect(Collectors.toMap(Sample::node, Function.identity()));
     StringBuilder table = new StringBuilder();
@@ -36,16 +40,20 @@ record StatusTable(Topology topology, FaultInjector injector, IntPredicate isRun
     }
     for (Sample sample : new TreeMap<>(samplesByNode).values()) {
       long replicaMask = sample.getValue(Metric.STORE_AWAITED_REPLICAS);
-      if (replicaMask != 0 && isRunning.test(sample.node())) {
+      if (replicaMask != 0 && isResponsive(sample)) {
         table
             .append(AwaitedReplicas.describeWait(topology, sample.node(), replicaMask))
             .append(System.lineSeparator());
       }
     }
-    Stream.concat(ConflictMonitor.describeConflicts(topology, samples).stream(), notes.stream())
+    Stream.of(ConflictMonitor.describeConflicts(topology, samples), states.failures(), notes)
+        .flatMap(List::stream)
         .forEach(line -> table.append(line).append(System.lineSeparator()));
-    List<String> faults = new ArrayList<>(injector.listActiveFaults());
-    injector.listKilledNodes().forEach(node -> faults.add("kill " + topology.getNodeName(node)));
+    List<String> faults = new ArrayList<>();
+    states.faults().forEach(fault -> faults.add(fault.label()));
+    states.killed().stream()
+        .sorted()
+        .forEach(node -> faults.add("kill " + topology.getNodeName(node)));
     return table
         + "controls: %s%nactive faults: %s%n"
             .formatted(controls, faults.isEmpty() ? "none" : String.join("; ", faults));
@@ -55,6 +63,10 @@ record StatusTable(Topology topology, FaultInjector injector, IntPredicate isRun
     String name = topology.getNodeName(node);
     if (sample == null) {
       return ROW_FORMAT.formatted(name, "-", "down", "-", "-", "-", "-", "-");
+    }
+    if (!isResponsive(sample)) {
+      String state = states.stopped().contains(node) ? "paused" : "silent";
+      return ROW_FORMAT.formatted(name, sample.incarnation(), state, "-", "-", "-", "-", "-");
     }
     long capacity = sample.getValue(Metric.MEASURED_CAPACITY);
     return ROW_FORMAT.formatted(
@@ -68,10 +80,20 @@ record StatusTable(Topology topology, FaultInjector injector, IntPredicate isRun
         sample.getValue(Metric.SHED));
   }
 
+  private boolean isResponsive(Sample sample) {
+    return isCurrent.test(sample) && !states.stopped().contains(sample.node());
+  }
+
+  private boolean hasSuccessor(Sample leader) {
+    return samples.stream()
+        .anyMatch(
+            other ->
+                other.getValue(Metric.STORE_LEADER) == 1
+                    && topology.getShard(other.node()) == topology.getShard(leader.node())
+                    && other.getValue(Metric.STORE_TERM) > leader.getValue(Metric.STORE_TERM));
+  }
+
   private String describeState(Sample sample) {
-    if (!isRunning.test(sample.node())) {
-      return "paused";
-    }
     if (topology.getTier(sample.node()) != Tier.STORE) {
       return "up";
     }
@@ -81,6 +103,9 @@ record StatusTable(Topology topology, FaultInjector injector, IntPredicate isRun
     if (sample.getValue(Metric.STORE_RECOVERING) == 1) {
       return "recovering";
     }
-    return sample.getValue(Metric.STORE_LEADER) == 1 ? "leader" : "follower";
+    if (sample.getValue(Metric.STORE_LEADER) == 0) {
+      return "follower";
+    }
+    return hasSuccessor(sample) ? "deposed" : "leader";
   }
 }

@@ -6,6 +6,7 @@ import dev.marisol.testbed.fault.DiskImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +19,8 @@ class NodeDisksTest {
     Path data = Files.createDirectories(disks.getDataDirectory(NODE));
     Files.writeString(data.resolve("log"), "old");
     disks.saveDisk(NODE);
+    Files.writeString(data.resolve("log"), " and appended", StandardOpenOption.APPEND);
+    Files.delete(data.resolve("log"));
     Files.writeString(data.resolve("log"), "new");
     Files.writeString(data.resolve("snapshot"), "new");
 
@@ -30,5 +33,19 @@ class NodeDisksTest {
 
     disks.restoreDisk(NODE, DiskImage.EMPTY);
     assertThat(data).isEmptyDirectory();
+    disks.close();
+  }
+
+  @Test
+  void emptiesDiskThatHasASubdirectory(@TempDir Path directory) throws IOException {
+    NodeDisks disks = new NodeDisks(directory);
+    Path data = disks.getDataDirectory(NODE);
+    Path backup = Files.createFile(Files.createDirectories(data.resolve("backup")).resolve("log"));
+    Path log = Files.createFile(data.resolve("log"));
+
+    disks.restoreDisk(NODE, DiskImage.EMPTY);
+
+    assertThat(log).doesNotExist();
+    assertThat(backup).exists();
   }
 }

@@ -42,8 +42,15 @@ public final class FakeCluster implements ClusterControl {
   }
 
   @Override
-  public void start(int node, DiskImage disk, NodeConditions conditions, Runnable onReady) {
-    operations.add("start " + node + " " + disk);
+  public void replaceDisk(int node, DiskImage image, Runnable onReplaced) {
+    operations.add("disk " + node + " " + image);
+    assertThat(downNodes).contains(node);
+    onReplaced.run();
+  }
+
+  @Override
+  public void start(int node, NodeConditions conditions, Runnable onReady) {
+    operations.add("start " + node);
     assertThat(downNodes).contains(node);
     conditionsByNode.put(node, conditions);
     loop.schedule(

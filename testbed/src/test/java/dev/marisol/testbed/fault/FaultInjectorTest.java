@@ -84,7 +84,7 @@ class FaultInjectorTest {
 
     NodeConditions conditions = fixture.getConditionsAt(3100, FIRST_REPLICA);
 
-    assertThat(fixture.cluster.operations).containsExactly("kill 3", "start 3 SAVED");
+    assertThat(fixture.cluster.operations).containsExactly("kill 3", "disk 3 SAVED", "start 3");
     assertThat(conditions.links().blockedDestinations()).containsExactly(CACHE);
     assertThat(conditions.links().delayNanos()).isEqualTo(MILLISECONDS.toNanos(7));
   }

@@ -52,7 +52,8 @@ class RunSequenceTest {
             "preload 2",
             "measure",
             "kill 4",
-            "start 4 SAVED",
+            "disk 4 SAVED",
+            "start 4",
             "stop",
             "read back");
     assertThat(getEndNanos()).isEqualTo(SECONDS.toNanos(90));
@@ -133,6 +134,9 @@ class RunSequenceTest {
     long queueLength = loop.nanoTime() < queueEmptyNanos ? 1 : 0;
     recorder.recordSample(
         ReplicaSamples.createSample(LEADER, loop.nanoTime(), leaderTerm, queueLength));
+    for (int follower : List.of(LEADER + 1, LEADER + 2)) {
+      recorder.recordSample(ReplicaSamples.createSample(follower, loop.nanoTime(), 0, 0));
+    }
     loop.schedule(MILLISECONDS.toNanos(100), this::reportSamples);
   }
 

@@ -11,6 +11,7 @@ import dev.marisol.testbed.up.HostMessage.Report;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -19,12 +20,20 @@ class HostMessageTest {
   private static final int METRIC_COUNT = Metric.values().length;
 
   static List<HostMessage> listMessages() {
-    NodeReport node = new NodeReport(1, 7, 5, 5, true, Collections.nCopies(METRIC_COUNT, 0L));
+    NodeReport node = new NodeReport(1, 7, 5, 5, Collections.nCopies(METRIC_COUNT, 0L));
     Controls controls = new Controls(1, "on");
+    NodeStates states =
+        new NodeStates(
+            Set.of(1),
+            Set.of(3),
+            Set.of(1),
+            Set.of(3),
+            List.of("failure"),
+            List.of(new NodeStates.FaultSummary(7, "pause cache", false)));
     return List.of(
-        new Report(1, 7, List.of(node), List.of("failure"), controls, false),
+        new Report(1, true, List.of(node), states, controls, Set.of(7L)),
         controls,
-        new FaultKeys(Map.of("type", "kill"), false));
+        new FaultKeys(7, "kill cache", Map.of("type", "kill"), false));
   }
 
   @ParameterizedTest
@@ -40,7 +49,9 @@ class HostMessageTest {
   private static void assertUsable(HostMessage message) {
     if (message instanceof Report report) {
       assertThat(report.host()).isIn(1, 2);
-      assertThat(report.failures()).doesNotContainNull();
+      assertThat(report.states().failures()).doesNotContainNull();
+      assertThat(report.states().streamNodes())
+          .allMatch(node -> HOSTS_BY_NODE.get(node) == report.host());
       assertThat(report.controls()).isNotNull();
       assertUsable(report.controls());
       for (NodeReport node : report.nodes()) {

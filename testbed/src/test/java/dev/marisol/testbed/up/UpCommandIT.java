@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.node.process.PortLease;
 import dev.marisol.testbed.MarisolProcess;
-import dev.marisol.testbed.cli.MarisolCommand;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.run.JsonFiles;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,7 +19,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -87,7 +83,8 @@ class UpCommandIT {
           .hasSameBinaryContentAs(otherChain.resolve("data/store-0-1/raft.log"));
 
       copyStoreFiles(otherChain.resolve("data/store-0-2"), replica);
-      runCommand(0, "fault", "restart", "store-0-1", "--duration=1ms", "--wait");
+      assertThat(runCommand(3, "fault", "restart", "store-0-1", "--duration=1ms", "--wait"))
+          .contains("store-0-1 died");
       assertThat(runCommand(0, "status"))
           .contains(
               "store-0-1 cannot use its data directory: bookings.log belongs to store-0-2",
@@ -118,7 +115,8 @@ class UpCommandIT {
         assertThat(runCommand(3, "fault", "pause", "store-0-2", "--duration=1ms"))
             .contains("did not confirm");
         assertThat(runCommand(0, "controls", "off")).contains("host 2");
-        try (MarisolProcess misplaced = startHost(1, basePort, lostDirectory)) {
+        try (MarisolProcess misplaced =
+            startHost(1, ports.acquirePorts(3 + 3 * 6), lostDirectory)) {
           assertThat(misplaced.waitForExit()).isEqualTo(2);
           assertThat(misplaced.readOutput()).contains("holds the replicas [store-0-2]");
         }
@@ -245,6 +243,7 @@ class UpCommandIT {
 
       assertThat(children).map(ProcessHandle::pid).contains(pausedPid);
       waitUntil("no child runs", () -> children.stream().noneMatch(UpCommandIT::isRunning));
+      assertThat(getDirectory().resolve(ClusterFile.FILE_NAME)).doesNotExist();
     }
   }
 
@@ -277,14 +276,7 @@ class UpCommandIT {
 
   /** Runs {@code command} on the cluster's directory, and returns all of its output. */
   private String runCommand(int expectedStatus, String command, String... arguments) {
-    StringWriter output = new StringWriter();
-    PrintWriter writer = new PrintWriter(output, true);
-    String[] line =
-        Stream.concat(Stream.of(command, getDirectory().toString()), Stream.of(arguments))
-            .toArray(String[]::new);
-    int status = MarisolCommand.execute(writer, writer, line);
-    assertThat(status).as("%s", output).isEqualTo(expectedStatus);
-    return output.toString();
+    return new LiveChain(getDirectory()).runCommand(expectedStatus, command, arguments);
   }
 
   /** Repeats the request while the chain refuses it, as a rider would, and returns the body. */

@@ -1,0 +1,191 @@
+package dev.marisol.testbed.up;
+
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.cluster.NodeDisks;
+import dev.marisol.testbed.run.JsonFiles;
+import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.Target;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.io.FileUtils;
+
+/**
+ * The bookings that a directory of {@code marisol up} held when it was opened. Their layout is in
+ * the replicas' files. The layout files record it too, for when those are missing.
+ */
+public final class ClusterData {
+  private static final String SHARE_FILE_NAME = "host-replicas.json";
+
+  private final Path path;
+  private final Path dataDirectory;
+  private final List<StoredReplica> replicas;
+  private final Optional<DataLayout> recordedLayout;
+  private final Optional<HostReplicas> recordedShare;
+
+  /** The replicas of one host among several. A directory with only the other file has all. */
+  record HostReplicas(int formatVersion, List<String> replicas) {
+    HostReplicas {
+      replicas = List.copyOf(replicas);
+    }
+  }
+
+  /** Reads {@code path}, which need not exist, and changes nothing. */
+  public ClusterData(Path path) throws IOException {
+    this.path = path;
+    dataDirectory = path.resolve(NodeDisks.DIRECTORY_NAME);
+    replicas = StoredReplica.listReplicas(dataDirectory);
+    recordedLayout = readOwnFile(path.resolve(DataLayout.FILE_NAME), DataLayout.class);
+    recordedShare = readOwnFile(path.resolve(SHARE_FILE_NAME), HostReplicas.class);
+  }
+
+  /** Reads {@code file} if it exists, and refuses one that {@code up} did not write. */
+  static <T> Optional<T> readOwnFile(Path file, Class<T> type) throws IOException {
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    Optional<T> value =
+        Files.isRegularFile(file) ? JsonFiles.findValue(file, type) : Optional.empty();
+    if (value.isEmpty()) {
+      throw new BadRequestException(
+          file
+              + " is not the file of that name that marisol up writes; move it, or give another --output");
+    }
+    return value;
+  }
+
+  /** Returns the layout of most replicas, or without any, the recorded one. */
+  public Optional<DataLayout> findLayout() {
+    List<DataLayout> layouts =
+        replicas.stream().flatMap(replica -> replica.layout().stream()).toList();
+    return layouts.stream()
+        .max(Comparator.comparingInt(layout -> Collections.frequency(layouts, layout)))
+        .or(() -> recordedLayout);
+  }
+
+  /** Refuses a start at which {@code localNodes} would misread bookings, or not find them. */
+  void checkLayout(Scenario scenario, List<Integer> localNodes) throws IOException {
+    if (!StoredReplica.listReplicas(path).isEmpty() && replicas.isEmpty()) {
+      throw new BadRequestException(
+          "%s holds replicas' directories; move them into %s".formatted(path, dataDirectory));
+    }
+    DataLayout layout = DataLayout.fromScenario(scenario);
+    requireLayout(
+        path,
+        findLayout(),
+        layout,
+        "use the scenario, --scale and --set that created it, or another --output");
+    for (StoredReplica replica : replicas) {
+      requireLayout(
+          dataDirectory.resolve(replica.name()),
+          replica.layout(),
+          layout,
+          "move it out of " + dataDirectory);
+    }
+    List<String> share = listReplicaNames(scenario.topology(), localNodes);
+    checkShare(scenario.topology(), share);
+    for (int shard = 0; shard < layout.storeShards(); shard++) {
+      checkShard(scenario.topology(), "store-" + shard, share);
+    }
+  }
+
+  /** Creates the directories of {@code localNodes}, so that a crash leaves no shard without any. */
+  void prepareStart(Topology topology, List<Integer> localNodes) throws IOException {
+    for (String name : listReplicaNames(topology, localNodes)) {
+      FileUtils.forceMkdir(dataDirectory.resolve(name).toFile());
+    }
+    // Releases up to 0.3.0 left a copy of each replica, which their next start overwrote.
+    for (StoredReplica replica : replicas) {
+      FileUtils.deleteDirectory(dataDirectory.resolve(replica.name() + ".saved").toFile());
+    }
+  }
+
+  /** Records the layout, once every shard has started. */
+  void recordLayout(Scenario scenario, List<Integer> localNodes) throws IOException {
+    HostReplicas share =
+        new HostReplicas(
+            DataLayout.FORMAT_VERSION, listReplicaNames(scenario.topology(), localNodes));
+    if (recordedShare.isEmpty()
+        && !share.replicas().equals(listReplicaNames(scenario.topology(), "store"))) {
+      JsonFiles.replaceFile(path.resolve(SHARE_FILE_NAME), share);
+    }
+    DataLayout layout = DataLayout.fromScenario(scenario);
+    if (!recordedLayout.equals(Optional.of(layout))) {
+      JsonFiles.replaceFile(path.resolve(DataLayout.FILE_NAME), layout);
+    }
+  }
+
+  /** Deletes the replicas' files if there were none. The chain must not have taken a booking. */
+  void undoFirstStart() throws IOException {
+    if (replicas.isEmpty()) {
+      for (StoredReplica created : StoredReplica.listReplicas(dataDirectory)) {
+        for (Path file : StoredReplica.listFiles(dataDirectory.resolve(created.name()))) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private static void requireLayout(
+      Path holder, Optional<DataLayout> stored, DataLayout expected, String advice) {
+    if (stored.isPresent() && !stored.get().equals(expected)) {
+      throw new BadRequestException(
+          "%s holds bookings for %s, got %s; %s"
+              .formatted(holder, stored.get().describeLayout(), expected.describeLayout(), advice));
+    }
+  }
+
+  /**
+   * Replicas that moved would start empty, and a majority of them would lose their shard's data.
+   */
+  private void checkShare(Topology topology, List<String> share) {
+    List<String> storedNames = replicas.stream().map(StoredReplica::name).toList();
+    List<String> expectedShare =
+        share.containsAll(storedNames)
+            ? recordedShare
+                .map(HostReplicas::replicas)
+                .orElse(recordedLayout.isPresent() ? listReplicaNames(topology, "store") : share)
+            : storedNames;
+    if (!expectedShare.equals(share)) {
+      throw new BadRequestException(
+          "%s holds the replicas %s, got %s; use the same --hosts, --host-index and topology, or another --output"
+              .formatted(path, expectedShare, share));
+    }
+  }
+
+  /**
+   * Refuses a shard that has run, and has no replica here or elsewhere to copy its bookings from.
+   */
+  private void checkShard(Topology topology, String shardName, List<String> share) {
+    List<String> names = listReplicaNames(topology, shardName);
+    boolean hasDirectory = names.stream().map(dataDirectory::resolve).anyMatch(Files::isDirectory);
+    boolean hasRun = recordedLayout.isPresent() || (!replicas.isEmpty() && !hasDirectory);
+    if (hasRun
+        && share.containsAll(names)
+        && replicas.stream().map(StoredReplica::name).noneMatch(names::contains)) {
+      throw new BadRequestException(
+          "%s has no files of %s; restore them, or to start that shard without its bookings, delete %s and create the directory %s"
+              .formatted(
+                  dataDirectory,
+                  shardName,
+                  path.resolve(DataLayout.FILE_NAME),
+                  dataDirectory.resolve(names.get(0))));
+    }
+  }
+
+  private static List<String> listReplicaNames(Topology topology, String target) {
+    return listReplicaNames(topology, Target.parse(target, topology).nodeIndexes());
+  }
+
+  private static List<String> listReplicaNames(Topology topology, List<Integer> nodes) {
+    return nodes.stream()
+        .filter(node -> topology.getTier(node) == Tier.STORE)
+        .map(topology::getNodeName)
+        .toList();
+  }
+}

@@ -1,0 +1,133 @@
+package dev.marisol.testbed.up;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.node.process.PortLease;
+import dev.marisol.testbed.MarisolProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.lang3.ArrayUtils;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What commands do with a directory that holds bookings or a user's files. */
+@Timeout(180)
+@EnabledOnOs(OS.LINUX)
+class DirectoriesIT {
+  private static final String TOPOLOGY =
+      "--set=topology={gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 2, replicas: 1}";
+
+  @TempDir private static Path backup;
+  @TempDir private Path temporaryDirectory;
+  @TempDir private Path output;
+
+  @BeforeAll
+  static void createBackup(@TempDir Path logDirectory) throws Exception {
+    try (MarisolProcess up =
+        new MarisolProcess(logDirectory, "up", "--scale=0.1", TOPOLOGY, "--output=" + backup)) {
+      up.waitForOutput("Serving");
+      up.getHandle().destroy();
+      assertThat(up.waitForExit()).isZero();
+    }
+  }
+
+  @Test
+  void leavesNoCopyOfTheData() {
+    assertThat(backup.resolve("data")).isDirectoryNotContaining("glob:**.saved");
+  }
+
+  @Test
+  void takesLayoutFromDataAndSurvivesWrongCommand() throws Exception {
+    restoreData();
+    Path oldCopy = Files.createDirectory(output.resolve("data/store-0-0.saved"));
+
+    assertThat(runRefusedUp("--scale=0.2", TOPOLOGY)).contains("holds bookings for", "trains 140");
+    assertThat(output).isDirectoryNotContaining("glob:**{.json,logs}");
+
+    try (MarisolProcess up = startUp("--scale=0.1", TOPOLOGY)) {
+      up.waitForOutput("Serving");
+      assertThat(oldCopy).doesNotExist();
+      up.getHandle().destroy();
+      assertThat(up.waitForExit()).isZero();
+    }
+  }
+
+  @Test
+  void refusesDataOfReplicasThatMoveToAnotherHost() throws Exception {
+    restoreData();
+    try (PortLease ports = new PortLease()) {
+      assertThat(
+              runRefusedUp(
+                  "--scale=0.1",
+                  TOPOLOGY,
+                  "--hosts=127.0.0.1,127.0.0.1",
+                  "--bind=127.0.0.1",
+                  "--host-index=0",
+                  "--base-port=" + ports.acquirePorts(2 + 3 * 5)))
+          .contains("holds the replicas [store-0-0, store-1-0]");
+    }
+  }
+
+  @Test
+  void refusesHostIndexOfAnotherMachine() throws Exception {
+    try (PortLease ports = new PortLease()) {
+      assertThat(
+              runRefusedUp(
+                  "--scale=0.1",
+                  TOPOLOGY,
+                  "--hosts=127.0.0.1,127.0.0.1",
+                  "--bind=127.0.0.2",
+                  "--host-index=0",
+                  "--base-port=" + ports.acquirePorts(2 + 3 * 5)))
+          .contains("--host-index 0 must be this machine");
+    }
+  }
+
+  @Test
+  void refusesToStartShardWithoutItsFiles() throws Exception {
+    restoreData();
+    PathUtils.deleteDirectory(output.resolve("data/store-1-0"));
+    assertThat(runRefusedUp("--scale=0.1", TOPOLOGY)).contains("has no files of store-1");
+
+    PathUtils.deleteDirectory(output.resolve("data"));
+    PathUtils.copyFileToDirectory(backup.resolve("data-layout.json"), output);
+    assertThat(runRefusedUp("--scale=0.1", TOPOLOGY)).contains("has no files of store-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cluster.json", "control.json", "host-replicas.json"})
+  void keepsFileOfTheUser(String name) throws Exception {
+    Path file = Files.writeString(output.resolve(name), "{\"format_version\": 1}");
+
+    assertThat(runRefusedUp(file.toString(), "--scale=0.1", TOPOLOGY)).contains(name);
+    assertThat(file).hasContent("{\"format_version\": 1}");
+  }
+
+  private void restoreData() throws IOException {
+    PathUtils.copyDirectory(backup.resolve("data"), output.resolve("data"));
+  }
+
+  private MarisolProcess startUp(String... options) throws IOException {
+    return new MarisolProcess(
+        temporaryDirectory, ArrayUtils.insert(0, options, "up", "--output=" + output));
+  }
+
+  private String runRefusedUp(String... options) throws Exception {
+    try (MarisolProcess up = startUp(options)) {
+      MarisolProcess.waitUntil(
+          "a refusal or a start",
+          () -> !up.getHandle().isAlive() || up.readOutput().contains("Starting"));
+      assertThat(up.readOutput()).doesNotContain("Starting");
+      assertThat(up.waitForExit()).as(up.readOutput()).isEqualTo(2);
+      return up.readOutput();
+    }
+  }
+}

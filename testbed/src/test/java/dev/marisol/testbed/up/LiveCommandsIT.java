@@ -1,0 +1,229 @@
+package dev.marisol.testbed.up;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.marisol.node.process.PortLease;
+import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.netty.PollSchedule;
+import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.MarisolProcess;
+import dev.marisol.testbed.hosts.HostLinks;
+import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands on one chain of three hosts, which each test leaves running. Host N has store-0-N. */
+@Timeout(180)
+@EnabledOnOs(OS.LINUX)
+class LiveCommandsIT {
+  private static final List<MarisolProcess> RUNNERS = new ArrayList<>();
+  private static final List<String> ASSIGNMENTS =
+      List.of(
+          "topology={gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}",
+          "rider.timeout=900ms",
+          "control_parameters={netflix: {min_queue_ms: 38}}",
+          "scale=0.1");
+
+  @TempDir private static Path directory;
+  private static PortLease ports;
+  private static int basePort;
+
+  private final LiveChain first = getHost(0);
+  private final LiveChain last = getHost(2);
+
+  @BeforeAll
+  static void startChain() throws Exception {
+    ports = new PortLease();
+    basePort = ports.acquirePorts(3 + 3 * 6);
+    for (int host = 0; host < 3; host++) {
+      RUNNERS.add(startHost(host));
+    }
+    for (MarisolProcess runner : RUNNERS) {
+      runner.waitForOutput("Serving");
+    }
+  }
+
+  @AfterAll
+  static void stopChain() throws Exception {
+    for (MarisolProcess runner : RUNNERS) {
+      runner.getHandle().destroy();
+      runner.waitForExit();
+    }
+    ports.close();
+  }
+
+  @BeforeEach
+  void waitForEveryHost() throws Exception {
+    for (int host = 0; host < 3; host++) {
+      getHost(host).waitUntilHealthy();
+    }
+  }
+
+  @Test
+  void failedFaultIsNotAppliedWhenItsHostReturns() throws Exception {
+    long replicaPid = last.getPid("store-0-2");
+    long runnerPid = RUNNERS.get(2).getHandle().pid();
+    LiveChain.sendSignal("STOP", runnerPid);
+    try {
+      assertThat(first.injectFault(3, "restart store-0-2 --duration=1h --disk=empty"))
+          .contains("did not confirm");
+      assertThat(first.injectFault(2, "restart store-0-0 --duration=1ms --disk=empty"))
+          .contains("only copy", "store-0-2");
+    } finally {
+      LiveChain.sendSignal("CONT", runnerPid);
+    }
+    last.waitUntilHealthy();
+
+    assertThat(last.getPid("store-0-2")).isEqualTo(replicaPid);
+  }
+
+  /** Sends host 2 what it would read from its socket after host 0 has given up. */
+  @Test
+  void refusesFaultThatItsSenderNoLongerAwaits() throws Exception {
+    ScenarioDocument document = ScenarioDocument.load("cache-restart");
+    for (String assignment : ASSIGNMENTS) {
+      document = document.withAssignment(assignment);
+    }
+    HostList hosts =
+        HostList.parseEntries(
+            Collections.nCopies(3, "127.0.0.1"), 0, 3, basePort, "127.0.0.1", "0123456789abcdef");
+    String token =
+        hosts.deriveRunToken(ControlSet.ON, "up\0" + document.withoutFaults().resolve().yaml());
+    HostMessage fault =
+        new HostMessage.FaultKeys(
+            7, "flush cache", Map.of("type", "flush", "target", "cache"), false);
+    try (NettyEventLoop loop = NettyEventLoop.start("sender", PollSchedule.IMMEDIATE)) {
+      HostLinks<HostMessage> links =
+          new HostLinks<>(loop, hosts, token, HostMessage.class, message -> {});
+
+      assertThat(loop.callAndWait(() -> links.callHost(2, fault, Duration.ofMinutes(1))).get())
+          .contains(
+              new HostMessage.Result(false, "flush cache was not applied: the request expired"));
+    }
+  }
+
+  @Test
+  void refusesToEmptyDiskWhileAnotherReplicaIsDown() throws Exception {
+    first.injectFault(0, "kill store-0-1");
+    try {
+      assertThat(first.injectFault(2, "restart store-0-2 --duration=1ms --disk=empty"))
+          .contains("only copy", "store-0-1");
+    } finally {
+      first.injectFault(0, "restart store-0-1 --duration=1ms --wait");
+    }
+  }
+
+  @Test
+  void refusesCopyOfTheDirectory() throws Exception {
+    Path copy = Files.createDirectory(directory.resolve("backup"));
+    for (String name : List.of("cluster.json", "control.json")) {
+      Files.copy(first.directory().resolve(name), copy.resolve(name));
+    }
+
+    assertThat(new LiveChain(copy).injectFault(2, "flush cache")).contains("is a copy");
+    new LiveChain(Files.createSymbolicLink(directory.resolve("link"), first.directory()))
+        .injectFault(0, "flush cache");
+  }
+
+  @Test
+  void interruptedFaultOnRoleLeavesNothingPending() throws Exception {
+    first.injectFault(0, "pause store --duration=3s");
+    ExecutorService client = Executors.newSingleThreadExecutor();
+    Future<String> reply =
+        client.submit(
+            () ->
+                new ControlClient(first.directory())
+                    .injectFault(
+                        Map.of("type", "pause", "target", "store-0-leader", "duration", "5s"),
+                        false));
+    Thread.sleep(500);
+    client.shutdownNow();
+    assertThatThrownBy(reply::get).hasCauseInstanceOf(InterruptedException.class);
+
+    first.waitForStatus("active faults: (none|pause store-0-)");
+    first.waitForStatus(" leader ");
+    Thread.sleep(500);
+
+    assertThat(first.getStatus()).contains("active faults: none");
+  }
+
+  @Test
+  void frozenNodeIsSilentAndBlocksNoCommand() throws Exception {
+    long pid = last.getPid("store-0-2");
+    LiveChain.sendSignal("STOP", pid);
+    try {
+      assertThat(first.injectFault(0, "slowdown store --factor=2 --duration=1ms --wait"))
+          .contains("store-0-2 will take the change on resuming");
+      assertThat(first.getStatus()).containsPattern("store-0-2 +[0-9]+ +silent");
+    } finally {
+      LiveChain.sendSignal("CONT", pid);
+    }
+  }
+
+  @Test
+  void returningHostServesDuringFaultAndListsIt() throws Exception {
+    last.injectFault(0, "kill booking-0");
+    RUNNERS.get(0).getHandle().destroy();
+    assertThat(RUNNERS.get(0).waitForExit()).isZero();
+
+    RUNNERS.set(0, startHost(0));
+    RUNNERS.get(0).waitForOutput("Serving");
+
+    assertThat(first.getStatus()).contains("active faults: kill booking-0");
+    first.injectFault(0, "restart booking-0 --duration=1ms --wait");
+    assertThat(last.getStatus()).contains("active faults: none");
+  }
+
+  @Test
+  void fileErrorFailsOnlyTheRestartedNode() throws Exception {
+    Path log = last.directory().resolve("logs/cache-0.log");
+    Files.delete(log);
+    Files.createDirectory(log);
+
+    assertThat(first.injectFault(3, "restart cache-0 --duration=1ms --wait"))
+        .contains("cache-0 died: cannot start", "cache-0.log");
+    assertThat(last.getStatus()).containsPattern("cache-0 +- +down");
+
+    PathUtils.deleteDirectory(last.directory().resolve("logs"));
+    first.injectFault(0, "restart cache-0 --duration=1ms --wait");
+    assertThat(first.getStatus()).doesNotContain("died");
+  }
+
+  @Test
+  void refusesControlsThatNodesWouldReject() {
+    assertThat(first.runCommand(2, "controls", "netflix")).contains("netflix.min_queue_ms");
+    assertThat(first.getStatus()).contains("controls: on").doesNotContain("died");
+  }
+
+  private static LiveChain getHost(int hostIndex) {
+    return new LiveChain(directory.resolve("host-" + hostIndex));
+  }
+
+  private static MarisolProcess startHost(int hostIndex) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(List.of("up", "--output=" + getHost(hostIndex).directory()));
+    ASSIGNMENTS.forEach(assignment -> arguments.add("--set=" + assignment));
+    return MarisolProcess.startHost(
+        directory, hostIndex, basePort, arguments.toArray(String[]::new));
+  }
+}
