@@ -215,6 +215,12 @@ inline takeLocalStep() {
 inline sendRequest() {
   if
   :: !IS_RECOVERED(self) -> answerProbe()
+  :: SELF.required != 0 && OTHER.role == GATE && OTHER.log > SELF.log &&
+     (OTHER.log & SELF.log) == SELF.log && OTHER.log < BIT(SELF.term + 1) ->
+     /* The log suffix of a member that cannot write. The receiver starts over, which is no fault. */
+     SELF.log = OTHER.log;
+     restart();
+     restartCount--
   :: SELF.role == LEADER && OTHER.role != GATE && OTHER.term <= SELF.term ->
      followTerm(other, SELF.term);
      OTHER.log = SELF.log;

@@ -1,6 +1,7 @@
 package dev.marisol.runtime;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 
 /** A flat directory of files, used by one thread at a time. Every call may block. */
@@ -9,13 +10,27 @@ public interface Storage {
   List<String> listFiles() throws IOException;
 
   /** Returns the synced contents of an existing file. */
-  byte[] readFile(String name) throws IOException;
+  default byte[] readFile(String name) throws IOException {
+    try (InputStream input = openFile(name)) {
+      return input.readAllBytes();
+    }
+  }
+
+  /** Returns the synced contents of an existing file as a stream, which the caller must close. */
+  InputStream openFile(String name) throws IOException;
 
   /** Appends to a file, creating it if needed. A crash before {@link #sync} may lose the bytes. */
   void append(String name, byte[] bytes) throws IOException;
 
   /** Makes the file and all bytes appended to it durable. */
   void sync(String name) throws IOException;
+
+  /**
+   * Drops all but the first {@code size} bytes of a file, and makes those durable.
+   *
+   * @throws IOException if the file is missing or shorter
+   */
+  void truncateFile(String name, long size) throws IOException;
 
   /** Replaces or creates a file, atomically and durably. */
   void replaceFile(String name, byte[] contents) throws IOException;

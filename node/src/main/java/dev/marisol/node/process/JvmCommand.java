@@ -59,6 +59,10 @@ public final class JvmCommand {
     JvmProfile profile =
         JvmProfile.selectProfile(settings, tier, requestRate, localNodeCount, isRescued);
     List<String> options = new ArrayList<>(profile.listOptions());
+    if (tier == Tier.STORE) {
+      // A replica's bookings may take half of its heap, up to 2 GiB. Unused heap costs no memory.
+      options.add("-Xmx4200m");
+    }
     if (profile == JvmProfile.COMPACT) {
       options.addAll(Archive.OPTIONS.join());
     } else if (profile == JvmProfile.LARGE_HEAP) {

@@ -4,27 +4,36 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.marisol.runtime.Storage;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Storage in a directory that one process holds at a time. Appended bytes stay in this process
  * until {@link #sync}, so killing it loses them as a power failure would.
+ *
+ * <p>Every call fails once the path no longer leads to the locked directory, since another process
+ * may own the one that is there now.
  */
 public final class FileStorage implements Storage, Closeable {
   private static final String LOCK_FILE = ".lock";
@@ -33,13 +42,18 @@ public final class FileStorage implements Storage, Closeable {
 
   private final Path directory;
   private final FileChannel lockChannel;
+
+  /** No other file can have this key while {@link #lockChannel} is open. */
+  private final @Nullable Object lockFileKey;
+
   private final Map<String, ByteArrayOutputStream> unsyncedBytes = new HashMap<>();
   private final Map<String, FileChannel> appendChannels = new HashMap<>();
   private volatile long addedLatencyNanos;
 
-  private FileStorage(Path directory, FileChannel lockChannel) {
+  private FileStorage(Path directory, FileChannel lockChannel) throws IOException {
     this.directory = directory;
     this.lockChannel = lockChannel;
+    this.lockFileKey = readLockFileKey(directory);
   }
 
   /**
@@ -54,11 +68,13 @@ public final class FileStorage implements Storage, Closeable {
       lockChannel.close();
       throw new IOException("data directory " + directory + " is in use by another process");
     }
+    Files.deleteIfExists(directory.resolve(TEMPORARY_FILE));
     return new FileStorage(directory, lockChannel);
   }
 
   @Override
   public List<String> listFiles() throws IOException {
+    verifyDirectory();
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
           .map(path -> path.getFileName().toString())
@@ -69,8 +85,8 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
-  public byte[] readFile(String name) throws IOException {
-    return Files.readAllBytes(resolveFile(name));
+  public InputStream openFile(String name) throws IOException {
+    return new BufferedInputStream(Channels.newInputStream(openChannel(resolveFile(name), READ)));
   }
 
   @Override
@@ -88,6 +104,20 @@ public final class FileStorage implements Storage, Closeable {
       bytes.writeTo(Channels.newOutputStream(channel));
     }
     channel.force(false);
+    verifyDirectory();
+  }
+
+  @Override
+  public void truncateFile(String name, long size) throws IOException {
+    closeFile(name);
+    waitForAddedLatency();
+    try (FileChannel channel = openChannel(resolveFile(name), WRITE)) {
+      if (channel.size() < size) {
+        throw new IOException(
+            name + " has " + channel.size() + " bytes, expected at least " + size);
+      }
+      channel.truncate(size).force(true);
+    }
   }
 
   @Override
@@ -95,12 +125,24 @@ public final class FileStorage implements Storage, Closeable {
     Path target = resolveFile(name);
     Path temporary = directory.resolve(TEMPORARY_FILE);
     waitForAddedLatency();
-    try (FileChannel channel = FileChannel.open(temporary, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      Channels.newOutputStream(channel).write(contents);
-      channel.force(false);
+    try {
+      try (FileChannel channel = openChannel(temporary, CREATE, WRITE)) {
+        Channels.newOutputStream(channel.truncate(0)).write(contents);
+        channel.force(false);
+      }
+      closeFile(name);
+      verifyDirectory();
+      Files.move(temporary, target, ATOMIC_MOVE);
+    } catch (IOException failure) {
+      // On a full disk, the partial copy would hold the space that other replicas need.
+      try {
+        verifyDirectory();
+        Files.deleteIfExists(temporary);
+      } catch (IOException deletionFailure) {
+        failure.addSuppressed(deletionFailure);
+      }
+      throw failure;
     }
-    closeFile(name);
-    Files.move(temporary, target, ATOMIC_MOVE);
     syncDirectory(directory);
   }
 
@@ -128,11 +170,42 @@ public final class FileStorage implements Storage, Closeable {
   private FileChannel openForAppend(String name) throws IOException {
     FileChannel channel = appendChannels.get(name);
     if (channel == null) {
-      channel = FileChannel.open(resolveFile(name), CREATE, APPEND);
+      channel = openChannel(resolveFile(name), CREATE, APPEND);
       appendChannels.put(name, channel);
       syncDirectory(directory);
     }
     return channel;
+  }
+
+  /** The second check covers a directory that is replaced while the file is being opened. */
+  private FileChannel openChannel(Path file, OpenOption... options) throws IOException {
+    verifyDirectory();
+    FileChannel channel = FileChannel.open(file, options);
+    try {
+      verifyDirectory();
+    } catch (IOException failure) {
+      channel.close();
+      throw failure;
+    }
+    return channel;
+  }
+
+  private void verifyDirectory() throws IOException {
+    boolean isLockedDirectory;
+    try {
+      isLockedDirectory = Objects.equals(lockFileKey, readLockFileKey(directory));
+    } catch (NoSuchFileException removed) {
+      isLockedDirectory = false;
+    }
+    if (!isLockedDirectory) {
+      throw new IOException(
+          "data directory %s or its %s was removed or replaced; restart the process"
+              .formatted(directory, LOCK_FILE));
+    }
+  }
+
+  private static @Nullable Object readLockFileKey(Path directory) throws IOException {
+    return Files.readAttributes(directory.resolve(LOCK_FILE), BasicFileAttributes.class).fileKey();
   }
 
   private void closeFile(String name) throws IOException {

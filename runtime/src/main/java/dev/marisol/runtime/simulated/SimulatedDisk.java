@@ -3,8 +3,10 @@ package dev.marisol.runtime.simulated;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.marisol.runtime.Storage;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -63,12 +65,12 @@ public final class SimulatedDisk implements Storage {
   }
 
   @Override
-  public byte[] readFile(String name) throws IOException {
+  public InputStream openFile(String name) throws IOException {
     Contents file = syncedFiles.get(name);
     if (file == null) {
       throw new NoSuchFileException(name);
     }
-    return file.toByteArray();
+    return new ByteArrayInputStream(file.toByteArray());
   }
 
   @Override
@@ -85,6 +87,18 @@ public final class SimulatedDisk implements Storage {
       beginOperation(name, unsynced.size());
       unsynced.writeTo(file);
     }
+  }
+
+  @Override
+  public void truncateFile(String name, long size) throws IOException {
+    Contents file = Contents.copyOf(readFile(name));
+    if (file.size() < size) {
+      throw new IOException(name + " has " + file.size() + " bytes, expected at least " + size);
+    }
+    file.truncate((int) size);
+    beginOperation(name, 0);
+    unsyncedBytes.remove(name);
+    syncedFiles.put(name, file);
   }
 
   @Override

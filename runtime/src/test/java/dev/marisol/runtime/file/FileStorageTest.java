@@ -1,9 +1,11 @@
 package dev.marisol.runtime.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +50,38 @@ class FileStorageTest {
         storage.replaceFile(name, new byte[0]);
       }
       assertThat(storage.listFiles()).containsExactly("a", "b", "c");
+    }
+  }
+
+  @Test
+  void neverUsesAnotherDirectoryAtItsPath() throws IOException {
+    Path path = directory.resolve("replica");
+    try (FileStorage old = FileStorage.open(path)) {
+      old.append("log", new byte[] {1});
+      Files.move(path, directory.resolve("moved"));
+      try (FileStorage current = FileStorage.open(path)) {
+        current.replaceFile("log", new byte[] {2});
+        assertThatIOException()
+            .isThrownBy(() -> old.replaceFile("log", new byte[] {3}))
+            .withMessageContaining("removed or replaced");
+        assertThatIOException().isThrownBy(() -> old.sync("log"));
+        assertThatIOException().isThrownBy(() -> old.append("other", new byte[] {4}));
+        assertThatIOException().isThrownBy(() -> old.readFile("log"));
+        assertThatIOException().isThrownBy(old::listFiles);
+        assertThat(current.listFiles()).containsExactly("log");
+        assertThat(current.readFile("log")).containsExactly(2);
+      }
+    }
+  }
+
+  @Test
+  void freesSpaceOfFailedOrInterruptedReplacement() throws IOException {
+    Path temporary = Files.write(directory.resolve(".replacement"), new byte[100]);
+    Files.createDirectories(directory.resolve("log/child"));
+    try (FileStorage storage = FileStorage.open(directory)) {
+      assertThat(temporary).doesNotExist();
+      assertThatIOException().isThrownBy(() -> storage.replaceFile("log", new byte[100]));
+      assertThat(temporary).doesNotExist();
     }
   }
 

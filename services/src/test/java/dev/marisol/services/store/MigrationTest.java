@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,25 +35,38 @@ class MigrationTest {
   void keepsEveryBookingAfterPowerLossAtAnyStep(String release, int replicaCount)
       throws IOException {
     List<Map<String, byte[]>> disks = readDisks(release, replicaCount);
-    int mixedDirectoryCount = 0;
+    Set<Integer> logVersions = new HashSet<>();
     // The steps are shorter than any write, and cover the first 6 ms after the first write.
     for (int delayMicros = 0; delayMicros < 6000; delayMicros += 250) {
       SimulatedShard shard = new SimulatedShard(delayMicros, replicaCount);
       shard.restartAll(disks);
-      shard.waitUntil("a write", 1000, () -> listVersions(shard, 0).contains(2));
+      shard.waitUntil("a write", 1000, () -> getLogVersion(shard, 0) == 2);
       shard.runForNanos(MICROSECONDS.toNanos(delayMicros));
       IntStream.range(0, replicaCount).forEach(replica -> shard.getNode(replica).kill());
-      mixedDirectoryCount += listVersions(shard, 0).containsAll(List.of(1, 2)) ? 1 : 0;
+      logVersions.add(getLogVersion(shard, 0));
       IntStream.range(0, replicaCount).forEach(shard::start);
 
       assertAllBookingsExist(shard);
       shard.bookSeats(shard.findLeader(), BOOKING_COUNT, 1);
       for (int replica = 0; replica < replicaCount; replica++) {
         shard.waitForBookingCount(replica, BOOKING_COUNT + 1);
-        assertThat(listVersions(shard, replica)).containsExactly(2, 2);
+        assertThat(getLogVersion(shard, replica)).isEqualTo(2);
       }
+      assertThat(shard.getDisk(0).readFile("bookings.log"))
+          .startsWith(disks.get(0).get("bookings.log"));
+      shard.restartAll(shard.copyDisks());
+      assertAllBookingsExist(shard);
     }
-    assertThat(mixedDirectoryCount).isPositive();
+    assertThat(logVersions).containsOnly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.3.0, 1", "0.3.0, 3"})
+  void opensReleasedFormatVersion2(String release, int replicaCount) throws IOException {
+    SimulatedShard shard = new SimulatedShard(1, replicaCount);
+    shard.restartAll(readDisks(release, replicaCount));
+    assertAllBookingsExist(shard);
+    shard.waitForBookingCount(replicaCount - 1, BOOKING_COUNT);
   }
 
   @Test
@@ -83,10 +98,9 @@ class MigrationTest {
         .isEqualTo(ByteBuffer.wrap(released, 62, released.length - 62));
   }
 
-  private static List<Integer> listVersions(SimulatedShard shard, int replica) {
-    return shard.getDisk(replica).copyFiles().values().stream()
-        .map(bytes -> ByteBuffer.wrap(bytes).getInt(VERSION_OFFSET))
-        .toList();
+  private static int getLogVersion(SimulatedShard shard, int replica) {
+    return ByteBuffer.wrap(shard.getDisk(replica).copyFiles().get("raft.log"))
+        .getInt(VERSION_OFFSET);
   }
 
   private static List<Map<String, byte[]>> readDisks(String release, int replicaCount)

@@ -22,6 +22,7 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.RaftInvariants;
 import dev.marisol.services.store.replication.ReplicationCodec;
 import dev.marisol.services.tier.Metric;
@@ -57,6 +58,7 @@ final class SimulatedShard {
   private final List<RpcClient> clients = new ArrayList<>();
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
   private boolean hasControls;
+  private long linkBytesPerSecond;
   private long riderTimeoutNanos;
   private long serviceTimeNanos = MILLISECONDS.toNanos(1);
 
@@ -105,7 +107,10 @@ final class SimulatedShard {
                 replication.loop(),
                 new EncodingTransport(
                     heldLinks.decorateTransport(
-                        replica, replication.loop(), replication.transport()),
+                        replica,
+                        replication.loop(),
+                        new ThrottledTransport(
+                            replication.transport(), replication.loop(), () -> linkBytesPerSecond)),
                     new ReplicationCodec()),
                 replication.storage()));
     metrics[replica] = new Metrics();
@@ -156,6 +161,14 @@ final class SimulatedShard {
 
   void setServiceTimeMillis(long millis) {
     serviceTimeNanos = MILLISECONDS.toNanos(millis);
+  }
+
+  void setLinkBytesPerSecond(long bytesPerSecond) {
+    linkBytesPerSecond = bytesPerSecond;
+  }
+
+  BookingLedger getLedger(int replica) {
+    return services[replica].getReplica().getDirectory().getLedger();
   }
 
   void blockLink(int sender, int receiver) {
@@ -252,13 +265,19 @@ final class SimulatedShard {
 
   /** Sends a request. {@code onOutcome} gets the reply, or a {@link CallFailure}. */
   void send(int replica, Message request, long timeoutNanos, Consumer<Object> onOutcome) {
+    send(replica, request, RequestContext.DEFAULT, timeoutNanos, onOutcome);
+  }
+
+  void send(
+      int replica,
+      Message request,
+      RequestContext context,
+      long timeoutNanos,
+      Consumer<Object> onOutcome) {
     clients
         .get(replica)
         .call(
-            request,
-            RequestContext.DEFAULT,
-            timeoutNanos,
-            ReplyHandler.of(onOutcome::accept, onOutcome::accept));
+            request, context, timeoutNanos, ReplyHandler.of(onOutcome::accept, onOutcome::accept));
   }
 
   /** Sends all requests at once and returns their outcomes in the same order. */

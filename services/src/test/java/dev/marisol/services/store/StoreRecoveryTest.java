@@ -197,13 +197,18 @@ class StoreRecoveryTest {
     shard.isolate(0);
     shard.getNode(1).kill();
     shard.getNode(2).kill();
-    shard.call(0, SimulatedShard.createRequest(BOOKING_COUNT));
-    shard.healLinks();
-    // Its full disk keeps replica 0 in its gate, from where it reports the uncommitted entry.
+    BookSeat request = SimulatedShard.createRequest(BOOKING_COUNT);
+    shard.send(0, request, SimulatedShard.CALL_TIMEOUT_NANOS, outcome -> {});
+    shard.runForMillis(20);
+    // A failed write keeps replica 0 in its gate, from where it reports the uncommitted entry.
     shard.getDisk(0).setCapacityBytes(0);
-    shard.restart(0, files -> files);
+    shard.call(0, request);
+    shard.healLinks();
     shard.start(1);
     shard.start(2);
+    shard.waitUntil("open gates", 1000, () -> shard.getTerm(1) > 0 && shard.getTerm(2) > 0);
+    // It would otherwise send the entry to the others.
+    shard.getNode(0).kill();
     shard.runForMillis(3000);
     assertThat(shard.findLeader()).isEqualTo(-1);
 

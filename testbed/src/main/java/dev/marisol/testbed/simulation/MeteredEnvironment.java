@@ -14,6 +14,7 @@ import dev.marisol.services.protocol.StatusMessage;
 import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.settings.Tier;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -166,8 +167,14 @@ final class MeteredEnvironment {
     }
 
     @Override
-    public byte[] readFile(String name) throws IOException {
-      return storage.readFile(name);
+    public InputStream openFile(String name) throws IOException {
+      return storage.openFile(name);
+    }
+
+    @Override
+    public void truncateFile(String name, long size) throws IOException {
+      meter.chargeWork(Work.SYNC);
+      storage.truncateFile(name, size);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.marisol.testbed.chain;
 
 import dev.marisol.runtime.Storage;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 
 /** Storage whose {@link #sync} does nothing. */
@@ -15,8 +16,13 @@ record UnsyncedStorage(Storage delegate) implements Storage {
   }
 
   @Override
-  public byte[] readFile(String name) throws IOException {
-    return delegate.readFile(name);
+  public InputStream openFile(String name) throws IOException {
+    return delegate.openFile(name);
+  }
+
+  @Override
+  public void truncateFile(String name, long size) throws IOException {
+    delegate.truncateFile(name, size);
   }
 
   @Override

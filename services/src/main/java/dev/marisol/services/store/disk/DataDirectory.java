@@ -1,9 +1,7 @@
 package dev.marisol.services.store.disk;
 
 import dev.marisol.runtime.Storage;
-import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.ledger.BookingLedger;
-import dev.marisol.services.store.ledger.SavedBooking;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -21,21 +19,22 @@ public final class DataDirectory {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
 
-  private final RecordFile ledgerFile;
+  private final Storage storage;
+  private final ReplicaIdentity identity;
+  private final LedgerFile ledgerFile;
   private final RecordFile logFile;
   private final BookingLedger ledger;
   private final RaftLogFile log;
   private final HistoryReader historyReader;
-  private final int replica;
-  private int savedBookingCount;
 
-  private DataDirectory(Storage storage, ReplicaIdentity identity) {
-    ledgerFile = new RecordFile(storage, LEDGER_NAME, identity);
+  private DataDirectory(Storage storage, ReplicaIdentity identity, LedgerFile ledgerFile) {
+    this.storage = storage;
+    this.identity = identity;
+    this.ledgerFile = ledgerFile;
     logFile = new RecordFile(storage, RaftLogFile.NAME, identity);
-    ledger = new BookingLedger(identity.inventory().seats());
+    ledger = ledgerFile.getLedger();
     log = new RaftLogFile(logFile);
     historyReader = new HistoryReader(log, ledger);
-    replica = identity.replica();
   }
 
   /**
@@ -45,15 +44,24 @@ public final class DataDirectory {
    *     replica of a shard has lost data
    */
   public static DataDirectory load(Storage storage, ReplicaIdentity identity) throws IOException {
-    DataDirectory directory = new DataDirectory(storage, identity);
-    String damage = directory.loadFiles();
-    if (damage != null) {
-      if (identity.replicaCount() == 1) {
-        throw new DataDirectoryException(damage + ", and the shard has no other replica");
-      }
-      LOGGER.warn("{}; the rest will be copied from the shard's leader", damage);
-    }
-    directory.applyCommittedEntries();
+    LedgerFile ledgerFile =
+        new LedgerFile(
+            new RecordFile(storage, LEDGER_NAME, identity),
+            new BookingLedger(identity.inventory().seats()));
+    DataDirectory directory = new DataDirectory(storage, identity, ledgerFile);
+    boolean isLogIntact = directory.log.load();
+    ledgerFile.loadBookings(directory.log.getSnapshot().bookingCount());
+    directory.finishLoading(isLogIntact);
+    return directory;
+  }
+
+  /**
+   * Returns the directory that replaces this one after a failed write. It reads the log again, and
+   * keeps the ledger, which holds only committed bookings and may not fit in memory twice.
+   */
+  public DataDirectory reloadLog() throws IOException {
+    DataDirectory directory = new DataDirectory(storage, identity, ledgerFile);
+    directory.finishLoading(directory.log.load());
     return directory;
   }
 
@@ -76,9 +84,10 @@ public final class DataDirectory {
   }
 
   /**
-   * Writes both files anew, which must precede any other write. It removes damaged tails, makes
-   * durable what an interrupted or failed sync left only in the page cache, and brings each file to
-   * the current format version in one atomic step.
+   * Writes the log and the ledger's tail anew, which must precede any other write. It removes
+   * damaged tails, makes durable what an interrupted or failed sync left only in the page cache,
+   * and brings the log to the current format version in one atomic step. The ledger's records are
+   * the same in every version.
    *
    * @param term the highest term of the shard, in which the replica counts as having voted
    * @param shardPosition the most advanced log position of the shard
@@ -90,43 +99,42 @@ public final class DataDirectory {
           "%s has a booking at log index %d, but the shard's log ends at %d"
               .formatted(LEDGER_NAME, ledger.getLastLogIndex(), shardPosition.index()));
     }
-    log.setTerm(term, replica);
+    log.setTerm(term, identity.replica());
     // The log comes first, so that a ledger without a log is never the result of a crash.
     log.compact();
-    ledgerFile.beginRewrite();
-    savedBookingCount = 0;
-    saveLedger();
+    ledgerFile.rewriteTail();
   }
 
   public int countUnsavedBookings() {
-    return ledger.countBookings() - savedBookingCount;
+    return ledgerFile.countUnsavedBookings();
   }
 
   /** Makes the whole ledger durable. */
   public void saveLedger() throws IOException {
-    for (; savedBookingCount < ledger.countBookings(); savedBookingCount++) {
-      SavedBooking booking = ledger.getBooking(savedBookingCount);
-      ledgerFile.appendRecord(output -> BookingFormat.writeBooking(booking, output));
-    }
-    ledgerFile.sync();
+    ledgerFile.saveBookings();
   }
 
   /** Drops the log up to {@code position}. The ledger must hold every booking up to there. */
   public void saveSnapshot(LogPosition position, List<TermStart> termStarts) throws IOException {
     saveLedger();
-    log.setSnapshot(new Snapshot(position, savedBookingCount, termStarts));
+    log.setSnapshot(new Snapshot(position, ledger.countBookings(), termStarts));
     log.compact();
   }
 
-  private void applyCommittedEntries() {
+  private void finishLoading(boolean isLogIntact) throws IOException {
+    String damage = findDamage(isLogIntact);
+    if (damage != null) {
+      if (identity.replicaCount() == 1) {
+        throw new DataDirectoryException(damage + ", and the shard has no other replica");
+      }
+      LOGGER.warn("{}; the rest will be copied from the shard's leader", damage);
+    }
     log.listRequests(ledger.getLastLogIndex(), log.getCommitIndex()).forEach(ledger::bookSeat);
   }
 
   /** Returns a description of the damage, or null if there is none. */
-  private @Nullable String loadFiles() throws IOException {
+  private @Nullable String findDamage(boolean logIntact) throws IOException {
     // Bookings past the snapshot are also in the log, so only the count shows a loss.
-    ledgerFile.readRecords(input -> ledger.appendBooking(BookingFormat.readBooking(input)));
-    boolean logIntact = log.load();
     int expectedCount = log.getSnapshot().bookingCount();
     if (ledger.countBookings() < expectedCount) {
       log.setSnapshot(Snapshot.NONE);

@@ -119,7 +119,7 @@ public final class RaftLogFile {
   /** Loads the valid prefix of the file, and returns false if the file is corrupt. */
   boolean load() throws IOException {
     // The snapshot record is written atomically with the header, so it cannot be torn.
-    boolean isIntact = file.readRecords(this::replayRecord);
+    boolean isIntact = file.readRecords((input, endOffset) -> replayRecord(input));
     commitIndex = findCommittedPosition().index();
     return isIntact && (hasSnapshotRecord || !file.exists());
   }
@@ -199,7 +199,8 @@ public final class RaftLogFile {
     return new LogPosition(entry.getTerm(), entry.getIndex());
   }
 
-  private void writeTerm() {
+  /** Buffers the term and the vote, even if the file has them. */
+  public void writeTerm() {
     file.appendRecord(output -> output.writeByte(TERM_RECORD).writeInt(term).writeByte(vote));
   }
 

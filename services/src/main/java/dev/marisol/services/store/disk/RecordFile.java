@@ -5,8 +5,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -46,44 +48,53 @@ final class RecordFile {
   }
 
   /**
-   * Passes {@code reader} each payload after the header, up to the first invalid record. A reader
-   * rejects a payload by throwing what {@link MessageCodec#decode} throws.
+   * Passes {@code reader} each payload after the header and the offset of its end, up to the first
+   * invalid record. A reader rejects a payload by throwing what {@link MessageCodec#decode} throws.
    *
    * @return false if the file is corrupt; true if it is absent, complete or has a torn tail
    */
-  boolean readRecords(Consumer<ByteBuf> reader) throws IOException {
+  boolean readRecords(ObjLongConsumer<ByteBuf> reader) throws IOException {
     if (!exists()) {
       return true;
     }
-    ByteBuf file = Unpooled.wrappedBuffer(storage.readFile(name));
-    syncedBytes = file.readableBytes();
-    int offset = 0;
-    while (file.writerIndex() - offset >= PREFIX_BYTES) {
-      int length = file.getInt(offset);
-      if (length < 0 || file.getInt(offset + 4) != computeChecksum(file, offset, 4)) {
-        return offset > 0 && isZeroFilled(file, offset);
-      }
-      int payloadOffset = offset + PREFIX_BYTES;
-      if (length > file.writerIndex() - payloadOffset) {
-        break;
-      }
-      if (file.getInt(offset + 8) != computeChecksum(file, payloadOffset, length)) {
-        return false;
-      }
-      try {
-        ByteBuf payload = file.slice(payloadOffset, length);
+    long offset = 0;
+    try (InputStream input = storage.openFile(name)) {
+      ByteBuf prefix = Unpooled.wrappedBuffer(new byte[PREFIX_BYTES]);
+      while (input.readNBytes(prefix.array(), 0, PREFIX_BYTES) == PREFIX_BYTES) {
+        int length = prefix.getInt(0);
+        if (length <= 0 || prefix.getInt(4) != computeChecksum(prefix, 0, 4)) {
+          return offset > 0 && isZeroFilled(prefix, input);
+        }
+        ByteBuf payload = Unpooled.wrappedBuffer(input.readNBytes(length));
+        if (payload.readableBytes() < length) {
+          break;
+        }
+        if (prefix.getInt(8) != computeChecksum(payload, 0, length)) {
+          return offset > 0 && isZeroFilled(payload, input);
+        }
+        long endOffset = offset + PREFIX_BYTES + length;
         if (offset == 0) {
           identity.verifyHeader(name, payload);
         } else {
-          reader.accept(payload);
+          reader.accept(payload, endOffset);
         }
-      } catch (IllegalArgumentException | IndexOutOfBoundsException invalidPayload) {
-        return false;
+        offset = endOffset;
       }
-      offset = payloadOffset + length;
+    } catch (IllegalArgumentException | IndexOutOfBoundsException invalidPayload) {
+      return false;
+    } finally {
+      syncedBytes = offset;
     }
     // The header is written atomically, so it cannot be torn.
     return offset > 0;
+  }
+
+  /** Drops the buffered records and those past {@code size}, which must be the end of a record. */
+  void truncateTo(long size) throws IOException {
+    rewriting = false;
+    unsyncedRecords.clear();
+    storage.truncateFile(name, size);
+    syncedBytes = size;
   }
 
   /** Makes the next {@link #sync} replace the file with the records appended from now on. */
@@ -108,7 +119,10 @@ final class RecordFile {
     return !unsyncedRecords.isReadable();
   }
 
-  /** Makes the buffered records durable with one write. After a failure the object is unusable. */
+  /**
+   * Makes the buffered records durable with one write. After a failure, the file must be truncated
+   * or rewritten.
+   */
   void sync() throws IOException {
     if (isSynced()) {
       return;
@@ -127,7 +141,7 @@ final class RecordFile {
     syncedBytes = newSize;
   }
 
-  /** Returns the size of the file. Thread-safe. */
+  /** Returns the size of the file's valid records. Thread-safe. */
   long countBytes() {
     return syncedBytes;
   }
@@ -138,8 +152,15 @@ final class RecordFile {
     return (int) checksum.getValue();
   }
 
-  /** A file system may extend a file before the data reaches the disk. */
-  private static boolean isZeroFilled(ByteBuf file, int offset) {
-    return file.forEachByte(offset, file.writerIndex() - offset, value -> value == 0) < 0;
+  /**
+   * Returns whether only zeros follow from some byte of {@code invalidPart} on. A file system may
+   * extend a file before all of the data reaches the disk.
+   */
+  private static boolean isZeroFilled(ByteBuf invalidPart, InputStream rest) throws IOException {
+    int value = invalidPart.getUnsignedByte(invalidPart.writerIndex() - 1);
+    while (value == 0) {
+      value = rest.read();
+    }
+    return value < 0;
   }
 }

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BookingLedger {
   private static final int NO_BOOKING = -1;
+  private static final long INDEX_BYTES_PER_BOOKING = 2 * Integer.BYTES + Long.BYTES;
+
+  /** A bitmap's object header, and slots in two hash tables that may be three eighths full. */
+  private static final long INDEX_BYTES_PER_KEY = 64;
 
   private final int seatCount;
   private final SeatMap noSeats;
@@ -62,6 +66,13 @@ public final class BookingLedger {
     return bookings.size();
   }
 
+  /** Returns the memory in use, without the spare capacity of lists. */
+  public synchronized long estimateMemoryBytes() {
+    return bookings.countBytes()
+        + bookings.size() * INDEX_BYTES_PER_BOOKING
+        + bitmapsByKey.size() * (INDEX_BYTES_PER_KEY + seatCount / Byte.SIZE);
+  }
+
   /** Returns the Raft index of the last booking, or 0. */
   public synchronized long getLastLogIndex() {
     return lastLogIndex;
@@ -73,6 +84,15 @@ public final class BookingLedger {
 
   /** Executes the request that was committed at {@code logIndex}. */
   public synchronized BookingResult bookSeat(long logIndex, BookSeat request) {
+    BookingResult result = previewResult(request);
+    if (result.status() == Status.CREATED) {
+      appendBooking(new SavedBooking(logIndex, result.seat(), request));
+    }
+    return result;
+  }
+
+  /** Returns the result that {@code request} would have now, and changes nothing. */
+  public synchronized BookingResult previewResult(BookSeat request) {
     SeatMap sold = getSoldSeats(request.key());
     SavedBooking existing = findBooking(request.key(), request.bookingId());
     if (existing != null) {
@@ -89,9 +109,7 @@ public final class BookingLedger {
     } else if (sold.isSold(seat)) {
       return BookingResult.withoutBooking(Status.SEAT_TAKEN);
     }
-    SavedBooking booking = new SavedBooking(logIndex, seat, request);
-    appendBooking(booking);
-    return booking.toResult(Status.CREATED);
+    return new BookingResult(Status.CREATED, seat, request.rider());
   }
 
   /**

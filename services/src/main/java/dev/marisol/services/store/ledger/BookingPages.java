@@ -25,6 +25,10 @@ final class BookingPages {
     return addresses.size();
   }
 
+  long countBytes() {
+    return (long) pages.size() * PAGE_BYTES + (long) addresses.size() * Integer.BYTES;
+  }
+
   SavedBooking get(int index) {
     int address = addresses.getInt(index);
     ByteBuf page = pages.get(address / PAGE_BYTES);

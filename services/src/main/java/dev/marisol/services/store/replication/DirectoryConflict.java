@@ -2,7 +2,7 @@ package dev.marisol.services.store.replication;
 
 import dev.marisol.services.settings.Topology;
 
-/** Why the history in a replica's data directory keeps it from starting. */
+/** Why a replica's data directory keeps it from starting. */
 public enum DirectoryConflict {
   NONE(0, ""),
   OTHER_CHAIN(1, "holds the data of another chain"),
@@ -16,7 +16,9 @@ public enum DirectoryConflict {
   /** The entries were never committed, unless the later term is foreign. */
   SKIPPED_ENTRIES(
       4,
-      "holds bookings that may have been acknowledged, which another replica's later term lacks");
+      "holds bookings that may have been acknowledged, which another replica's later term lacks"),
+
+  UNWRITABLE(5, "cannot be written");
 
   private final int code;
   private final String cause;
@@ -43,6 +45,12 @@ public enum DirectoryConflict {
   /** Tells an operator the replica, the cause and the repair. */
   public String describeConflict(Topology topology, int nodeIndex) {
     String name = topology.getNodeName(nodeIndex);
+    if (this == UNWRITABLE) {
+      return ("%1$s does not vote or serve: its data directory %2$s, and DIR/logs/%1$s.log has the"
+              + " error. If the disk is full, free 4 MiB for each replica, and room for new bookings."
+              + " The replica tries again every second")
+          .formatted(name, cause);
+    }
     String repair =
         switch (this) {
           case UNDECIDED ->

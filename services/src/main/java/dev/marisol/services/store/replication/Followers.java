@@ -8,14 +8,17 @@ import dev.marisol.services.store.replication.ReplicationMessage.Append;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
+import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotProgress;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
+import io.microraft.model.impl.message.DefaultAppendEntriesRequestOrBuilder;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the followers that complete a majority get each request at once. The others are standbys,
  * which get their entries in batches with the heartbeats and so rarely wake or sync. While a
  * response is overdue, there are no standbys, and new entries do not wait for it.
+ *
+ * <p>A heartbeat repeats the entries that are not acknowledged, but not a large batch that may
+ * still be on its way: the copies would fill a slow link. Responses arrive in order, so that of any
+ * later request shows that the batch has arrived or is lost.
  *
  * <p>Requests say whether a majority has responded lately. If not, the followers' timeouts keep
  * running, so a leader that cannot receive is replaced. It is then suspended: it does not serve,
@@ -55,6 +62,11 @@ final class Followers {
     boolean sentSinceTick;
     boolean resending;
     long lastSentIndex;
+    long requestCount;
+
+    /** The number of the latest request with a large batch, or 0 once it has arrived or is lost. */
+    long pendingBatchRequest;
+
     @Nullable Timer hedgeTimer;
 
     Follower(Member member, boolean standby) {
@@ -104,6 +116,11 @@ final class Followers {
     return ticksWithoutQuorum > QUORUM_LOSS_TICKS;
   }
 
+  /** Returns whether the quorum would have timed out without the extra time of slow disks. */
+  boolean isQuorumOverdue() {
+    return !hasQuorumWithin(QUORUM_TIMEOUT_TICKS);
+  }
+
   /** Returns whether {@code member} responds, and one request would bring it up to date. */
   boolean isCaughtUp(Member member) {
     Follower follower = getFollower(member);
@@ -150,15 +167,26 @@ final class Followers {
     if (follower.resending
         || (awaited && !isBatching && (isActive(follower) || entryCount >= CATCH_UP_BATCH_SIZE))) {
       follower.sentSinceTick = true;
-      follower.lastSentIndex = request.getPreviousLogIndex() + entryCount;
-      sendRequest(follower, new Append(request, hasRecentQuorum));
+      boolean isBatch = entryCount >= CATCH_UP_BATCH_SIZE;
+      if (!isBatch
+          || follower.pendingBatchRequest == 0
+          || request.getPreviousLogIndex() >= follower.lastSentIndex) {
+        follower.lastSentIndex = request.getPreviousLogIndex() + entryCount;
+        sendRequest(follower, new Append(request, hasRecentQuorum), isBatch);
+      } else if (follower.resending) {
+        sendRequest(
+            follower, new Append(removeEntries(request), hasRecentQuorum), /* isBatch= */ false);
+      }
     }
   }
 
   void sendSnapshot(Member member, InstallSnapshotRequest request) {
     Follower follower = getFollower(member);
     follower.sentSinceTick = true;
-    sendRequest(follower, snapshotTransfer.createOffer(member, request, hasRecentQuorum));
+    SnapshotOffer offer =
+        snapshotTransfer.createOffer(
+            member, request, hasRecentQuorum, follower.pendingBatchRequest == 0);
+    sendRequest(follower, offer, !offer.bookings().isEmpty());
   }
 
   /** MicroRaft holds a new entry until the previous request is answered, however slow the link. */
@@ -203,7 +231,24 @@ final class Followers {
     }
   }
 
-  private void sendRequest(Follower follower, ReplicationMessage request) {
+  private static AppendEntriesRequest removeEntries(AppendEntriesRequest request) {
+    return new DefaultAppendEntriesRequestOrBuilder()
+        .setGroupId(request.getGroupId())
+        .setSender(request.getSender())
+        .setTerm(request.getTerm())
+        .setPreviousLogTerm(request.getPreviousLogTerm())
+        .setPreviousLogIndex(request.getPreviousLogIndex())
+        .setCommitIndex(request.getCommitIndex())
+        .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
+        .setLogEntries(List.of())
+        .build();
+  }
+
+  private void sendRequest(Follower follower, ReplicationMessage request, boolean isBatch) {
+    long requestNumber = ++follower.requestCount;
+    if (isBatch) {
+      follower.pendingBatchRequest = requestNumber;
+    }
     if (!follower.standby && follower.hedgeTimer == null) {
       follower.hedgeTimer =
           context.loop().schedule(HEDGE_DELAY_NANOS, () -> activateStandbys(follower));
@@ -213,6 +258,9 @@ final class Followers {
         follower.member,
         request,
         (result, isCountable) -> {
+          if (requestNumber >= follower.pendingBatchRequest || result instanceof AppendRejection) {
+            follower.pendingBatchRequest = 0;
+          }
           follower.roundTripTicks = Math.max(tickCount - sentTick, follower.roundTripTicks * 3 / 4);
           follower.responseDueTick = tickCount + follower.roundTripTicks;
           if (isCountable) {

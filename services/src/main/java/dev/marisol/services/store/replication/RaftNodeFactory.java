@@ -33,6 +33,9 @@ import java.util.concurrent.TimeUnit;
  * </ul>
  */
 final class RaftNodeFactory {
+  /** The margin keeps room in MicroRaft's fixed-size log for new-term entries. */
+  static final int MAX_PENDING_ENTRIES = 2 * Leader.MAX_PENDING_BOOKINGS;
+
   private RaftNodeFactory() {}
 
   /** Creates the node. {@code flushScheduler} must flush the log after queued input and output. */
@@ -47,8 +50,7 @@ final class RaftNodeFactory {
         RaftConfig.newBuilder()
             .setCommitCountToTakeSnapshot(snapshotInterval)
             .setAppendEntriesRequestBatchSize(ReplicationCodec.MAX_BATCH_SIZE / 2)
-            // The margin keeps room in MicroRaft's fixed-size log for new-term entries.
-            .setMaxPendingLogEntryCount(2 * Leader.MAX_PENDING_BOOKINGS)
+            .setMaxPendingLogEntryCount(MAX_PENDING_ENTRIES)
             .setTransferSnapshotsFromFollowersEnabled(false)
             .build();
     return (RaftNodeImpl)

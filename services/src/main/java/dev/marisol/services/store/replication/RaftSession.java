@@ -11,6 +11,7 @@ import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.disk.TermStart;
 import dev.marisol.services.store.ledger.BookingLedger;
+import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import dev.marisol.services.store.replication.ReplicationMessage.StepDown;
@@ -152,15 +153,16 @@ final class RaftSession implements Leader {
             .limit(context.identity().getMajority() - 1L)
             .reduce(0, Math::max);
     transfer.onTick();
+    boolean isOverdue =
+        followers.isLeading() ? followers.isQuorumOverdue() : campaignTimer.isLeaderOverdue(0);
+    runStep(() -> store.renewSlowSyncTime(isOverdue));
     // A sync blocks a replica, and the others' disks may be as slow as this one's.
     int extraTicks = context.countTicks(2 * store.getLastSyncNanos());
     runStep(
         followers.isLeading()
             ? () -> followers.onTick(extraTicks)
             : () -> elections.onTick(extraTicks));
-    if (extraTicks == 0) {
-      runStep(() -> store.onTick(context.snapshotInterval()));
-    }
+    runStep(() -> store.onTick(context.snapshotInterval()));
   }
 
   int getKnownTerm() {
@@ -171,6 +173,30 @@ final class RaftSession implements Leader {
   @SuppressWarnings("FutureReturnValueIgnored") // The node terminates within the call.
   void stop() {
     runStep(node::terminate);
+  }
+
+  /**
+   * Saves {@code suffix} if this replica waits for it without a leader, and returns whether it
+   * tried. MicroRaft takes entries only from a leader or from the disk, so the session then ends.
+   */
+  boolean tryAppendAndStop(LogSuffix suffix) {
+    RaftLogFile log = directory.getLog();
+    if (isRecovered()
+        || hasLeader()
+        || suffix.incarnation() != gate.getIncarnation()
+        || !suffix.previous().equals(log.getLastPosition())
+        || suffix.entries().stream().anyMatch(entry -> entry.getTerm() > log.getTerm())
+        || log.getEntries().size() + suffix.entries().size()
+            > context.snapshotInterval() + RaftNodeFactory.MAX_PENDING_ENTRIES) {
+      return false;
+    }
+    runStep(
+        () -> {
+          suffix.entries().forEach(log::appendEntry);
+          log.sync();
+        });
+    stop();
+    return true;
   }
 
   void receiveRequest(Message request, Responder responder) {

@@ -26,6 +26,10 @@ import java.util.stream.IntStream;
 /** Presents a {@link DataDirectory} to MicroRaft. Membership is fixed, so it is not stored. */
 final class RaftStoreAdapter implements RaftStore {
   private static final int MAX_IDLE_TICKS = 4;
+
+  /** On a slow disk, a sync without entries would delay the next booking of a busy log. */
+  private static final int MAX_SLOW_DISK_IDLE_TICKS = 40;
+
   private static final int LEDGER_SAVES_PER_SNAPSHOT = 16;
 
   private final DataDirectory directory;
@@ -36,6 +40,7 @@ final class RaftStoreAdapter implements RaftStore {
   private volatile long lastSyncNanos;
   private volatile long previousSyncNanos;
   private int idleTicks;
+  private boolean isSyncTimeRenewed;
 
   RaftStoreAdapter(DataDirectory directory, EventLoop loop) {
     this.loop = loop;
@@ -79,14 +84,33 @@ final class RaftStoreAdapter implements RaftStore {
    * short of CPU for longer than an election timeout.
    */
   void onTick(int snapshotInterval) throws IOException {
+    boolean isSlow = lastSyncNanos >= ReplicaTiming.TICK_NANOS;
     boolean isLedgerDue =
-        directory.countUnsavedBookings() > snapshotInterval / LEDGER_SAVES_PER_SNAPSHOT;
-    if (++idleTicks >= MAX_IDLE_TICKS || isLedgerDue) {
+        !isSlow && directory.countUnsavedBookings() > snapshotInterval / LEDGER_SAVES_PER_SNAPSHOT;
+    if (++idleTicks >= (isSlow ? MAX_SLOW_DISK_IDLE_TICKS : MAX_IDLE_TICKS) || isLedgerDue) {
       log.writeCommit();
       flush();
     }
     if (isLedgerDue) {
       directory.saveLedger();
+    }
+  }
+
+  /**
+   * Times a new sync if an idle log's last one was slow, and so extends a timeout. It does so once
+   * while {@code isOverdue}, since a disk that is still slow blocks the loop meanwhile.
+   *
+   * @param isOverdue whether the leader or the quorum would have timed out on a fast disk
+   */
+  void renewSlowSyncTime(boolean isOverdue) throws IOException {
+    if (!isOverdue) {
+      isSyncTimeRenewed = false;
+    } else if (!isSyncTimeRenewed
+        && lastSyncNanos >= ReplicaTiming.TICK_NANOS
+        && idleTicks >= MAX_IDLE_TICKS) {
+      isSyncTimeRenewed = true;
+      log.writeTerm();
+      flush();
     }
   }
 

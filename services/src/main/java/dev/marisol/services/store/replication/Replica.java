@@ -11,6 +11,7 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import java.io.IOException;
 import java.util.OptionalLong;
@@ -101,7 +102,7 @@ public final class Replica {
     return isRecovered;
   }
 
-  /** Returns why the history of this replica keeps it from starting. Thread-safe. */
+  /** Returns why the data directory of this replica keeps it from starting. Thread-safe. */
   public DirectoryConflict getConflict() {
     return conflict;
   }
@@ -139,9 +140,11 @@ public final class Replica {
         session.onTick();
       } else {
         StartupGate.Bounds bounds = gate.tryOpen();
-        reportConflict(gate.getConflict());
         if (bounds != null) {
           startSession(gate, bounds);
+        } else if (conflict != DirectoryConflict.UNWRITABLE
+            || gate.getConflict() != DirectoryConflict.NONE) {
+          reportConflict(gate.getConflict());
         }
       }
     }
@@ -175,6 +178,10 @@ public final class Replica {
   private void handleMessage(Message message, RequestContext unusedContext, Responder responder) {
     if (message instanceof Probe probe) {
       answerProbe(probe, responder);
+    } else if (message instanceof LogSuffix suffix) {
+      if (session != null && session.tryAppendAndStop(suffix)) {
+        retryDelayTicks = 0;
+      }
     } else if (session != null) {
       session.receiveRequest(message, responder);
     }
@@ -212,9 +219,13 @@ public final class Replica {
       directory.rewriteFiles(bounds.term(), bounds.position());
     } catch (IOException | DataDirectoryException failure) {
       LOGGER.error("cannot start {}: {}", context.identity(), failure.toString());
+      reportConflict(
+          failure instanceof IOException ? DirectoryConflict.UNWRITABLE : DirectoryConflict.NONE);
+      openGate.sendLogSuffixes();
       reloadDirectory();
       return;
     }
+    reportConflict(DirectoryConflict.NONE);
     session =
         new RaftSession(
             context,
@@ -234,10 +245,11 @@ public final class Replica {
     retryDelayTicks = RETRY_DELAY_TICKS;
     gate = null;
     try {
-      directory = DataDirectory.load(environment.storage(), context.identity());
+      directory = directory.reloadLog();
       gate = createGate();
     } catch (IOException | DataDirectoryException failure) {
       LOGGER.error("cannot read {}: {}", context.identity(), failure.toString());
+      reportConflict(DirectoryConflict.UNWRITABLE);
     }
   }
 }

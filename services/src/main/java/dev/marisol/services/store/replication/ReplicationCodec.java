@@ -3,12 +3,14 @@ package dev.marisol.services.store.replication;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.services.store.disk.History;
+import dev.marisol.services.store.disk.LogEntryFormat;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.replication.ReplicationMessage.Append;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
+import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
@@ -43,6 +45,7 @@ public final class ReplicationCodec implements MessageCodec {
   private static final byte TAKE_OVER = 6;
   private static final byte PROBE = 7;
   private static final byte PROBE_REPLY = 2;
+  private static final byte LOG_SUFFIX = 8;
 
   private static final byte VOTE = 0;
   private static final byte APPEND_SUCCESS = 1;
@@ -70,6 +73,9 @@ public final class ReplicationCodec implements MessageCodec {
       output.writeByte(STEP_DOWN).writeByte(stepDown.sender()).writeInt(stepDown.term());
     } else if (message instanceof TakeOver takeOver) {
       takeOver.position().writeTo(output.writeByte(TAKE_OVER).writeInt(takeOver.term()));
+    } else if (message instanceof LogSuffix suffix) {
+      suffix.previous().writeTo(output.writeByte(LOG_SUFFIX).writeLong(suffix.incarnation()));
+      writeBatch(suffix.entries(), LogEntryFormat::writeEntry, output);
     } else if (message instanceof Probe probe) {
       output.writeByte(PROBE).writeByte(probe.sender()).writeLong(probe.incarnation());
       output.writeInt(probe.requiredTerm());
@@ -100,6 +106,11 @@ public final class ReplicationCodec implements MessageCodec {
               input.readByte(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
       case STEP_DOWN -> new StepDown(input.readByte(), input.readInt());
       case TAKE_OVER -> new TakeOver(input.readInt(), LogPosition.readFrom(input));
+      case LOG_SUFFIX ->
+          new LogSuffix(
+              input.readLong(),
+              LogPosition.readFrom(input),
+              readBatch(LogEntryFormat::readEntry, input));
       case PROBE ->
           new Probe(
               input.readByte(),

@@ -5,6 +5,7 @@ import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.ledger.SavedBooking;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -13,7 +14,8 @@ import java.util.List;
 
 /**
  * What the replicas of a shard exchange. {@link Probe} is answered by {@link ProbeReply}, {@link
- * StepDown} and {@link TakeOver} by nothing, and the other requests by {@link Response}.
+ * StepDown}, {@link LogSuffix} and {@link TakeOver} by nothing, and the other requests by {@link
+ * Response}.
  */
 sealed interface ReplicationMessage extends Message {
   /** Entries or a heartbeat. Without {@code hasQuorum}, the follower may campaign all the same. */
@@ -43,6 +45,15 @@ sealed interface ReplicationMessage extends Message {
 
   /** The leader of {@code term}, whose log ends at {@code position}, names its successor. */
   record TakeOver(int term, LogPosition position) implements ReplicationMessage {}
+
+  /**
+   * The entries after {@code previous} of a replica that has passed its gate but cannot write, and
+   * so cannot lead.
+   *
+   * @param incarnation of the receiver, whose history that gate has compared
+   */
+  record LogSuffix(long incarnation, LogPosition previous, List<LogEntry> entries)
+      implements ReplicationMessage {}
 
   /**
    * A request of the start-up gate.

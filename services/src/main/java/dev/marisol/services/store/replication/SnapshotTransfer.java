@@ -39,9 +39,12 @@ final class SnapshotTransfer {
   }
 
   SnapshotOffer createOffer(
-      RaftEndpoint follower, InstallSnapshotRequest request, boolean hasQuorum) {
+      RaftEndpoint follower,
+      InstallSnapshotRequest request,
+      boolean hasQuorum,
+      boolean mayHaveBookings) {
     Snapshot snapshot = directory.getLog().getSnapshot();
-    Integer reportedCount = reportedCounts.remove(follower);
+    Integer reportedCount = mayHaveBookings ? reportedCounts.remove(follower) : null;
     int firstIndex = reportedCount == null ? snapshot.bookingCount() : reportedCount;
     int endIndex = Math.min(snapshot.bookingCount(), firstIndex + ReplicationCodec.MAX_BATCH_SIZE);
     return new SnapshotOffer(

@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
+import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
+import io.microraft.model.log.LogEntry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -160,6 +162,32 @@ final class StartupGate {
     List<ProbeReply> witnesses =
         findWitnesses(compareHistories(readDiskState(listCheckpointsOfOthers())));
     return witnesses == null ? null : findLastPosition(witnesses);
+  }
+
+  /**
+   * Sends the next entries to each recovering member whose log is a prefix of this one. They would
+   * otherwise vote only for this replica. The gate must have opened.
+   */
+  void sendLogSuffixes() {
+    History history = directory.readHistory(listCheckpointsOfOthers());
+    for (Member member : context.members().getOthers()) {
+      ReceivedReply received = latestReplies.get(member);
+      if (received == null || received.reply().recovered()) {
+        continue;
+      }
+      History other = received.reply().history();
+      LogPosition previous = other.position();
+      List<LogEntry> entries =
+          directory.getLog().getEntries().stream()
+              .dropWhile(entry -> entry.getIndex() != previous.index() + 1)
+              .limit(ReplicationCodec.MAX_BATCH_SIZE)
+              .toList();
+      if (!entries.isEmpty() && !history.lacksEntry(previous) && !history.contradicts(other)) {
+        context
+            .members()
+            .send(member, new LogSuffix(received.reply().incarnation(), previous, entries));
+      }
+    }
   }
 
   /** Returns a bit for each replica that has answered no probe in the last second. */

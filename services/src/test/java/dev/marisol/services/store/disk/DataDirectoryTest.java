@@ -12,6 +12,7 @@ import dev.marisol.services.store.ledger.BookingLedger;
 import io.microraft.model.impl.log.DefaultLogEntryOrBuilder;
 import io.microraft.model.log.LogEntry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,33 @@ class DataDirectoryTest {
     directory.getLog().appendEntry(createEntry(3, expectedIndex + 1));
     directory.getLog().sync();
     assertThat(loadPosition(disk, UNREPLICATED)).isEqualTo(new LogPosition(3, expectedIndex + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100_000})
+  void onlyReplicaDropsRecordThatIsZeroFilledFromAnyOffset(int extraBytes) throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    int intactSize = disk.readFile(RaftLogFile.NAME).length;
+    RaftLogFile log = DataDirectory.load(disk, UNREPLICATED).getLog();
+    log.appendEntry(createEntry(3, LAST_INDEX + 1));
+    log.sync();
+    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    int entryEnd = intactSize + 12 + ByteBuffer.wrap(bytes).getInt(intactSize);
+    for (int offset = intactSize; offset < entryEnd; offset++) {
+      disk.replaceFile(
+          RaftLogFile.NAME, Arrays.copyOf(Arrays.copyOf(bytes, offset), entryEnd + extraBytes));
+      assertThat(loadPosition(disk, UNREPLICATED).index()).isEqualTo(LAST_INDEX);
+    }
+  }
+
+  @Test
+  void onlyReplicaRefusesZerosBeforeLaterRecord() throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    Arrays.fill(bytes, bytes.length - 70, bytes.length - 20, (byte) 0);
+    disk.replaceFile(RaftLogFile.NAME, bytes);
+    assertThatThrownBy(() -> DataDirectory.load(disk, UNREPLICATED))
+        .hasMessageContaining("no other replica");
   }
 
   @ParameterizedTest

@@ -1,0 +1,79 @@
+package dev.marisol.services.store.disk;
+
+import dev.marisol.services.store.ledger.BookingFormat;
+import dev.marisol.services.store.ledger.BookingLedger;
+import dev.marisol.services.store.ledger.SavedBooking;
+import java.io.IOException;
+
+/** Saves a ledger in {@code bookings.log}. It never holds a second copy, in memory or on disk. */
+final class LedgerFile {
+  private static final int MAX_BOOKINGS_PER_WRITE = 16_384;
+
+  private final RecordFile file;
+  private final BookingLedger ledger;
+
+  // The prefix of the file that is known to have been synced.
+  private int savedCount;
+  private long savedBytes;
+
+  LedgerFile(RecordFile file, BookingLedger ledger) {
+    this.file = file;
+    this.ledger = ledger;
+  }
+
+  BookingLedger getLedger() {
+    return ledger;
+  }
+
+  boolean exists() throws IOException {
+    return file.exists();
+  }
+
+  /** Thread-safe. */
+  long countBytes() {
+    return file.countBytes();
+  }
+
+  int countUnsavedBookings() {
+    return ledger.countBookings() - savedCount;
+  }
+
+  /**
+   * Loads the valid prefix, of which {@code syncedCount} bookings are known to have been synced.
+   */
+  void loadBookings(int syncedCount) throws IOException {
+    file.readRecords(
+        (input, endOffset) -> {
+          ledger.appendBooking(BookingFormat.readBooking(input));
+          if (savedCount < syncedCount) {
+            savedCount++;
+            savedBytes = endOffset;
+          }
+        });
+  }
+
+  /** Writes the bookings after the synced prefix again, since only the page cache may have them. */
+  void rewriteTail() throws IOException {
+    if (savedCount > 0 && file.exists()) {
+      file.truncateTo(savedBytes);
+    } else {
+      savedCount = 0;
+      file.beginRewrite();
+    }
+    saveBookings();
+  }
+
+  /** Makes the whole ledger durable. After a failure, {@link #rewriteTail} must come next. */
+  void saveBookings() throws IOException {
+    do {
+      int endIndex = Math.min(ledger.countBookings(), savedCount + MAX_BOOKINGS_PER_WRITE);
+      for (int index = savedCount; index < endIndex; index++) {
+        SavedBooking booking = ledger.getBooking(index);
+        file.appendRecord(output -> BookingFormat.writeBooking(booking, output));
+      }
+      file.sync();
+      savedCount = endIndex;
+      savedBytes = file.countBytes();
+    } while (countUnsavedBookings() > 0);
+  }
+}

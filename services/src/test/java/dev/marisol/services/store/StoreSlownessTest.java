@@ -1,0 +1,77 @@
+package dev.marisol.services.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.services.settings.Topology;
+import dev.marisol.services.tier.Metric;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shards whose disks or links are slow, or have been. All times are virtual. */
+class StoreSlownessTest {
+  /** The longer fault also covers the sync of the idle log's commit index. */
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 12_000})
+  void pastSlowSyncOfFollowerDoesNotDelayElection(int faultMillis) {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    assertThat(shard.waitForLeader()).isZero();
+    shard.getDisk(1).setAddedLatency(SECONDS.toNanos(8));
+    shard.bookSeats(0, 0, 1);
+    shard.runForMillis(faultMillis);
+    shard.getDisk(1).setAddedLatency(0);
+    shard.runForMillis(11_000);
+    shard.getNode(0).pause();
+    shard.waitUntil("a successor", 400, () -> shard.findLeader() > 0);
+  }
+
+  @Test
+  void pastSlowSyncDoesNotKeepLeaderThatCannotReceive() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    assertThat(shard.waitForLeader()).isZero();
+    setSyncMillis(shard, 800);
+    shard.bookSeats(0, 0, 1);
+    shard.runForMillis(10_000);
+    setSyncMillis(shard, 0);
+    assertThat(shard.findLeader()).isZero();
+    IntStream.of(1, 2).forEach(follower -> shard.blockLink(follower, 0));
+    shard.waitUntil("a successor", 700, () -> shard.findLeader() > 0);
+  }
+
+  @Test
+  void slowDisksRecordCommitOfIdleLog() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    assertThat(shard.waitForLeader()).isZero();
+    setSyncMillis(shard, 30);
+    shard.bookSeats(0, 0, 1);
+    shard.runForMillis(3000);
+    shard.restartAll(shard.copyDisks());
+    assertThat(shard.getMetric(1, Metric.STORE_BOOKINGS)).isOne();
+  }
+
+  /** The smaller count is sent as log entries, and most of the larger as a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {8000, 12_000})
+  void catchesUpOverLinkOfOneMegabit(int bookingCount) {
+    SimulatedShard shard = new SimulatedShard(1, new Topology(1, 0, 0, 1, 3), 0, 8192);
+    assertThat(shard.waitForLeader()).isZero();
+    for (int rider = 0; rider < bookingCount; rider += 2000) {
+      shard.bookSeats(0, rider, 2000);
+    }
+    shard.runForMillis(500);
+    shard.setLinkBytesPerSecond(125_000);
+    shard.restart(1, files -> Map.of());
+    shard.waitForBookingCount(1, bookingCount);
+    shard.getNode(2).kill();
+    shard.bookSeats(0, bookingCount, 1);
+  }
+
+  private static void setSyncMillis(SimulatedShard shard, long millis) {
+    IntStream.range(0, shard.replicaCount)
+        .forEach(replica -> shard.getDisk(replica).setAddedLatency(MILLISECONDS.toNanos(millis)));
+  }
+}
