@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -21,6 +22,11 @@ final class OutputOption {
       paramLabel = "DIR",
       description = "The output directory. Default: a new one under runs/.")
   private @Nullable Path directory;
+
+  /** Returns the directory that was given, which need not exist. */
+  Optional<Path> findDirectory() {
+    return Optional.ofNullable(directory);
+  }
 
   /** Returns the output directory, which exists. A default one is named after {@code name}. */
   Path createDirectory(String name) {

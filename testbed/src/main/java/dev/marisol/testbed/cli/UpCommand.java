@@ -3,12 +3,18 @@ package dev.marisol.testbed.cli;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.run.ExitStatus;
+import dev.marisol.testbed.scenario.Machine;
+import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.up.ClusterData;
+import dev.marisol.testbed.up.DataLayout;
 import dev.marisol.testbed.up.InteractiveCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -50,9 +56,7 @@ final class UpCommand implements Callable<Integer> {
     // The scenario's faults are not applied, so they may name nodes that this topology lacks.
     ScenarioDocument document = scenarioOptions.loadDocument().withoutFaults();
     Scenario scenario =
-        hostOptions != null
-            ? document.resolve()
-            : scenarioOptions.getOverrides().resolveForMachine(document, out);
+        hostOptions != null ? document.resolve() : resolveForDirectory(document, out);
     ControlLists.validateSets(spec.commandLine(), List.of(controls), scenario, false);
     HostList hosts =
         hostOptions == null
@@ -60,5 +64,31 @@ final class UpCommand implements Callable<Integer> {
             : hostOptions.createHostList(spec.commandLine(), scenario.topology());
     new InteractiveCluster(scenario, controls, hosts, output.createDirectory("up"), out).serve();
     return ExitStatus.EXPECTED;
+  }
+
+  /** Stored bookings fix the size of the chain, whichever would fit this machine. */
+  private Scenario resolveForDirectory(ScenarioDocument document, PrintWriter out)
+      throws IOException {
+    OverrideOptions overrides = scenarioOptions.getOverrides();
+    Optional<Path> directory = output.findDirectory();
+    DataLayout layout =
+        directory.isEmpty() ? null : new ClusterData(directory.get()).findLayout().orElse(null);
+    if (layout == null || document.hasService()) {
+      return overrides.resolveForMachine(document, out);
+    }
+    Machine machine = Machine.detectLocal();
+    ScenarioDocument sized =
+        MachineSizing.shrinkToLayout(
+                document, machine, overrides.hasScale(), layout.trains(), layout.storeShards())
+            .filter(candidate -> DataLayout.fromScenario(candidate.resolve()).equals(layout))
+            .orElse(document);
+    MachineSizing.requireMemory(sized, machine);
+    Scenario scenario = sized.resolve();
+    if (!DataLayout.fromScenario(scenario).equals(DataLayout.fromScenario(document.resolve()))) {
+      out.printf(
+          "Reduced to scale %s and store_shards %d, as the stored bookings require.%n",
+          scenario.scale(), layout.storeShards());
+    }
+    return scenario;
   }
 }

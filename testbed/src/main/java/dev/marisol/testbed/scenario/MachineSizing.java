@@ -2,6 +2,7 @@ package dev.marisol.testbed.scenario;
 
 import dev.marisol.services.settings.Tier;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -53,6 +54,46 @@ public final class MachineSizing {
       throw new IrreducibleScenarioException(limitingKey.get(), estimate, machine);
     }
     return Optional.ofNullable(smallest).map(shrinker::restoreHitRatio);
+  }
+
+  /**
+   * Returns a reduction of {@code document} that has the {@code trains} and {@code shardCount} of
+   * stored bookings, if sizing on some machine, in this or an earlier release, can have chosen
+   * them.
+   *
+   * @param hasScale whether the user has fixed the scale
+   */
+  public static Optional<ScenarioDocument> shrinkToLayout(
+      ScenarioDocument document, Machine machine, boolean hasScale, int trains, int shardCount) {
+    Scenario original = document.resolve();
+    if (shardCount > original.topology().storeShards()) {
+      return Optional.empty();
+    }
+    ScenarioDocument match =
+        original.inventory().trains() == trains
+                && ScenarioDocument.isDefault(
+                    document.getRootField().get("topology").get("store_shards"))
+            ? document
+            : null;
+    ScenarioShrinker shrinker = new ScenarioShrinker(document, List.of());
+    for (double factor : FACTORS) {
+      if (hasScale
+          || factor * original.scale() < ScenarioReader.MIN_SCALE
+          || (match != null
+              && (factor < shrinker.getMinFactor()
+                  || ResourceEstimate.of(match.resolve()).fits(machine)))) {
+        break;
+      }
+      ScenarioDocument candidate = shrinker.shrinkChain(factor);
+      if (candidate.resolve().inventory().trains() == trains) {
+        match = shrinker.restoreHitRatio(candidate);
+      }
+    }
+    return Optional.ofNullable(match)
+        .map(
+            found ->
+                found.withValue(
+                    "topology.store_shards", Integer.toString(shardCount), "stored bookings"));
   }
 
   /**

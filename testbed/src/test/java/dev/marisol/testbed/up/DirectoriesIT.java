@@ -52,8 +52,9 @@ class DirectoriesIT {
     assertThat(runRefusedUp("--scale=0.2", TOPOLOGY)).contains("holds bookings for", "trains 140");
     assertThat(output).isDirectoryNotContaining("glob:**{.json,logs}");
 
-    try (MarisolProcess up = startUp("--scale=0.1", TOPOLOGY)) {
+    try (MarisolProcess up = startUp(TOPOLOGY.replace("store_shards: 2, ", ""))) {
       up.waitForOutput("Serving");
+      assertThat(up.readOutput()).contains("scale 0.1 and store_shards 2, as the stored bookings");
       assertThat(oldCopy).doesNotExist();
       up.getHandle().destroy();
       assertThat(up.waitForExit()).isZero();
