@@ -1,0 +1,18 @@
+# The disk guard ended before a replica had caught up
+
+Found by a model tester. Three `--disk empty --wait` inside a longer restart erased a whole shard together. A schedule
+with three erasures a second apart did the same, and the chain was blamed.
+
+**Cause.** A disk was erased at the next start, which another fault could postpone. The guard ended with the fault, and
+validation compared only scheduled times.
+
+**Fix.** The disk is replaced right after the kill. A replica is intact once a later sample shows it caught up, until it
+restarts on smaller or foreign files. A live fault needs a majority of running, intact replicas by fresh reports; its
+host first reports the target as not intact, so that of two racing hosts one sees the other. A scheduled fault waits for
+such a majority (`DiskGuard`). A stricter validation was rejected: no fixed margin covers a catch-up, and it would
+refuse safe schedules.
+
+**Test.** `DiskDamageTest`, `LiveCommandsIT.refusesToEmptyDiskWhileAnotherReplicaIsDown`.
+
+**Cost.** A live erasure is refused while another replica of three is down. A scheduled one can start late; the record
+has the real time.
