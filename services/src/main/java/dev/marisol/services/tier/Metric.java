@@ -47,7 +47,7 @@ public enum Metric {
       Kind.GAUGE, "Bit N is set while this replica has no leader and replica N is silent."),
   STORE_DIRECTORY_CONFLICT(
       Kind.GAUGE,
-      "1 if this replica holds another chain's data, 2 if a diverged copy's, 3 if undecided, 4 if a later term skips its entries, 5 if it cannot write."),
+      "1 if this replica holds another chain's data, 2 if a diverged copy's, 3 if undecided, 4 if a later term skips its entries, 5 if it cannot write, 6 if its bookings are ahead of every log."),
   STORE_TRANSFERS(Kind.COUNTER, "Times that this replica chose to hand its leadership to another."),
   STORE_BOOKINGS(Kind.GAUGE, "Bookings that this replica has applied."),
   STORE_DISK_BYTES(Kind.GAUGE, "Size of this replica's log and snapshot.");

@@ -13,6 +13,7 @@ import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -167,6 +168,21 @@ class StoreRecoveryTest {
     files.remove(name);
     shard.getDisk(0).restoreFiles(files);
     assertThatThrownBy(() -> shard.start(0)).hasMessageContaining(name + " is missing");
+  }
+
+  @Test
+  void reportsLedgerThatIsAheadOfEveryLog() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.bookSeats(shard.waitForLeader(), 0, BOOKING_COUNT);
+    shard.runForMillis(500);
+    List<Map<String, byte[]>> disks = shard.copyDisks();
+    disks.forEach(files -> files.remove("raft.log"));
+    shard.restartAll(disks);
+    shard.runForMillis(3000);
+    assertThat(shard.findLeader()).isEqualTo(-1);
+    assertThat(DirectoryConflict.fromCode(shard.getMetric(0, Metric.STORE_DIRECTORY_CONFLICT)))
+        .isEqualTo(DirectoryConflict.LOG_LOST);
+    assertThat(shard.copyDisks()).usingRecursiveComparison().isEqualTo(disks);
   }
 
   @Test

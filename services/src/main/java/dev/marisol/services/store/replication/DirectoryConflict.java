@@ -18,7 +18,8 @@ public enum DirectoryConflict {
       4,
       "holds bookings that may have been acknowledged, which another replica's later term lacks"),
 
-  UNWRITABLE(5, "cannot be written");
+  UNWRITABLE(5, "cannot be written"),
+  LOG_LOST(6, "has a bookings.log that is newer than every raft.log of its shard");
 
   private final int code;
   private final String cause;
@@ -42,6 +43,13 @@ public enum DirectoryConflict {
     throw new IllegalArgumentException("unknown directory conflict code " + code);
   }
 
+  /**
+   * Returns whether only an attempt to write, and not the start-up gate, shows that it has ended.
+   */
+  boolean isFoundByWrite() {
+    return this == UNWRITABLE || this == LOG_LOST;
+  }
+
   /** Tells an operator the replica, the cause and the repair. */
   public String describeConflict(Topology topology, int nodeIndex) {
     String name = topology.getNodeName(nodeIndex);
@@ -49,6 +57,11 @@ public enum DirectoryConflict {
       return ("%1$s does not vote or serve: its data directory %2$s, and DIR/logs/%1$s.log has the"
               + " error. If the disk is full, free 4 MiB for each replica, and room for new bookings."
               + " The replica tries again every second")
+          .formatted(name, cause);
+    }
+    if (this == LOG_LOST) {
+      return ("%s does not vote or serve: its data directory %s. Its files are unchanged. Stop the"
+              + " chain, and put back the matching raft.log, or restore the whole shard from a backup")
           .formatted(name, cause);
     }
     String repair =

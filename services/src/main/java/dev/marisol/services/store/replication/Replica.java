@@ -142,8 +142,7 @@ public final class Replica {
         StartupGate.Bounds bounds = gate.tryOpen();
         if (bounds != null) {
           startSession(gate, bounds);
-        } else if (conflict != DirectoryConflict.UNWRITABLE
-            || gate.getConflict() != DirectoryConflict.NONE) {
+        } else if (!conflict.isFoundByWrite() || gate.getConflict() != DirectoryConflict.NONE) {
           reportConflict(gate.getConflict());
         }
       }
@@ -220,7 +219,9 @@ public final class Replica {
     } catch (IOException | DataDirectoryException failure) {
       LOGGER.error("cannot start {}: {}", context.identity(), failure.toString());
       reportConflict(
-          failure instanceof IOException ? DirectoryConflict.UNWRITABLE : DirectoryConflict.NONE);
+          failure instanceof IOException
+              ? DirectoryConflict.UNWRITABLE
+              : DirectoryConflict.LOG_LOST);
       openGate.sendLogSuffixes();
       reloadDirectory();
       return;
