@@ -22,6 +22,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Availability"}
         "503": {$ref: "#/components/responses/NotExecuted"}
+        "500": {$ref: "#/components/responses/Problem"}
         4XX: {$ref: "#/components/responses/Problem"}
   /v1/trains/{train}/days/{day}/bookings/{booking_id}:
     parameters:
@@ -56,6 +57,7 @@ paths:
         "422": {$ref: "#/components/responses/Problem"}
         "503": {$ref: "#/components/responses/NotExecuted"}
         "504": {$ref: "#/components/responses/Problem"}
+        "500": {$ref: "#/components/responses/Problem"}
         4XX: {$ref: "#/components/responses/Problem"}
     get:
       operationId: readBooking
@@ -63,6 +65,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Booking"}
         "503": {$ref: "#/components/responses/NotExecuted"}
+        "500": {$ref: "#/components/responses/Problem"}
         4XX: {$ref: "#/components/responses/Problem"}
   /v1/capacity:
     get:
@@ -104,7 +107,7 @@ components:
     RequestSent:
       name: Request-Sent-Ms
       in: header
-      description: The send time, on one monotonic clock per connection with any origin.
+      description: The send time, on any monotonic clock. It dates a request within the backlog of a gateway that lags.
       schema: {type: integer, format: int64, minimum: 0}
     RetryAttempt:
       name: Retry-Attempt
@@ -181,6 +184,7 @@ components:
             - target_too_long
             - booking_id_reused
             - headers_too_large
+            - internal_error
             - shed
             - stale
             - unavailable

@@ -42,4 +42,4 @@ A pause could outlive itself too. In one of two `machine-loss` runs with uncoope
 segment for lack of buffer space, and the generator's connection was backing off. Such a connection is now reset once the other end sends data again.
 With one of two gateways paused for 10 s, two of four runs had lost over 61,000 requests and were judged `degraded`. Four of four then recovered, with 35,617 to 35,910.
 The reset still fails the attempts since the resumption: 224 and 435 late failures in two runs. Checking every millisecond gave 158 to 288, and was not kept.
-No test covers this, since the kernel drops the segment in only about half of the runs.
+`SocketsTest` covers the reset.

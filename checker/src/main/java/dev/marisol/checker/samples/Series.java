@@ -80,21 +80,27 @@ public final class Series {
 
   /** Returns a counter's increase, interpolated linearly between samples. */
   public double getIncrease(Interval interval) {
-    return interpolateValue(interval.endNanos()) - interpolateValue(interval.startNanos());
-  }
-
-  private double interpolateValue(long timeNanos) {
     if (times.getEndIndex() == 0) {
       return 0;
     }
+    // Differences of 64-bit values stay right when a counter overflows.
+    long baseValue =
+        values.get(Math.max(times.getStartIndex(), findLatestIndex(interval.startNanos())));
+    return interpolateValue(interval.endNanos(), baseValue)
+        - interpolateValue(interval.startNanos(), baseValue);
+  }
+
+  /** Returns the value at {@code timeNanos}, less {@code baseValue}. */
+  private double interpolateValue(long timeNanos, long baseValue) {
     int index = findLatestIndex(timeNanos);
     if (index < 0 || index == times.getEndIndex() - 1) {
-      return (double) values.get(Math.max(times.getStartIndex(), index));
+      return (double) (values.get(Math.max(times.getStartIndex(), index)) - baseValue);
     }
     long nextNanos = times.get(index + 1);
     long startNanos = Math.max(times.get(index), nextNanos - MAX_SAMPLE_GAP_NANOS);
     double share = Math.max(0, (double) (timeNanos - startNanos) / (nextNanos - startNanos));
-    return values.get(index) + share * (values.get(index + 1) - values.get(index));
+    return (double) (values.get(index) - baseValue)
+        + share * (values.get(index + 1) - values.get(index));
   }
 
   /** Returns -1 if no sample is that early. */

@@ -19,6 +19,9 @@ final class ConnectionTable {
   /** The connections with no executing request, in the order in which they became idle. */
   private final Set<ServerConnection> idleConnections = new LinkedHashSet<>();
 
+  /** The connections whose client has closed its output, and has probably left. */
+  private final Set<ServerConnection> halfClosedConnections = new LinkedHashSet<>();
+
   private long bufferedBytes;
 
   ConnectionTable(int maxConnections, long maxBufferedBytes) {
@@ -29,10 +32,12 @@ final class ConnectionTable {
   /** Returns false if the table is full and every connection has an executing request. */
   boolean tryAdd(ServerConnection connection) {
     if (connections.size() == maxConnections) {
-      if (idleConnections.isEmpty()) {
+      Set<ServerConnection> candidates =
+          halfClosedConnections.isEmpty() ? idleConnections : halfClosedConnections;
+      if (candidates.isEmpty()) {
         return false;
       }
-      evictConnection(idleConnections.iterator().next());
+      evictConnection(candidates.iterator().next());
     }
     connections.add(connection);
     idleConnections.add(connection);
@@ -41,11 +46,16 @@ final class ConnectionTable {
 
   void remove(ServerConnection connection) {
     connections.remove(connection);
+    halfClosedConnections.remove(connection);
     idleConnections.remove(connection);
   }
 
   void markBusy(ServerConnection connection) {
     idleConnections.remove(connection);
+  }
+
+  void markHalfClosed(ServerConnection connection) {
+    halfClosedConnections.add(connection);
   }
 
   void markIdle(ServerConnection connection) {

@@ -1,5 +1,6 @@
 package dev.marisol.node.http;
 
+import dev.marisol.runtime.netty.PartialInput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -7,6 +8,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.util.AsciiString;
 import java.util.List;
 
 /**
@@ -20,6 +22,9 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
           .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
           .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES);
 
+  /** The size of a decoded header's objects without their contents. */
+  private static final int HEADER_OVERHEAD_BYTES = 160;
+
   enum Signal {
     /** The receiver must replace this decoder, which has left the preface unread. */
     HTTP2_PREFACE
@@ -29,9 +34,33 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
   private boolean mayBePreface = true;
   private boolean isBetweenRequests = true;
 
+  /** The memory of the decoded part of an incomplete request. */
+  private long decodedBytes;
+
   Http1RequestDecoder(PlainGetParser parser) {
     super(CONFIG);
     this.parser = parser;
+  }
+
+  /** Returns the memory that an incomplete request holds. */
+  long countBufferedBytes() {
+    return decodedBytes + PartialInput.countHeldBytes(internalBuffer());
+  }
+
+  boolean hasUndecodedInput() {
+    return actualReadableBytes() > 0;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    super.channelRead(context, message);
+    PartialInput.trimBuffer(internalBuffer());
+  }
+
+  @Override
+  protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    decodedBytes += HEADER_OVERHEAD_BYTES;
+    return super.splitHeaderName(line, start, length);
   }
 
   @Override
@@ -52,8 +81,12 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
       output.add(request);
       return;
     }
+    int startIndex = input.readerIndex();
     super.decode(context, input, output);
     isBetweenRequests =
-        !output.isEmpty() && output.get(output.size() - 1) instanceof LastHttpContent;
+        !output.isEmpty()
+            && output.get(output.size() - 1) instanceof LastHttpContent last
+            && last.decoderResult().isSuccess();
+    decodedBytes = isBetweenRequests ? 0 : decodedBytes + input.readerIndex() - startIndex;
   }
 }

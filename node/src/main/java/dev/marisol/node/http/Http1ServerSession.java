@@ -12,7 +12,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMessageDecoderResult;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -36,8 +38,12 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
   /** The scheme and authority, which a request target may include (RFC 9112, section 3.2.2). */
   private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("^(?i)https?://[^/?]*");
 
+  private static final int LINE_END_BYTES = 2;
+
   private final NettyEventLoop loop;
   private final Channel channel;
+  private final ServerConnection connection;
+  private final Http1RequestDecoder decoder;
   private final RequestDispatcher dispatcher;
   private final long requestTimeoutNanos;
   private final WriteBatcher batcher;
@@ -53,6 +59,12 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
   private long idleSinceNanos;
   private Timer timer;
   private long queuedBytes;
+  private boolean isContinueDue;
+  private boolean isLingering;
+  private boolean hasInputEnded;
+
+  /** The age of the latest request when its execution began. */
+  private long previousAgeNanos = -1;
 
   /** A queued request, whose {@code task} ends by calling {@link #sendResponse}. */
   private record Exchange(Runnable task, int byteCount) {}
@@ -60,6 +72,8 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
   Http1ServerSession(
       NettyEventLoop loop,
       Channel channel,
+      ServerConnection connection,
+      Http1RequestDecoder decoder,
       RequestDispatcher dispatcher,
       long requestTimeoutNanos,
       WriteBatcher batcher,
@@ -67,6 +81,8 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
       Supplier<Http2ServerSession> http2Factory) {
     this.loop = loop;
     this.channel = channel;
+    this.connection = connection;
+    this.decoder = decoder;
     this.dispatcher = dispatcher;
     this.requestTimeoutNanos = requestTimeoutNanos;
     this.batcher = batcher;
@@ -78,7 +94,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
 
   @Override
   public long countBufferedBytes() {
-    return queuedBytes;
+    return queuedBytes + decoder.countBufferedBytes();
   }
 
   @Override
@@ -110,6 +126,21 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     updateAutoRead();
   }
 
+  /** A client may close its output and still read the responses to what it has sent. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      hasInputEnded = true;
+      if (exchanges.isEmpty() || isLingering) {
+        close();
+      } else {
+        // Netty now removes the socket from epoll, and any later change of auto-read would fail.
+        updateAutoRead();
+        connection.recordInputEnd();
+      }
+    }
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     timer.cancel();
@@ -127,11 +158,11 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     }
     if (message instanceof HttpRequest newHead) {
       head = newHead;
+      checkHeaderLength(newHead);
       HttpLimits.checkBodyLength(HttpUtil.getContentLength(newHead, 0L), MAX_REQUEST_BODY_BYTES);
       body = Request.NO_BODY;
-      if (HttpUtil.is100ContinueExpected(newHead) && exchanges.isEmpty()) {
-        ByteBufUtil.writeAscii(batcher.getBuffer(), "HTTP/1.1 100 Continue\r\n\r\n");
-      }
+      isContinueDue = HttpUtil.is100ContinueExpected(newHead);
+      sendContinueIfDue();
     }
     if (message instanceof HttpContent chunk) {
       body = HttpLimits.appendChunk(body, chunk.content(), MAX_REQUEST_BODY_BYTES);
@@ -142,6 +173,24 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
         addRequest(request, HttpUtil.isKeepAlive(head));
       }
       head = null;
+      isContinueDue = false;
+    }
+  }
+
+  /** Netty's own limit does not count line ends. */
+  private static void checkHeaderLength(HttpRequest request) throws ProblemException {
+    if (request.decoderResult() instanceof HttpMessageDecoderResult result
+        && result.headerSize() + LINE_END_BYTES * request.headers().size()
+            > HttpLimits.MAX_HEADER_BYTES) {
+      throw new ProblemException(HttpLimits.HEADERS_TOO_LARGE);
+    }
+  }
+
+  /** An interim response must follow the responses to all earlier requests. */
+  private void sendContinueIfDue() {
+    if (isContinueDue && exchanges.isEmpty()) {
+      isContinueDue = false;
+      ByteBufUtil.writeAscii(batcher.getBuffer(), "HTTP/1.1 100 Continue\r\n\r\n");
     }
   }
 
@@ -159,7 +208,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     }
     ByteBufUtil.writeAscii(batcher.getBuffer(), Http2Upgrade.RESPONSE);
     addHttp2Session(context, http2);
-    http2.dispatchUpgradeRequest(request);
+    http2.dispatchUpgradeRequest(request, !decoder.hasUndecodedInput());
     context.pipeline().remove(Http1RequestDecoder.class);
     return true;
   }
@@ -171,14 +220,25 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
 
   private void addRequest(Request request, boolean keepAlive) {
     Consumer<Response> responder = response -> sendResponse(response, request.isHead(), keepAlive);
+    long arrivalNanos = connection.estimateStartNanos(request, !decoder.hasUndecodedInput());
     addExchange(
         new Exchange(
-            () -> dispatcher.dispatch(request, /* isHttp1= */ true, responder),
-            request.estimateHeapBytes()));
+            () -> dispatchRequest(request, arrivalNanos, responder), request.estimateHeapBytes()));
+  }
+
+  /** Only a client's own timeout counts the execution of its earlier pipelined requests. */
+  private void dispatchRequest(Request request, long arrivalNanos, Consumer<Response> responder) {
+    long startNanos =
+        previousAgeNanos < 0 || request.timeoutMillis() != null
+            ? arrivalNanos
+            : Math.max(arrivalNanos, idleSinceNanos - previousAgeNanos);
+    previousAgeNanos = loop.nanoTime() - startNanos;
+    dispatcher.dispatch(request, startNanos, /* isHttp1= */ true, responder);
   }
 
   private void rejectInput(Response response) {
     inputRejected = true;
+    connection.discardInput();
     boolean isHead = head != null && head.method().equals(HttpMethod.HEAD);
     addExchange(new Exchange(() -> sendResponse(response, isHead, /* keepAlive= */ false), 0));
   }
@@ -201,11 +261,22 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     ByteBuf output = batcher.getBuffer();
     writer.writeHead(output, response, keepAlive);
     output.writeBytes(isHead ? Request.NO_BODY : response.body());
-    if (!keepAlive || !channel.isOpen()) {
+    if (keepAlive && channel.isOpen()) {
+      loop.execute(this::endExchange);
+    } else if (inputRejected && !hasInputEnded && channel.isOpen()) {
+      beginLingeringClose();
+    } else {
       Sockets.close(channel);
-      return;
     }
-    loop.execute(this::endExchange);
+  }
+
+  /** Closing with unread input sends a reset, and a client that still writes loses the response. */
+  private void beginLingeringClose() {
+    batcher.shutdownOutput();
+    isLingering = true;
+    updateAutoRead();
+    timer.cancel();
+    timer = loop.schedule(Math.min(requestTimeoutNanos, HttpLimits.LINGER_NANOS), this::close);
   }
 
   /**
@@ -217,13 +288,20 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     idleSinceNanos = loop.nanoTime();
     if (!exchanges.isEmpty()) {
       loop.execute(exchanges.element().task());
+    } else if (hasInputEnded) {
+      close();
+      return;
     }
+    sendContinueIfDue();
     updateAutoRead();
   }
 
   /** Stops reading from a client that pipelines ahead or does not read its responses. */
   private void updateAutoRead() {
-    channel.config().setAutoRead(exchanges.size() <= 1 && channel.isWritable());
+    channel
+        .config()
+        .setAutoRead(
+            !hasInputEnded && (isLingering || (exchanges.size() <= 1 && channel.isWritable())));
   }
 
   private void checkTimeout() {

@@ -68,6 +68,7 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
       ConnectionLifecycle lifecycle,
       String authority,
       Inventory inventory,
+      ShadowTrains shadowTrains,
       LongPredicate isCallPending) {
     super(
         channel,
@@ -78,7 +79,7 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     this.lifecycle = lifecycle;
     this.isCallPending = isCallPending;
     this.authority = AsciiString.of(authority);
-    requestCodec = new RequestCodec(inventory);
+    requestCodec = new RequestCodec(inventory, shadowTrains);
     responseCodec = new ResponseCodec(inventory);
   }
 

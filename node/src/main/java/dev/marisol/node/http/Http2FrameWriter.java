@@ -134,6 +134,10 @@ final class Http2FrameWriter {
     beginFrame(0, Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0);
   }
 
+  void writePing() {
+    beginFrame(Long.BYTES, Http2FrameTypes.PING, 0, 0).writeLong(0);
+  }
+
   void writePingAck(long payload) {
     beginFrame(Long.BYTES, Http2FrameTypes.PING, Http2Flags.ACK, 0).writeLong(payload);
   }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.netty.PartialInput;
 import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -21,10 +22,10 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     implements ServerConnection.Session {
   /** A client stops sending on a stream within a round trip, so only the latest matter. */
   private static final int MAX_DISCARDED_STREAMS = 256;
+
+  /** After a pause this long, a client's retransmission timeout may be as long again. */
+  private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final long STALL_NANOS = MILLISECONDS.toNanos(500);
   private static final int MIN_STALLED_BYTES = 64 << 10;
@@ -49,12 +53,23 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private final HpackDecoder hpack;
   private final RequestHeaders headers;
   private final ByteBuf unreadPreface = Http2CodecUtil.connectionPrefaceBuf();
-  private final Map<Integer, PartialRequest> partialRequests = new LinkedHashMap<>();
+  private final Int2ObjectMap<PartialRequest> partialRequests = new Int2ObjectLinkedOpenHashMap<>();
 
   /** Streams that this end answered or reset early. Their remaining input is not an error. */
   private final IntLinkedOpenHashSet discardedStreamIds = new IntLinkedOpenHashSet(0);
 
   private boolean expectsContinuation;
+
+  /** The fragments of an unfinished header block, which Netty's reader holds. */
+  private int headerBlockBytes;
+
+  /** Whether the current read has completed a header block, or a frame outside of one. */
+  private boolean hasCompletedInput;
+
+  private long incompleteSinceNanos;
+  private boolean isLastFrame;
+  private boolean hasInputSincePingCheck;
+  private @Nullable Timer pingTimer;
   private long partialRequestBytes;
   private long stalledAtMessageCount = -1;
   private long stalledSinceNanos;
@@ -109,6 +124,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     connection.setSession(this);
     writeInitialFrames(new Http2Settings().maxConcurrentStreams(HttpLimits.MAX_CONCURRENT_STREAMS));
     lastRequestNanos = loop.nanoTime();
+    incompleteSinceNanos = lastRequestNanos;
     checkTimeouts();
   }
 
@@ -118,11 +134,32 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     if (timer != null) {
       timer.cancel();
     }
+    cancelPingTimer();
   }
 
   @Override
   public long countBufferedBytes() {
-    return partialRequestBytes + streams.countBlockedBytes();
+    return partialRequestBytes
+        + streams.countBlockedBytes()
+        + headerBlockBytes
+        + PartialInput.countHeldBytes(internalBuffer());
+  }
+
+  /**
+   * A full socket drops segments. Their sender may wait for minutes to repeat them, and nothing
+   * that it sends meanwhile arrives. See journal/retransmission-backoff-after-pause.md.
+   */
+  @Override
+  public void onOverflowDrained(long ageNanos) {
+    if (ageNanos > PING_TIMEOUT_NANOS && pingTimer == null && channel.isOpen()) {
+      writer.writePing();
+      schedulePingCheck();
+    }
+  }
+
+  @Override
+  void onPingAck() {
+    cancelPingTimer();
   }
 
   @Override
@@ -130,8 +167,21 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     closeConnection(Http2Error.NO_ERROR);
   }
 
-  void dispatchUpgradeRequest(Request request) {
+  void dispatchUpgradeRequest(Request request, boolean isLast) {
+    isLastFrame = isLast;
     dispatch(openExchange(Http2CodecUtil.HTTP_UPGRADE_STREAM_ID), request);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    hasCompletedInput = !hasIncompleteInput();
+    hasInputSincePingCheck = true;
+    super.channelRead(context, message);
+    PartialInput.trimBuffer(internalBuffer());
+    headers.releaseValues();
+    if (hasCompletedInput && hasIncompleteInput()) {
+      incompleteSinceNanos = loop.nanoTime();
+    }
   }
 
   @Override
@@ -164,10 +214,12 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       }
       byte type = (byte) lengthAndType;
       int flags = input.getByte(start + Integer.BYTES);
+      isLastFrame = input.readableBytes() == FRAME_HEADER_LENGTH + length;
       if (type == Http2FrameTypes.HEADERS
           && flags == (Http2Flags.END_HEADERS | Http2Flags.END_STREAM)
           && !expectsContinuation
           && hasRemoteSettings()) {
+        hasCompletedInput = true;
         input.skipBytes(FRAME_HEADER_LENGTH + length);
         hpack.decodeBlock(input, start + FRAME_HEADER_LENGTH, length, headers);
         readHeaders(input.getInt(start + Integer.BYTES + 1) & Integer.MAX_VALUE, true);
@@ -175,6 +227,8 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         expectsContinuation =
             (type == Http2FrameTypes.HEADERS || type == Http2FrameTypes.CONTINUATION)
                 && (flags & Http2Flags.END_HEADERS) == 0;
+        headerBlockBytes = expectsContinuation ? headerBlockBytes + length : 0;
+        hasCompletedInput |= !expectsContinuation;
         super.readFrames(context, input.readSlice(FRAME_HEADER_LENGTH + length));
       }
     }
@@ -217,6 +271,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       return;
     }
     refusedStreamCount = 0;
+    exchange.isHead = headers.isHead();
     if (headers.isTooLarge()) {
       rejectRequest(exchange, HttpLimits.HEADERS_TOO_LARGE);
       return;
@@ -369,17 +424,42 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private void dispatch(Exchange exchange, Request request) {
     hasRecentRequest = true;
     exchange.isHead = request.isHead();
-    if (loop.getLagNanos() <= ServerConnection.MAX_NORMAL_LAG_NANOS) {
-      dispatcher.dispatch(request, /* isHttp1= */ false, exchange);
+    long startNanos = connection.estimateStartNanos(request, isLastFrame);
+    if (loop.getLagNanos() <= ArrivalEstimator.MAX_NORMAL_LAG_NANOS) {
+      dispatcher.dispatch(request, startNanos, /* isHttp1= */ false, exchange);
       return;
     }
     // The rest of the backlog may hold the reset of a client that has timed out.
     loop.execute(
         () -> {
           if (!exchange.isReset) {
-            dispatcher.dispatch(request, /* isHttp1= */ false, exchange);
+            dispatcher.dispatch(request, startNanos, /* isHttp1= */ false, exchange);
           }
         });
+  }
+
+  private boolean hasIncompleteInput() {
+    return expectsContinuation || actualReadableBytes() > 0 || unreadPreface.isReadable();
+  }
+
+  private void schedulePingCheck() {
+    hasInputSincePingCheck = false;
+    pingTimer = loop.schedule(PING_TIMEOUT_NANOS, this::closeIfSilent);
+  }
+
+  private void closeIfSilent() {
+    if (hasInputSincePingCheck || connection.isExecuting()) {
+      schedulePingCheck();
+    } else {
+      close();
+    }
+  }
+
+  private void cancelPingTimer() {
+    if (pingTimer != null) {
+      pingTimer.cancel();
+      pingTimer = null;
+    }
   }
 
   private void checkTimeouts() {
@@ -392,6 +472,10 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       lastRequestNanos = nowNanos;
     } else if (nowNanos - lastRequestNanos > HttpLimits.HTTP2_IDLE_TIMEOUT_NANOS) {
       closeConnection(Http2Error.NO_ERROR);
+      return;
+    }
+    if (hasIncompleteInput() && nowNanos - incompleteSinceNanos >= requestTimeoutNanos) {
+      close();
       return;
     }
     for (PartialRequest partial : List.copyOf(partialRequests.values())) {

@@ -68,6 +68,8 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   /** Called after either end has reset {@code stream}. */
   abstract void onReset(S stream, long errorCode);
 
+  void onPingAck() {}
+
   /** Writes the frames with which each end begins. */
   final void writeInitialFrames(Http2Settings settings) {
     writer.writeSettings(settings.maxHeaderListSize(HttpLimits.MAX_HEADER_BYTES));
@@ -223,6 +225,11 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
     @Override
     public void onPingRead(ChannelHandlerContext context, long payload) {
       writer.writePingAck(payload);
+    }
+
+    @Override
+    public void onPingAckRead(ChannelHandlerContext context, long payload) {
+      onPingAck();
     }
 
     @Override

@@ -7,9 +7,8 @@ import static io.netty.handler.codec.http2.Http2Error.FLOW_CONTROL_ERROR;
 
 import io.netty.handler.codec.http2.Http2Exception;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The open streams of one HTTP/2 connection, and the flow control of what is sent on them. */
@@ -20,12 +19,13 @@ final class Http2Streams<S extends Http2Stream> {
   private final Http2FrameWriter writer;
   private final boolean closesAfterSending;
   private final Int2ObjectOpenHashMap<S> streamsById = new Int2ObjectOpenHashMap<>();
-  private final Set<S> blockedStreams = new LinkedHashSet<>();
+  private final ObjectLinkedOpenHashSet<S> blockedStreams = new ObjectLinkedOpenHashSet<>();
   private long connectionWindow = DEFAULT_WINDOW_SIZE;
   private int initialStreamWindow = DEFAULT_WINDOW_SIZE;
   private boolean hasWindowChanged;
   private int lastStreamId;
   private int minOpenStreamId = 1;
+  private int maxBlockedCount;
   private long blockedBodyBytes;
   private long sentMessageCount;
 
@@ -131,6 +131,7 @@ final class Http2Streams<S extends Http2Stream> {
   void resumeBlockedStreams() {
     if (hasWindowChanged) {
       hasWindowChanged = false;
+      maxBlockedCount = Math.max(maxBlockedCount, blockedStreams.size());
       for (Iterator<S> streams = blockedStreams.iterator();
           streams.hasNext() && connectionWindow > 0; ) {
         S stream = streams.next();
@@ -138,6 +139,11 @@ final class Http2Streams<S extends Http2Stream> {
           blockedBodyBytes -= stream.outgoingBody.length;
           streams.remove();
         }
+      }
+      // An iterator's removals do not shrink the table.
+      if (blockedStreams.size() < maxBlockedCount / 4) {
+        blockedStreams.trim();
+        maxBlockedCount = blockedStreams.size();
       }
     }
   }

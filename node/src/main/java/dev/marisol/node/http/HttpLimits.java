@@ -9,6 +9,10 @@ import java.util.Arrays;
 /** The limits of the HTTP server and client, as docs/rider-api.md lists them. */
 final class HttpLimits {
   static final int MAX_CONNECTIONS = 8192;
+
+  /** The limit of a metrics or control port. */
+  static final int MAX_OPERATOR_CONNECTIONS = 256;
+
   static final int MAX_PIPELINE_DEPTH = 4096;
   static final int MAX_REQUEST_LINE_BYTES = 2048;
   static final int MAX_HEADER_BYTES = 8192;
@@ -31,8 +35,14 @@ final class HttpLimits {
   /** Streams of one connection that wait for the client to send a body or accept a response. */
   static final int MAX_STALLED_STREAMS = 1 << 16;
 
-  /** For a whole HTTP/1.1 request after the previous response, or for an HTTP/2 request's body. */
+  /**
+   * For a whole HTTP/1.1 request after the previous response, or for an HTTP/2 frame, header block
+   * or body.
+   */
   static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(15);
+
+  /** For an HTTP/1.1 client to stop sending a request that has been rejected. */
+  static final long LINGER_NANOS = SECONDS.toNanos(5);
 
   static final long HTTP2_IDLE_TIMEOUT_NANOS = MINUTES.toNanos(10);
 

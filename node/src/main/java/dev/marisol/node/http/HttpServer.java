@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.InputState;
 import dev.marisol.runtime.netty.NettyEventLoop;
+import dev.marisol.runtime.netty.NettyTransport;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP/1.1 and h2c, by prior knowledge or upgrade, on one port. Confined to its loop. */
 public final class HttpServer {
+  /** An upper bound on the jars, pipes and selectors that a node keeps open. */
+  private static final int JVM_DESCRIPTOR_COUNT = 256;
+
   private final NettyEventLoop loop;
   private final NetworkFaults faults;
   private final HttpHandler handler;
@@ -27,14 +32,23 @@ public final class HttpServer {
   private final ListeningSocket socket = new ListeningSocket();
   private long acceptedCount;
 
-  /** Creates a server whose responses are subject to the delay of {@code faults}. */
+  /**
+   * Creates the server of a metrics or control port. Responses are subject to the delay of {@code
+   * faults}.
+   */
   public HttpServer(NettyEventLoop loop, NetworkFaults faults, HttpHandler handler) {
+    this(loop, faults, handler, HttpLimits.MAX_OPERATOR_CONNECTIONS);
+  }
+
+  /** Creates a server that holds at most {@code maxConnections}. */
+  public HttpServer(
+      NettyEventLoop loop, NetworkFaults faults, HttpHandler handler, int maxConnections) {
     this(
         loop,
         faults,
         handler,
         HttpLimits.REQUEST_TIMEOUT_NANOS,
-        new ConnectionTable(HttpLimits.MAX_CONNECTIONS, HttpLimits.MAX_BUFFERED_BYTES));
+        new ConnectionTable(maxConnections, HttpLimits.MAX_BUFFERED_BYTES));
   }
 
   HttpServer(
@@ -49,6 +63,23 @@ public final class HttpServer {
     this.requestTimeoutNanos = requestTimeoutNanos;
     this.connections = connections;
     this.admission = new ConnectionAdmission(loop, handler::getMaxAcceptWaitNanos, socket);
+  }
+
+  /**
+   * Returns the connection limit of a rider port, in a process that may open {@code
+   * descriptorLimit} files. It leaves descriptors for the other ports and for the links to {@code
+   * nodeCount} nodes: without one, nothing is accepted.
+   */
+  public static int getMaxRiderConnections(long descriptorLimit, int nodeCount) {
+    long reservedCount =
+        JVM_DESCRIPTOR_COUNT
+            + HttpLimits.MAX_OPERATOR_CONNECTIONS
+            + NettyTransport.MAX_EXTRA_HANDSHAKES
+            + 3L * nodeCount;
+    return (int)
+        Math.min(
+            HttpLimits.MAX_CONNECTIONS,
+            Math.max(descriptorLimit / 4, descriptorLimit - reservedCount));
   }
 
   /** Starts listening, and returns the bound address. */
@@ -98,7 +129,7 @@ public final class HttpServer {
     // No connection has waited for longer than the loop lags.
     boolean mayBeOld =
         loop.getLagNanos()
-            > Math.min(ServerConnection.MAX_NORMAL_LAG_NANOS, handler.getMaxAcceptWaitNanos());
+            > Math.min(ArrivalEstimator.MAX_NORMAL_LAG_NANOS, handler.getMaxAcceptWaitNanos());
     InputState state = mayBeOld ? InputState.readFrom(channel) : InputState.FRESH;
     admission.recordAccept(state.ageNanos());
     if (ServerConnection.isAbandoned(state)) {
@@ -111,6 +142,7 @@ public final class HttpServer {
       Sockets.close(channel);
       return;
     }
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     var dispatcher = new RequestDispatcher(loop, faults, handler, connection);
     Supplier<Http2ServerSession> http2Factory =
         () ->
@@ -122,10 +154,19 @@ public final class HttpServer {
                 dispatcher,
                 requestTimeoutNanos,
                 new RequestHeadersDecoder());
+    var decoder = new Http1RequestDecoder(parser);
     var http1 =
         new Http1ServerSession(
-            loop, channel, dispatcher, requestTimeoutNanos, batcher, responseWriter, http2Factory);
+            loop,
+            channel,
+            connection,
+            decoder,
+            dispatcher,
+            requestTimeoutNanos,
+            batcher,
+            responseWriter,
+            http2Factory);
     connection.setSession(http1);
-    channel.pipeline().addLast(connection, new Http1RequestDecoder(parser), http1);
+    channel.pipeline().addLast(connection, decoder, http1);
   }
 }

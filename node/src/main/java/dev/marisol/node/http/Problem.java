@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.marisol.services.protocol.Refusal;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ public enum Problem {
   TARGET_TOO_LONG(414),
   BOOKING_ID_REUSED(422),
   HEADERS_TOO_LARGE(431),
+  INTERNAL_ERROR(500),
   SHED(503),
   STALE(503),
   UNAVAILABLE(503),
@@ -62,6 +64,7 @@ public enum Problem {
       String detail, JsonObject.MemberWriter extensions, Map<AsciiString, CharSequence> headers) {
     HttpResponseStatus status = HttpResponseStatus.valueOf(statusCode);
     headers.put(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE);
+    headers.put(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       headers.put(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
     }

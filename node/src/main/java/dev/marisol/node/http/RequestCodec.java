@@ -8,6 +8,7 @@ import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
@@ -41,9 +42,11 @@ final class RequestCodec {
   private static final long SENT_MILLIS_MASK = (1L << 42) - 1;
 
   private final Inventory inventory;
+  private final ShadowTrains shadowTrains;
 
-  RequestCodec(Inventory inventory) {
+  RequestCodec(Inventory inventory, ShadowTrains shadowTrains) {
     this.inventory = inventory;
+    this.shadowTrains = shadowTrains;
   }
 
   Request encode(Message message, long sentAtNanos, long timeoutNanos, boolean isRetry) {
@@ -63,8 +66,11 @@ final class RequestCodec {
         "GET", formatPath(message), timeoutMillis, sentMillis, retryAttempt, Request.NO_BODY);
   }
 
-  /** Decodes a request for a train below {@code trainCount}. */
-  Message decode(Request request, int trainCount) throws ProblemException {
+  /**
+   * While {@code isWarmingUp}, only shadow trains are served. Other requests are refused before
+   * they are validated, since a gateway that has not joined its chain may have the wrong inventory.
+   */
+  Message decode(Request request, boolean isWarmingUp) throws ProblemException {
     String path = request.getPath();
     if (path.equals(CAPACITY_PATH)) {
       requireRead(request, "GET, HEAD");
@@ -83,9 +89,12 @@ final class RequestCodec {
             || (path.startsWith(BOOKINGS_PREFIX, dayEnd) && path.indexOf('/', idStart) < 0))) {
       throw new ProblemException(Problem.NOT_FOUND, "no resource has the path " + path);
     }
+    String train = path.substring(TRAINS_PREFIX.length(), trainEnd);
     int key =
         inventory.getKey(
-            parseIndex("train", path.substring(TRAINS_PREFIX.length(), trainEnd), trainCount),
+            isWarmingUp
+                ? parseShadowTrain(train, isAvailability)
+                : parseIndex("train", train, inventory.trains()),
             parseIndex("day", path.substring(dayStart, dayEnd), inventory.days()));
     if (isAvailability) {
       requireRead(request, "GET, HEAD");
@@ -103,6 +112,9 @@ final class RequestCodec {
   }
 
   static RequestContext decodeContext(Request request, long startNanos) throws ProblemException {
+    if (request.sentMillis() != null) {
+      parseSentMillis(request.sentMillis());
+    }
     try {
       return CONTEXT_HEADERS.readContext(
           request.timeoutMillis(),
@@ -113,6 +125,10 @@ final class RequestCodec {
     } catch (IllegalArgumentException exception) {
       throw createMalformed(String.valueOf(exception.getMessage()));
     }
+  }
+
+  static long parseSentMillis(CharSequence text) throws ProblemException {
+    return parseNumber("Request-Sent-Ms", text);
   }
 
   static void requireRead(Request request, String allowedMethods) throws ProblemException {
@@ -137,7 +153,7 @@ final class RequestCodec {
   }
 
   private String formatKeyPath(RiderRequest request, String resource, String id) {
-    int train = inventory.getTrain(request.key());
+    long train = shadowTrains.getTrainNumber(inventory, request.key());
     int day = inventory.getDay(request.key());
     return TRAINS_PREFIX + train + DAYS_PREFIX + day + resource + id;
   }
@@ -160,6 +176,19 @@ final class RequestCodec {
             ? (int) json.getLong("seat", 0, inventory.seats() - 1)
             : BookSeat.ANY_SEAT;
     return new BookSeat(key, bookingId, rider, seat);
+  }
+
+  private int parseShadowTrain(String text, boolean isAvailability) throws ProblemException {
+    long number = parseNumber("train", text);
+    if (isAvailability && number / inventory.trains() == 1) {
+      // The start-up of an interactive cluster reads these to learn that the chain serves.
+      return (int) number;
+    }
+    long index = number - shadowTrains.firstNumber();
+    if (index < 0 || index >= inventory.trains()) {
+      throw new ProblemException(ResponseCodec.encodeProblem(Refusal.NOT_FORWARDED));
+    }
+    return inventory.trains() + (int) index;
   }
 
   private static int parseIndex(String name, String text, int count) throws ProblemException {

@@ -1,25 +1,17 @@
 package dev.marisol.node.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
-import dev.marisol.runtime.rpc.TransitEstimator;
 import java.util.function.Consumer;
 
-/** Passes the requests of one connection to the application, with the time that they began. */
+/**
+ * Passes the requests of one connection to the application. An exception fails only its request.
+ */
 final class RequestDispatcher {
-  /** Keeps the difference of any two send times within 64 bits in nanoseconds. */
-  private static final long MAX_ELAPSED_MILLIS = 1L << 41;
-
-  private static final long NO_ORIGIN = -1;
-
   private final NettyEventLoop loop;
   private final NetworkFaults faults;
   private final HttpHandler handler;
   private final ServerConnection connection;
-  private final TransitEstimator transit = new TransitEstimator();
-  private long originMillis = NO_ORIGIN;
 
   RequestDispatcher(
       NettyEventLoop loop, NetworkFaults faults, HttpHandler handler, ServerConnection connection) {
@@ -34,38 +26,40 @@ final class RequestDispatcher {
     return !faults.affects(NetworkFaults.EXTERNAL_CLIENT) && handler.tryShedRead(isRetry);
   }
 
-  void dispatch(Request request, boolean isHttp1, Consumer<Response> responder) {
+  void dispatch(Request request, long startNanos, boolean isHttp1, Consumer<Response> responder) {
     loop.recordInput();
     connection.recordRequest();
+    ResponseSender sender = new ResponseSender(responder);
     try {
-      Consumer<Response> sender = response -> sendResponse(response, responder);
       if (isHttp1) {
-        handler.handleHttp1(request, estimateStartNanos(request), sender);
+        handler.handleHttp1(request, startNanos, sender);
       } else {
-        handler.handle(request, estimateStartNanos(request), sender);
+        handler.handle(request, startNanos, sender);
       }
-    } catch (ProblemException exception) {
-      sendResponse(exception.getResponse(), responder);
-    } catch (RuntimeException | Error failure) {
+    } catch (RuntimeException failure) {
+      loop.getWarnings().logWarning("a request's handler failed", failure);
+      sender.accept(Problem.INTERNAL_ERROR.createResponse("the server's log has the cause"));
+    } catch (Error failure) {
       loop.fail(failure);
     }
   }
 
-  private long estimateStartNanos(Request request) throws ProblemException {
-    if (request.sentMillis() == null) {
-      return connection.getArrivalNanos();
+  /** Sends only the first response, since a handler that has thrown may respond as well. */
+  private final class ResponseSender implements Consumer<Response> {
+    private final Consumer<Response> responder;
+    private boolean hasResponded;
+
+    ResponseSender(Consumer<Response> responder) {
+      this.responder = responder;
     }
-    long sentMillis = RequestCodec.parseNumber("Request-Sent-Ms", request.sentMillis());
-    if (originMillis == NO_ORIGIN) {
-      // The first request has no faster one to be compared with.
-      originMillis = sentMillis;
-      long arrivalNanos = connection.getArrivalNanos();
-      return arrivalNanos - transit.estimateDelayNanos(0, arrivalNanos);
+
+    @Override
+    public void accept(Response response) {
+      if (!hasResponded) {
+        hasResponded = true;
+        sendResponse(response, responder);
+      }
     }
-    long elapsedMillis =
-        Math.max(-MAX_ELAPSED_MILLIS, Math.min(sentMillis - originMillis, MAX_ELAPSED_MILLIS));
-    long readNanos = connection.getReadNanos();
-    return readNanos - transit.estimateDelayNanos(MILLISECONDS.toNanos(elapsedMillis), readNanos);
   }
 
   private void sendResponse(Response response, Consumer<Response> responder) {

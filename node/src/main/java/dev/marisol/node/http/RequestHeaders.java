@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("EnumOrdinal") // An EnumMap would be cleared for each request.
 final class RequestHeaders {
   private static final byte[] GET = "GET".getBytes(ISO_8859_1);
+  private static final byte[] HEAD = "HEAD".getBytes(ISO_8859_1);
   private static final byte[] READ_SUFFIX = RequestCodec.AVAILABILITY_SUFFIX.getBytes(ISO_8859_1);
   private static final long CODED_READ_SUFFIX = HuffmanDecoder.encodeSuffix(READ_SUFFIX);
   private static final int REQUIRED_NAMES =
@@ -31,6 +32,12 @@ final class RequestHeaders {
     byteCount = 0;
     isMalformed = false;
     isPathCoded = false;
+  }
+
+  /** Drops the values, which an idle connection would otherwise keep in memory. */
+  void releaseValues() {
+    clear();
+    Arrays.fill(values, Request.NO_BODY);
   }
 
   void addField(HeaderField field) {
@@ -82,6 +89,10 @@ final class RequestHeaders {
   boolean isRetry() {
     byte[] value = values[Name.RETRY.ordinal()];
     return hasHeader(Name.RETRY) && value.length > 0 && value[0] != '0';
+  }
+
+  boolean isHead() {
+    return hasHeader(Name.METHOD) && Arrays.equals(values[Name.METHOD.ordinal()], HEAD);
   }
 
   boolean expectsContinue() {

@@ -15,8 +15,13 @@ import java.util.Map;
 public record Response(
     HttpResponseStatus status, Map<AsciiString, CharSequence> headers, byte[] body) {
 
+  /** A cache on the way would break the bound on staleness. */
   private static final Map<AsciiString, CharSequence> JSON_HEADERS =
-      Map.of(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+      Map.of(
+          HttpHeaderNames.CONTENT_TYPE,
+          HttpHeaderValues.APPLICATION_JSON,
+          HttpHeaderNames.CACHE_CONTROL,
+          HttpHeaderValues.NO_STORE);
 
   static Response createJson(HttpResponseStatus status, byte[] body) {
     return new Response(status, JSON_HEADERS, body);

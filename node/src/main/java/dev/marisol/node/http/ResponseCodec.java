@@ -99,7 +99,7 @@ final class ResponseCodec {
         json.getLong("rider", 0, Long.MAX_VALUE));
   }
 
-  private static Response encodeProblem(Message reply) {
+  static Response encodeProblem(Message reply) {
     for (ReplyProblem problem : ReplyProblem.ALL) {
       if (problem.reply().equals(reply)) {
         return problem.response();

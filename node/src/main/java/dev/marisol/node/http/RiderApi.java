@@ -5,7 +5,6 @@ import dev.marisol.node.assembly.RiderHandler;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.protocol.Refusal;
-import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.settings.Inventory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.function.Consumer;
@@ -19,7 +18,6 @@ public final class RiderApi implements HttpHandler {
       Response.createJson(
           HttpResponseStatus.OK, JsonObject.write(json -> json.writeStringField("status", "ok")));
 
-  private final Inventory inventory;
   private final RiderHandler gateway;
   private final RequestHandler http1Gateway;
   private final RequestCodec requestCodec;
@@ -27,11 +25,10 @@ public final class RiderApi implements HttpHandler {
   private boolean isWarmingUp;
   private int unansweredCount;
 
-  public RiderApi(Inventory inventory, RiderHandler gateway) {
+  public RiderApi(Inventory inventory, ShadowTrains shadowTrains, RiderHandler gateway) {
     http1Gateway = gateway::handleWithoutQueue;
-    this.inventory = inventory;
     this.gateway = gateway;
-    requestCodec = new RequestCodec(inventory);
+    requestCodec = new RequestCodec(inventory, shadowTrains);
     responseCodec = new ResponseCodec(inventory);
   }
 
@@ -69,7 +66,7 @@ public final class RiderApi implements HttpHandler {
         return;
       }
       forwardRequest(
-          requestCodec.decode(request, isWarmingUp ? 2 * inventory.trains() : inventory.trains()),
+          requestCodec.decode(request, isWarmingUp),
           RequestCodec.decodeContext(request, startNanos),
           handler,
           responder);
@@ -83,12 +80,6 @@ public final class RiderApi implements HttpHandler {
       RequestContext context,
       RequestHandler handler,
       Consumer<Response> responder) {
-    if (isWarmingUp
-        && request instanceof RiderRequest rider
-        && rider.key() < inventory.countKeys()) {
-      responder.accept(responseCodec.encode(request, Refusal.NOT_FORWARDED));
-      return;
-    }
     if (unansweredCount == MAX_UNANSWERED_REQUESTS) {
       responder.accept(responseCodec.encode(request, Refusal.LOCAL_SHED));
       return;

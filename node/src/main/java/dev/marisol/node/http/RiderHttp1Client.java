@@ -39,6 +39,7 @@ public final class RiderHttp1Client implements Caller {
       NettyEventLoop loop,
       InetSocketAddress gateway,
       Inventory inventory,
+      ShadowTrains shadowTrains,
       BooleanSupplier isWarmingUp) {
     this.isWarmingUp = isWarmingUp;
     this.loop = loop;
@@ -46,7 +47,7 @@ public final class RiderHttp1Client implements Caller {
     client =
         new Http1Client(
             loop, origin, HttpLimits.MAX_RESPONSE_BODY_BYTES, /* variesLocalAddress= */ true);
-    requestCodec = new RequestCodec(inventory);
+    requestCodec = new RequestCodec(inventory, shadowTrains);
     responseCodec = new ResponseCodec(inventory);
   }
 

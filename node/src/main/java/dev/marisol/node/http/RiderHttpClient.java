@@ -22,7 +22,11 @@ public final class RiderHttpClient implements Caller {
   private final RpcClient client;
 
   /** Creates a client that connects on first use. */
-  public RiderHttpClient(NettyEventLoop loop, InetSocketAddress gateway, Inventory inventory) {
+  public RiderHttpClient(
+      NettyEventLoop loop,
+      InetSocketAddress gateway,
+      Inventory inventory,
+      ShadowTrains shadowTrains) {
     String authority = NetUtil.toSocketAddressString(gateway);
     Connector connector =
         (unusedNodeIndex, onOpen, onFailure) -> {
@@ -39,6 +43,7 @@ public final class RiderHttpClient implements Caller {
                               lifecycle,
                               authority,
                               inventory,
+                              shadowTrains,
                               this::isCallPending)));
         };
     client = new RpcClient(loop, connector, new SplittableRandom(), 0, new RpcClient.Listener() {});

@@ -2,7 +2,6 @@ package dev.marisol.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.netty.InputState;
 import dev.marisol.runtime.netty.NettyEventLoop;
@@ -19,21 +18,14 @@ import org.jspecify.annotations.Nullable;
  * input, and its entry in the {@link ConnectionTable}. It sees all input before the decoders.
  */
 final class ServerConnection extends ChannelInboundHandlerAdapter {
-  /** Up to this lag, the lag itself is a close enough estimate of the age of any input. */
-  static final long MAX_NORMAL_LAG_NANOS = MILLISECONDS.toNanos(50);
-
   private final NettyEventLoop loop;
   private final Channel channel;
   private final WriteBatcher batcher;
   private final ConnectionTable table;
+  private final ArrivalEstimator arrivals;
   private @Nullable Session session;
   private boolean hasInput;
-  private long readNanos;
-  private long arrivalNanos;
-
-  /** When the connection was accepted, or a read last emptied its socket. */
-  private long drainedNanos;
-
+  private boolean isInputDiscarded;
   private int executingCount;
   private long bufferedBytes;
 
@@ -41,6 +33,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   interface Session {
     /** Returns the memory of the requests and responses that wait for the client. */
     long countBufferedBytes();
+
+    /** Called after a backlog, of up to {@code ageNanos}, that may have filled the socket. */
+    default void onOverflowDrained(long ageNanos) {}
 
     void close();
   }
@@ -51,7 +46,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.batcher = batcher;
     this.table = table;
-    drainedNanos = loop.nanoTime();
+    arrivals = new ArrivalEstimator(loop.nanoTime());
     channel.closeFuture().addListener(closed -> table.remove(this));
   }
 
@@ -59,14 +54,35 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     session = newSession;
   }
 
-  /** Returns when the latest input reached the accept queue or the socket buffer. */
-  long getArrivalNanos() {
-    return arrivalNanos;
+  /**
+   * Returns when {@code request}, which the current read has completed, began to wait.
+   *
+   * @param isLast whether no byte of that read follows {@code request}
+   */
+  long estimateStartNanos(Request request, boolean isLast) {
+    try {
+      return request.sentMillis() == null
+          ? arrivals.estimateStartNanos(isLast)
+          : arrivals.estimateStartNanos(isLast, RequestCodec.parseSentMillis(request.sentMillis()));
+    } catch (ProblemException reportedByHandler) {
+      return arrivals.estimateStartNanos(isLast);
+    }
   }
 
-  /** Returns when the latest input was read. */
-  long getReadNanos() {
-    return readNanos;
+  /** Drops all further input before the decoders. */
+  void discardInput() {
+    isInputDiscarded = true;
+  }
+
+  /** The client may have left altogether, so its connection must not keep a new one out. */
+  void recordInputEnd() {
+    if (channel.isOpen()) {
+      table.markHalfClosed(this);
+    }
+  }
+
+  boolean isExecuting() {
+    return executingCount > 0;
   }
 
   void recordRequest() {
@@ -100,33 +116,35 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     loop.recordInput();
+    if (isInputDiscarded) {
+      input.release();
+      return;
+    }
     long nowNanos = loop.nanoTime();
     loop.detectStall(nowNanos);
     long lagNanos = loop.getLagNanos();
     InputState state =
-        hasInput && lagNanos <= MAX_NORMAL_LAG_NANOS
-            ? InputState.FRESH
-            : InputState.readFrom(channel);
+        arrivals.mayInputBeOld(nowNanos, lagNanos, loop.getPreviousPollNanos())
+            ? InputState.readFrom(channel)
+            : InputState.FRESH;
     if (isAbandoned(state) || (!hasInput && !mayBeHttp(input))) {
       input.release();
       Sockets.close(channel);
       return;
     }
-    // Input that arrived after a pause is read in the same iteration as input from its start.
-    long maxAgeNanos = Math.min(MAX_NORMAL_LAG_NANOS, nowNanos - drainedNanos);
-    readNanos = nowNanos;
-    arrivalNanos = nowNanos - Math.max(state.ageNanos(), Math.min(lagNanos, maxAgeNanos));
-    if (input.isWritable()) {
-      drainedNanos = nowNanos;
-    }
+    arrivals.recordRead(nowNanos, lagNanos, loop.getPreviousPollNanos(), state.ageNanos());
+    boolean endsOverflow = arrivals.recordLength(input.readableBytes(), input.isWritable());
     hasInput = true;
     context.fireChannelRead(input);
+    if (endsOverflow) {
+      requireNonNull(session).onOverflowDrained(nowNanos - arrivals.estimateStartNanos(false));
+    }
     reportBufferedBytes();
   }
 
   /** Executing the requests of clients that timed out during a pause would prolong the outage. */
   static boolean isAbandoned(InputState state) {
-    return state.isRemoteClosed() && state.ageNanos() > MAX_NORMAL_LAG_NANOS;
+    return state.isRemoteClosed() && state.ageNanos() > ArrivalEstimator.MAX_NORMAL_LAG_NANOS;
   }
 
   private void reportBufferedBytes() {

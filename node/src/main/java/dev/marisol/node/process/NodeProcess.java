@@ -2,6 +2,7 @@ package dev.marisol.node.process;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.marisol.node.assembly.NodeAssembly;
 import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.node.http.HttpServer;
@@ -9,6 +10,7 @@ import dev.marisol.node.http.Problem;
 import dev.marisol.node.http.Request;
 import dev.marisol.node.http.Response;
 import dev.marisol.node.http.RiderApi;
+import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
@@ -17,6 +19,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -65,7 +68,8 @@ final class NodeProcess implements NodeCommand.Handler {
     node =
         loop.callAndWait(
             () -> NodeAssembly.startNode(launch.settings(), launch.nodeIndex(), environment));
-    riderApi = new RiderApi(launch.settings().inventory(), node);
+    riderApi =
+        new RiderApi(launch.settings().inventory(), ShadowTrains.deriveFrom(launch.token()), node);
   }
 
   /** Starts a node, and returns once it listens. {@code events} is called on one thread. */
@@ -132,11 +136,23 @@ final class NodeProcess implements NodeCommand.Handler {
         .join();
     runtime.waitUntilListening();
     if (tier == Tier.GATEWAY) {
-      HttpServer server = new HttpServer(loop, runtime.getFaults(), riderApi);
+      HttpServer server =
+          new HttpServer(
+              loop,
+              runtime.getFaults(),
+              riderApi,
+              HttpServer.getMaxRiderConnections(readDescriptorLimit(), topology.countNodes()));
       loop.runAndWait(
           () -> node.getMetrics().bind(Metric.CONNECTIONS_ACCEPTED, server::getAcceptedCount));
       server.listen(new InetSocketAddress(launch.bindHost(), address.tierPort())).join();
     }
+  }
+
+  private static long readDescriptorLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            && unix.getMaxFileDescriptorCount() > 0
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
   }
 
   private void publishSamples() {

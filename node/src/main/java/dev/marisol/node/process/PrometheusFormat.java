@@ -49,8 +49,9 @@ final class PrometheusFormat {
 
   private static MetricSnapshot createSnapshot(Metric metric, long rawValue, Labels labels) {
     String name = "marisol_" + metric.name().replace("_NANOS", "_SECONDS").toLowerCase(Locale.ROOT);
-    double value =
-        metric.name().endsWith("_NANOS") ? rawValue / NANOS_PER_SECOND : (double) rawValue;
+    // A counter that overflows restarts from 0, which Prometheus treats as a reset.
+    long count = metric.getKind() == Metric.Kind.COUNTER ? rawValue & Long.MAX_VALUE : rawValue;
+    double value = metric.name().endsWith("_NANOS") ? count / NANOS_PER_SECOND : (double) count;
     return switch (metric.getKind()) {
       case COUNTER ->
           CounterSnapshot.builder()

@@ -5,6 +5,7 @@ import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.node.http.HttpServer;
 import dev.marisol.node.http.RiderApi;
 import dev.marisol.node.http.RiderHttpClient;
+import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Environment;
@@ -95,10 +96,11 @@ final class SelfWarmUp {
   }
 
   private Caller createRiderClient(RunningNode node) {
-    RiderApi api = new RiderApi(settings.inventory(), node);
+    ShadowTrains shadowTrains = ShadowTrains.deriveFrom(token);
+    RiderApi api = new RiderApi(settings.inventory(), shadowTrains, node);
     InetSocketAddress address =
         new HttpServer(loop, new NetworkFaults(loop), api).listen(ANY_PORT).join();
-    return new RiderHttpClient(loop, address, settings.inventory());
+    return new RiderHttpClient(loop, address, settings.inventory(), shadowTrains);
   }
 
   private NettyTransport createTransport(SocketAddress remoteAddress) {

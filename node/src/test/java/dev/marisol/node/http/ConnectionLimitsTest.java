@@ -15,15 +15,21 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Many, idle, abandoned and stalled connections. */
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -125,6 +131,72 @@ class ConnectionLimitsTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void datesAnHttp2BacklogFromTheStartOfAPause() throws Exception {
+    BlockingQueue<Long> startTimes = new LinkedBlockingQueue<>();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> startTimes.add(startNanos),
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
+    socket.setTcpNoDelay(true);
+    startTimes.take();
+    pauseLoop();
+    write(socket, decodeHex("000003010500000003828684"));
+    long oldNanos = System.nanoTime();
+    Thread.sleep(400);
+    long freshNanos = System.nanoTime();
+    write(socket, decodeHex("000003010500000005828684"));
+    resumed.complete(true);
+
+    long toleranceNanos = MILLISECONDS.toNanos(100);
+    assertThat(startTimes.take()).isLessThan(oldNanos + toleranceNanos);
+    assertThat(startTimes.take()).isGreaterThan(freshNanos - toleranceNanos);
+  }
+
+  @Test
+  void closesOnlyTheSilentOfTwoConnectionsThatFilledTheirSocketsDuringAPause() throws Exception {
+    Socket responsive = connect(gateway.address, BLOCKED_HTTP2_REQUEST);
+    Socket silent = connect(gateway.address, BLOCKED_HTTP2_REQUEST);
+    readUntil(responsive, PING_PAYLOAD);
+    readUntil(silent, PING_PAYLOAD);
+    pauseLoop();
+    String unknownFrames = (decodeHex("004000ff0000000000") + "a".repeat(16_384)).repeat(2);
+    write(responsive, unknownFrames);
+    write(silent, unknownFrames);
+    Thread.sleep(1100);
+    resumed.complete(true);
+
+    readUntil(responsive, decodeHex("000008060000000000"));
+    write(responsive, decodeHex("000008060100000000" + "00".repeat(8)));
+    readUntilClosed(silent);
+    write(responsive, decodeHex("000008060000000000") + PING_PAYLOAD);
+    readUntil(responsive, PING_PAYLOAD);
+  }
+
+  static Stream<Named<String>> listIncompleteRequests() {
+    String headersFrame = decodeHex("004000010100000003") + "a".repeat(16_384);
+    return Stream.of(
+        Named.of("a header line", "GET / HTTP/1.1\r\nName: " + "a".repeat(8000)),
+        Named.of("many headers", "GET / HTTP/1.1\r\n" + "a:\r\n".repeat(100)),
+        Named.of("a header block", BLOCKED_HTTP2_REQUEST + headersFrame),
+        Named.of("a frame", BLOCKED_HTTP2_REQUEST + headersFrame.substring(0, 8000)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listIncompleteRequests")
+  void countsAnIncompleteRequestAsBuffered(String input) throws IOException {
+    InetSocketAddress address = listen(gateway.api, HttpLimits.MAX_CONNECTIONS, 4000);
+    Socket small = connect(address, HEALTH + HEALTH.substring(0, 10));
+    readUntil(small, "ok");
+
+    readUntilClosed(connect(address, input));
+
+    write(small, HEALTH.substring(10));
+    readUntil(small, "ok");
+  }
+
+  @Test
   void closesTheLongestIdleConnectionForANewOne() throws Exception {
     InetSocketAddress address = listen(gateway.api, 3, HttpLimits.MAX_BUFFERED_BYTES);
     Socket executing = connect(address, READ);
@@ -141,6 +213,21 @@ class ConnectionLimitsTest {
     readUntil(idle, "ok");
     gateway.loop.runAndWait(() -> call.responder().reply(Refusal.SHED));
     readUntil(executing, "shed");
+  }
+
+  @Test
+  void closesAnExecutingConnectionWhoseClientHasLeftForANewOne() throws Exception {
+    InetSocketAddress address = listen(gateway.api, 2, HttpLimits.MAX_BUFFERED_BYTES);
+    Socket abandoned = connect(address, READ);
+    gateway.calls.take();
+    abandoned.close();
+    Socket idle = connect(address, HEALTH);
+    readUntil(idle, "ok");
+
+    readUntil(connect(address, HEALTH), "ok");
+
+    write(idle, HEALTH);
+    readUntil(idle, "ok");
   }
 
   @Test

@@ -42,7 +42,8 @@ class EarlyRefusalTest {
   @CsvSource({"HTTP_2, 300", "HTTP_1_1, 0"})
   void answersTheRightKeyBetweenRefusalsAndRefusesOnlyOverHttp2(
       HttpClient.Version version, int expectedRefusalCount) throws Exception {
-    RiderApi api = new RiderApi(TestGateway.INVENTORY, new RefusingGateway());
+    RiderApi api =
+        new RiderApi(TestGateway.INVENTORY, TestGateway.SHADOW_TRAINS, new RefusingGateway());
     int port = gateway.listen(api, HttpLimits.REQUEST_TIMEOUT_NANOS).getPort();
     HttpClient client = HttpClient.newBuilder().version(version).build();
     Random random = new Random(1);

@@ -182,6 +182,17 @@ class Http2ServerSessionTest {
     }
   }
 
+  @Test
+  void rejectsAnOversizedHeadRequestWithoutABody() throws IOException {
+    String block =
+        "0204" + encodeText("HEAD") + "8684" + ("0001617e" + "61".repeat(126)).repeat(60);
+    try (Client client = new Client(gateway.address, "")) {
+      assertThat(client.exchangeFrames(new Frame(HEADERS, END_HEADERS | END_STREAM, 1, block)))
+          .map(Frame::flags)
+          .containsExactly(END_HEADERS | END_STREAM);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, 400})
   void keepsTheConnectionAfterOversizedHeaders(int headerCount) throws IOException {
@@ -216,7 +227,7 @@ class Http2ServerSessionTest {
             responder.reply(Refusal.STALE);
           }
         };
-    RiderApi api = new RiderApi(TestGateway.INVENTORY, saturated);
+    RiderApi api = new RiderApi(TestGateway.INVENTORY, TestGateway.SHADOW_TRAINS, saturated);
     String shed = HexFormat.of().formatHex(ReplyProblem.LOCAL_SHED_RESPONSE.body());
     try (Client client = new Client(gateway.listen(api, HttpLimits.REQUEST_TIMEOUT_NANOS), "")) {
       assertThat(

@@ -3,6 +3,7 @@ package dev.marisol.node.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.marisol.services.protocol.Refusal;
 import java.io.IOException;
@@ -46,29 +47,117 @@ class HttpServerTest {
     }
   }
 
-  @Test
-  void countsTheTransitTimeBeyondThatOfTheConnectionsFastestRequest() throws Exception {
-    String format = READ.strip() + "\r\nRequest-Sent-Ms: %s\r\n\r\n";
-    String input = format.formatted(90_000) + format.formatted(30_000) + format.formatted("-1");
-    try (Socket socket = send(gateway.address, input + LAST_REQUEST)) {
-      long firstStartNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
-      long secondStartNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
-      assertThat(firstStartNanos - secondStartNanos).isEqualTo(MILLISECONDS.toNanos(60_000));
-      assertThat(readUntilClosed(socket)).containsSubsequence("400 Bad Request", "Request-Sent-Ms");
+  @ParameterizedTest
+  @ValueSource(longs = {2000, (1L << 42) - 1, 63_900_000_000_000L, Long.MAX_VALUE})
+  void datesNoRequestBeforeItsConnectionWhateverTheEarlierSendTime(long firstMillis)
+      throws Exception {
+    String format = READ.strip() + "\r\nRequest-Sent-Ms: %d\r\n\r\n";
+    long connectNanos = System.nanoTime();
+    try (Socket socket =
+        send(gateway.address, format.formatted(firstMillis) + format.formatted(0) + LAST_REQUEST)) {
+      gateway.answerCall(Refusal.SHED);
+      long startNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
+
+      assertThat(startNanos).isGreaterThan(connectNanos - MILLISECONDS.toNanos(1000));
+      assertThat(readUntilClosed(socket)).contains("\"ok\"");
     }
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, (1L << 42) - 1, 63_900_000_000_000L, Long.MAX_VALUE - 60_000})
-  void acceptsSendTimesWithAnyOrigin(long originMillis) throws Exception {
-    String format = READ.strip() + "\r\nRequest-Sent-Ms: %d\r\n\r\n";
-    String input = format.formatted(originMillis + 60_000) + format.formatted(originMillis);
-    try (Socket socket = send(gateway.address, input + LAST_REQUEST)) {
-      long firstStartNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
-      long secondStartNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
-      assertThat(firstStartNanos - secondStartNanos).isEqualTo(MILLISECONDS.toNanos(60_000));
+  @ValueSource(ints = {1, 3})
+  void answersAClientThatHasClosedItsOutput(int requestCount) throws Exception {
+    HttpHandler handler =
+        (request, startNanos, responder) ->
+            gateway.loop.schedule(
+                MILLISECONDS.toNanos(100),
+                () -> gateway.api.handle(request, startNanos, responder));
+    InetSocketAddress address = gateway.listen(handler, HttpLimits.REQUEST_TIMEOUT_NANOS);
+    try (Socket socket = send(address, "GET /healthz HTTP/1.1\r\n\r\n".repeat(1 + requestCount))) {
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      socket.shutdownOutput();
+
+      assertThat(readUntilClosed(socket).split("200 OK", -1)).hasSize(2 + requestCount);
+    }
+  }
+
+  @Test
+  void rejectsANegativeSendTime() throws IOException {
+    assertThat(exchangeText(READ.strip() + "\r\nRequest-Sent-Ms: -1\r\n\r\n" + LAST_REQUEST))
+        .containsSubsequence("400 Bad Request", "Request-Sent-Ms", "200 OK");
+  }
+
+  @Test
+  void failsOnlyTheRequestWhoseHandlerThrows() throws IOException {
+    HttpHandler handler =
+        (request, startNanos, responder) -> {
+          if (!request.target().equals("/unanswered")) {
+            gateway.api.handle(request, startNanos, responder);
+          }
+          throw new IllegalStateException("injected failure");
+        };
+    String requests = "GET /unanswered HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\n\r\n" + LAST_REQUEST;
+    try (Socket socket =
+        send(gateway.listen(handler, HttpLimits.REQUEST_TIMEOUT_NANOS), requests)) {
+      assertThat(readUntilClosed(socket))
+          .containsSubsequence("internal_error", "404 Not Found", "200 OK")
+          .containsOnlyOnce("HTTP/1.1 500");
+    }
+  }
+
+  @Test
+  void chargesThePipelineWaitOnlyToARequestWithItsOwnTimeout() throws Exception {
+    String timedRead = READ.strip() + "\r\nRequest-Timeout-Ms: 100\r\n\r\n";
+    try (Socket socket = send(gateway.address, READ + READ + timedRead + LAST_REQUEST)) {
+      TestGateway.Call first = gateway.calls.take();
+      long firstStartNanos = first.context().deadline().getStartNanos();
+      Thread.sleep(200);
+      gateway.loop.runAndWait(() -> first.responder().reply(Refusal.STALE));
+
+      assertThat(gateway.answerCall(Refusal.STALE).context().deadline().getStartNanos())
+          .isGreaterThanOrEqualTo(firstStartNanos + MILLISECONDS.toNanos(200));
+      assertThat(gateway.answerCall(Refusal.STALE).context().deadline().getStartNanos())
+          .isEqualTo(firstStartNanos);
       assertThat(readUntilClosed(socket)).contains("\"ok\"");
     }
+  }
+
+  @Test
+  void sendsContinueForAPipelinedRequest() throws IOException {
+    String head = "PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n";
+    try (Socket socket = send(listenWithTimeout(1000), "GET /healthz HTTP/1.1\r\n\r\n" + head)) {
+      assertThat(readUntilClosed(socket)).containsSubsequence("200 OK", "100 Continue", "408");
+    }
+  }
+
+  @Test
+  void rejectsALargeUploadWithoutAReset() throws IOException {
+    int length = 16 << 20;
+    String head = "PUT / HTTP/1.1\r\nContent-Length: " + length + "\r\n\r\n";
+
+    assertThat(exchangeText(head + "a".repeat(length))).startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void countsLineEndsTowardTheHeaderLimit() throws IOException {
+    assertThat(exchangeText(LAST_REQUEST.strip() + "\r\n" + "a:\r\n".repeat(4000) + "\r\n"))
+        .startsWith("HTTP/1.1 431");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0000", "00000301010000000382", "000003010100000003828684"})
+  void closesAnHttp2ConnectionWithAnIncompleteFrameOrHeaderBlock(String hex) throws IOException {
+    String input = PARTIAL_HTTP2_REQUEST + new String(HexFormat.of().parseHex(hex), ISO_8859_1);
+    try (Socket socket = send(listenWithTimeout(200), input)) {
+      socket.setSoTimeout(10_000);
+
+      assertThatCode(() -> readUntilClosed(socket)).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void forbidsCachingOfAnswersAndProblems() throws IOException {
+    assertThat(exchangeText("GET / HTTP/1.1\r\n\r\n" + LAST_REQUEST))
+        .containsSubsequence("404", "cache-control: no-store", "200 OK", "cache-control: no-store");
   }
 
   @Test

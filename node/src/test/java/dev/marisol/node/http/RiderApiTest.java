@@ -4,6 +4,7 @@ import static dev.marisol.node.http.TestGateway.INVENTORY;
 import static java.net.http.HttpClient.Version.HTTP_1_1;
 import static java.net.http.HttpClient.Version.HTTP_2;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.services.protocol.Availability;
@@ -156,9 +157,21 @@ class RiderApiTest {
     assertThat(send("GET", "/healthz", "").join().body()).isEqualTo("{\"status\":\"ok\"}");
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 0, 0", "39, 0, 0", "40, 0, 0", "0, 5, 0", "0, 0, 12"})
+  void refusesEveryRiderDuringWarmUpWhateverTheInventory(int train, int day, int seat) {
+    gateway.loop.runAndWait(() -> gateway.api.setWarmUp(true));
+    String path = "/v1/trains/%d/days/%d/bookings/a".formatted(train, day);
+
+    var response = send("PUT", path, "{\"rider\":1,\"seat\":" + seat + "}");
+
+    assertProblem(response.orTimeout(10, SECONDS).join(), 503, "unavailable");
+  }
+
   @Test
   void acceptsShadowTrainsOnlyDuringWarmUp() throws Exception {
-    String path = "/v1/trains/39/days/0/availability";
+    String path =
+        "/v1/trains/" + (TestGateway.SHADOW_TRAINS.firstNumber() + 19) + "/days/0/availability";
     gateway.loop.runAndWait(() -> gateway.api.setWarmUp(true));
     assertThat(send("GET", AVAILABILITY_PATH, "").join().statusCode()).isEqualTo(503);
     var response = send("GET", path, "");

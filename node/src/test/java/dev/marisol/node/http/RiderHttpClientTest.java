@@ -45,7 +45,8 @@ class RiderHttpClientTest implements ReplyHandler {
 
   @AutoClose private final TestGateway gateway = new TestGateway();
   private final BlockingQueue<Object> outcomes = new LinkedBlockingQueue<>();
-  private Caller client = new RiderHttpClient(gateway.loop, gateway.address, INVENTORY);
+  private Caller client =
+      new RiderHttpClient(gateway.loop, gateway.address, INVENTORY, TestGateway.SHADOW_TRAINS);
 
   static Stream<Arguments> listExchanges() {
     return Stream.of(
@@ -82,7 +83,9 @@ class RiderHttpClientTest implements ReplyHandler {
   @MethodSource("listExchanges")
   void carriesEveryRequestAndReplyUnchangedOverHttp1(Message request, Message reply)
       throws Exception {
-    client = new RiderHttp1Client(gateway.loop, gateway.address, INVENTORY, () -> false);
+    client =
+        new RiderHttp1Client(
+            gateway.loop, gateway.address, INVENTORY, TestGateway.SHADOW_TRAINS, () -> false);
     carriesEveryRequestAndReplyUnchanged(request, reply);
   }
 
@@ -109,7 +112,7 @@ class RiderHttpClientTest implements ReplyHandler {
     InetSocketAddress address =
         gateway.listen(
             (request, startNanos, responder) -> responder.accept(response), TIMEOUT_NANOS);
-    client = new RiderHttpClient(gateway.loop, address, INVENTORY);
+    client = new RiderHttpClient(gateway.loop, address, INVENTORY, TestGateway.SHADOW_TRAINS);
     sendCalls(READ, 1, TIMEOUT_NANOS);
     assertThat(outcomes.take())
         .isInstanceOfSatisfying(
@@ -184,7 +187,8 @@ class RiderHttpClientTest implements ReplyHandler {
   @Test
   void failsOpenCallsWhenTheGatewayStops() throws Exception {
     try (TestGateway stopping = new TestGateway()) {
-      client = new RiderHttpClient(gateway.loop, stopping.address, INVENTORY);
+      client =
+          new RiderHttpClient(gateway.loop, stopping.address, INVENTORY, TestGateway.SHADOW_TRAINS);
       sendCalls(READ, 1, TIMEOUT_NANOS);
       stopping.calls.take();
     }

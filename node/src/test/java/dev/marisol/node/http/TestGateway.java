@@ -16,12 +16,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 /** The rider API on a loopback port, in front of a gateway whose replies the test supplies. */
 final class TestGateway implements AutoCloseable {
   static final Inventory INVENTORY = new Inventory(20, 5, 12);
+  static final ShadowTrains SHADOW_TRAINS = ShadowTrains.deriveFrom("token");
 
   final NettyEventLoop loop = NettyEventLoop.start("test", new PollSchedule(400_000, List.of(0L)));
   final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   final RiderApi api =
       new RiderApi(
           INVENTORY,
+          SHADOW_TRAINS,
           (request, context, responder) -> calls.add(new Call(request, context, responder)));
   final InetSocketAddress address = listen(api, HttpLimits.REQUEST_TIMEOUT_NANOS);
 

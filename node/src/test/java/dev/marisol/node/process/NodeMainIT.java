@@ -9,6 +9,8 @@ import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Node processes, driven only through their pipes and ports. */
@@ -33,6 +37,7 @@ class NodeMainIT {
   private static final int GATEWAY = 0;
   private static final int STORE = 3;
   private static final String BOOKING_PATH = "/v1/trains/1/days/2/bookings/first";
+  private static final String HEALTH_REQUEST = "GET /healthz HTTP/1.1\r\n\r\n";
 
   private final HttpClient client = HttpClient.newHttpClient();
   @AutoClose private final PortLease ports = new PortLease();
@@ -55,13 +60,7 @@ class NodeMainIT {
 
   @Test
   void keepsABookingThroughAPartitionAndAStoreRestart() throws Exception {
-    for (int nodeIndex = 0; nodeIndex <= STORE; nodeIndex++) {
-      startNode(nodeIndex);
-    }
-    for (Process process : processes) {
-      waitForEvent(process, new NodeEvent.Ready());
-    }
-    waitForStatus("GET", 404);
+    startChain();
     String booking = waitForStatus("PUT", 200);
     assertThat(booking).contains("\"seat\":5");
 
@@ -85,6 +84,50 @@ class NodeMainIT {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void refusesABookingThatExpiredWhileTheGatewayWasStopped() throws Exception {
+    startChain();
+    try (Socket socket = connectToGateway()) {
+      assertThat(exchangeText(socket, HEALTH_REQUEST)).contains("200 OK");
+      Thread.sleep(100);
+      signalGateway("STOP");
+      Thread.sleep(100);
+      String request =
+          "PUT "
+              + BOOKING_PATH
+              + " HTTP/1.1\r\nRequest-Timeout-Ms: 400\r\nContent-Length: 11\r\n\r\n{\"rider\":7}";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      Thread.sleep(800);
+      signalGateway("CONT");
+
+      assertThat(exchangeText(socket, "")).startsWith("HTTP/1.1 503");
+    }
+    waitForStatus("GET", 404);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void servesEveryPortWithMoreConnectionsThanFileDescriptors() throws Exception {
+    waitForEvent(
+        startNode(GATEWAY, "sh", "-c", "ulimit -n 900 && exec \"$@\"", "sh"),
+        new NodeEvent.Ready());
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 900; index++) {
+        sockets.add(connectToGateway());
+        assertThat(exchangeText(sockets.get(index), HEALTH_REQUEST)).contains("200 OK");
+      }
+
+      assertThat(sendRequest(addresses.get(GATEWAY).metricsPort(), "GET", "/metrics").statusCode())
+          .isEqualTo(200);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void holdsItsDataDirectoryUntilItsInputEnds() throws Exception {
     Process first = startNode(STORE);
     waitForEvent(first, new NodeEvent.Ready());
@@ -94,14 +137,43 @@ class NodeMainIT {
     assertThat(first.waitFor()).isZero();
   }
 
-  private Process startNode(int nodeIndex) throws IOException {
-    List<String> command =
+  private void startChain() throws Exception {
+    for (int nodeIndex = 0; nodeIndex <= STORE; nodeIndex++) {
+      startNode(nodeIndex);
+    }
+    for (Process process : processes) {
+      waitForEvent(process, new NodeEvent.Ready());
+    }
+    waitForStatus("GET", 404);
+  }
+
+  private Socket connectToGateway() throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), addresses.get(GATEWAY).tierPort());
+    socket.setSoTimeout(8000);
+    return socket;
+  }
+
+  /** Sends {@code request}, and returns the result of one read. */
+  private static String exchangeText(Socket socket, String request) throws IOException {
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    byte[] buffer = new byte[4096];
+    return new String(buffer, 0, socket.getInputStream().read(buffer), UTF_8);
+  }
+
+  private void signalGateway(String signal) throws Exception {
+    String command = "kill -" + signal + " " + processes.get(GATEWAY).pid();
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
+  private Process startNode(int nodeIndex, String... commandPrefix) throws IOException {
+    List<String> command = new ArrayList<>(List.of(commandPrefix));
+    command.addAll(
         JvmCommand.buildNodeCommand(
             SETTINGS,
             SETTINGS.topology().getTier(nodeIndex),
             1,
             addresses.size(),
-            /* isRescued= */ false);
+            /* isRescued= */ false));
     Process process =
         new ProcessBuilder(command)
             .redirectError(ProcessBuilder.Redirect.appendTo(directory.resolve("log").toFile()))

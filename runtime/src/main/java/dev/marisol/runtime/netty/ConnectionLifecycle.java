@@ -3,6 +3,7 @@ package dev.marisol.runtime.netty;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Connector;
@@ -67,13 +68,18 @@ public final class ConnectionLifecycle {
   }
 
   private void closeUnlessOpen(Channel channel, long timeoutNanos) {
-    loop.schedule(
-        timeoutNanos,
-        () -> {
-          if (!isOpen()) {
-            Sockets.close(channel);
-          }
-        });
+    Timer timer =
+        loop.schedule(
+            timeoutNanos,
+            () -> {
+              if (!isOpen()) {
+                Sockets.close(channel);
+              }
+            });
+    // The timer would keep a closed connection in memory. A failed socket has no event loop.
+    if (channel.isRegistered()) {
+      channel.closeFuture().addListener(closed -> timer.cancel());
+    }
   }
 
   private void notifyClosed() {

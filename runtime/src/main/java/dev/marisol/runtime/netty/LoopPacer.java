@@ -39,6 +39,7 @@ public final class LoopPacer {
   private long carriedLagNanos;
   private long plannedWakeNanos;
   private long wakeNanos;
+  private long previousWakeNanos;
   private long lastWorkNanos;
   private long lagNanos;
   private long busyNanos;
@@ -49,6 +50,7 @@ public final class LoopPacer {
     this.wallClockOffsetNanos = wallClockOffsetNanos;
     traffic = new TrafficMeter(schedule);
     wakeNanos = nowNanos;
+    previousWakeNanos = nowNanos;
   }
 
   /** Ends an iteration. {@code hasWork} is whether tasks or output are left for the next one. */
@@ -100,10 +102,19 @@ public final class LoopPacer {
   public void endWait(long nowNanos) {
     isWaiting = false;
     long waitStartNanos = wakeNanos + lastWorkNanos;
+    previousWakeNanos = wakeNanos;
     wakeNanos = nowNanos;
     // Input that arrived during the last iteration's work would have ended the wait at once.
     long workLagNanos = wakeNanos - waitStartNanos < lastWorkNanos ? lastWorkNanos : 0;
     lagNanos = carriedLagNanos + workLagNanos + Math.max(0, wakeNanos - plannedWakeNanos);
+  }
+
+  long getWakeNanos() {
+    return wakeNanos;
+  }
+
+  long getPreviousWakeNanos() {
+    return previousWakeNanos;
   }
 
   /** Counts messages read and timers run. */

@@ -66,6 +66,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    super.channelRead(context, message);
+    PartialInput.trimBuffer(internalBuffer());
+  }
+
+  @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
     while (channel.isOpen() && input.readableBytes() >= Integer.BYTES) {
       int length = input.getInt(input.readerIndex());

@@ -1,5 +1,6 @@
 package dev.marisol.runtime.netty;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.Timer;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * An event loop on its own thread. Each iteration reads the sockets, runs due timers and tasks, and
@@ -26,6 +28,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Keeps an iteration short when hundreds of connections have a backlog. */
   private static final int REQUEST_BYTES_PER_POLL = 256 << 10;
 
+  /** A poll that takes longer may have been interrupted by a pause of the process. */
+  private static final long MAX_TRUSTED_POLL_NANOS = MILLISECONDS.toNanos(50);
+
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private final LoopPacer pacer;
@@ -38,6 +43,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> tasksAfterPoll = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private final WarningLimiter warnings =
+      new WarningLimiter(
+          System::nanoTime,
+          (message, cause) -> LoggerFactory.getLogger(NettyEventLoop.class).warn(message, cause));
   private @Nullable Throwable failure;
   private int acceptCount;
 
@@ -114,6 +123,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Adds a stall within the current iteration to its lag, which is otherwise set at the poll. */
   public void detectStall(long nowNanos) {
     pacer.detectStall(nowNanos);
+  }
+
+  /** Returns when the previous iteration polled. A socket that it did not read was empty then. */
+  public long getPreviousPollNanos() {
+    return pacer.getPreviousWakeNanos();
+  }
+
+  /** Returns the log for warnings that a remote end can cause. */
+  public WarningLimiter getWarnings() {
+    return warnings;
   }
 
   /** Ends the loop with {@code cause}. For callbacks whose exceptions Netty would only log. */
@@ -210,6 +229,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       case BLOCK -> ioLoop.run(waitNanos > 0 ? waitNanos : -1);
     }
     endWait();
+    // After a pause a poll returns nothing, or only the sockets that were ready before it. The
+    // rest must be read in this iteration, which has the lag, and before the timeouts run.
+    if (wait != LoopPacer.Wait.SLEEP && pacer.getWakeNanos() - nowNanos > MAX_TRUSTED_POLL_NANOS) {
+      ioLoop.runNow();
+    }
   }
 
   private void endWait() {

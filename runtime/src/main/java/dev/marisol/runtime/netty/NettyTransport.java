@@ -7,6 +7,8 @@ import dev.marisol.runtime.Transport;
 import dev.marisol.runtime.fault.NetworkFaults;
 import io.netty.channel.Channel;
 import java.net.SocketAddress;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -15,9 +17,16 @@ import java.util.function.IntFunction;
 public final class NettyTransport implements Transport {
   private static final int MAX_CONNECTIONS = 4096;
 
+  /** Connections that may await their handshake, besides one for each node. */
+  public static final int MAX_EXTRA_HANDSHAKES = 128;
+
   private final Settings settings;
   private final NettyConnection.Endpoint endpoint;
   private final CompletableFuture<SocketAddress> boundAddress = new CompletableFuture<>();
+
+  /** The accepted connections without a valid handshake, oldest first. */
+  private final Set<Channel> unverifiedChannels = new LinkedHashSet<>();
+
   private int acceptedCount;
 
   /**
@@ -66,13 +75,31 @@ public final class NettyTransport implements Transport {
   }
 
   private void acceptConnection(Channel channel, Function<Connection, ConnectionHandler> acceptor) {
+    // Strangers must not take the slots and file descriptors that the run's nodes need.
+    if (unverifiedChannels.size() >= settings.nodeCount() + MAX_EXTRA_HANDSHAKES) {
+      Sockets.close(unverifiedChannels.iterator().next());
+    }
     if (acceptedCount == MAX_CONNECTIONS) {
       Sockets.close(channel);
       return;
     }
     acceptedCount++;
-    channel.closeFuture().addListener(closed -> acceptedCount--);
-    var lifecycle = new ConnectionLifecycle(endpoint.loop(), acceptor, () -> {});
+    unverifiedChannels.add(channel);
+    channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              acceptedCount--;
+              unverifiedChannels.remove(channel);
+            });
+    var lifecycle =
+        new ConnectionLifecycle(
+            endpoint.loop(),
+            connection -> {
+              unverifiedChannels.remove(channel);
+              return acceptor.apply(connection);
+            },
+            () -> {});
     lifecycle.accept(channel);
     addConnection(channel, NettyConnection.UNKNOWN_REMOTE, lifecycle);
   }

@@ -66,8 +66,8 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
   }
 
   private ByteBuf acquireSharedBuffer(ByteBufAllocator allocator) {
-    // A decoder that has read part of a message keeps the buffer.
-    if (buffer.refCnt() > 1) {
+    // A decoder that has read part of a message keeps the buffer, and may shrink it.
+    if (buffer.refCnt() > 1 || buffer.capacity() != CAPACITY) {
       buffer.release();
       buffer = allocator.directBuffer(CAPACITY);
     }

@@ -34,7 +34,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** Opens stream sockets on a {@link NettyEventLoop}, with epoll on Linux and NIO elsewhere. */
 public final class Sockets {
@@ -236,8 +235,9 @@ public final class Sockets {
     if (cause instanceof Error) {
       loop.fail(cause);
     } else if (!(cause instanceof IOException)) {
-      LoggerFactory.getLogger(Sockets.class)
-          .warn("closing the connection with {}: {}", channel.remoteAddress(), cause.toString());
+      loop.getWarnings()
+          .logWarning(
+              "closing the connection with " + channel.remoteAddress() + ": " + cause, null);
     }
     close(channel);
   }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -73,6 +74,16 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     if (nowNanos - lastCheckNanos > CHECK_INTERVAL_NANOS) {
       lastCheckNanos = nowNanos;
       Sockets.closeIfStalled(channel);
+    }
+  }
+
+  /** Closes the output of a TCP connection once the socket has taken all of it. */
+  public void shutdownOutput() {
+    writeBuffer();
+    if (channel instanceof DuplexChannel socket) {
+      ChannelFuture lastWrite =
+          lastQueuedWrite == null ? channel.newSucceededFuture() : lastQueuedWrite;
+      lastWrite.addListener(written -> socket.shutdownOutput());
     }
   }
 

@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -97,6 +98,24 @@ class NettyTransportTest {
     connect("other", 1);
     client.expectEvents("failed");
     assertThat(server.events).isEmpty();
+  }
+
+  @Test
+  void closesTheOldestConnectionWithoutAHandshakeForANewOne() throws Exception {
+    List<Socket> strangers = new ArrayList<>();
+    try {
+      for (int index = 0; index < 140; index++) {
+        strangers.add(new Socket(address.getAddress(), address.getPort()));
+      }
+      openConnection();
+
+      strangers.get(0).setSoTimeout(1000);
+      assertThat(strangers.get(0).getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : strangers) {
+        socket.close();
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cluster;
 
+import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.JvmCommand;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.Futures;
@@ -78,6 +79,7 @@ final class ProcessLoad implements LoadControl {
                     controls,
                     new KeyPartition(index, generatorCount),
                     layout.addresses().subList(0, scenario.topology().gateways()),
+                    ShadowTrains.deriveFrom(layout.token()),
                     runDirectory.toAbsolutePath().toString())));
   }
 

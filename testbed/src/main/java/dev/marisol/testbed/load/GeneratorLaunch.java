@@ -1,5 +1,6 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.NodeAddress;
 import dev.marisol.services.settings.ControlSet;
 import java.util.List;
@@ -16,6 +17,7 @@ public record GeneratorLaunch(
     ControlSet controls,
     KeyPartition partition,
     List<NodeAddress> gateways,
+    ShadowTrains shadowTrains,
     String runDirectory) {
   public GeneratorLaunch {
     gateways = List.copyOf(gateways);

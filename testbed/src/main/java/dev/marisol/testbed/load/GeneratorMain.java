@@ -7,6 +7,7 @@ import dev.marisol.checker.history.RiderHistoryFormat;
 import dev.marisol.checker.history.RiderHistoryWriter;
 import dev.marisol.node.http.RiderHttp1Client;
 import dev.marisol.node.http.RiderHttpClient;
+import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.PollSchedules;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.rpc.Caller;
@@ -106,7 +107,9 @@ public final class GeneratorMain {
       throws IOException {
     if (scenario.service() == null) {
       return launch.gateways().stream()
-          .map(gateway -> createClient(loop, gateway.resolveTierAddress(), scenario))
+          .map(
+              gateway ->
+                  createClient(loop, gateway.resolveTierAddress(), scenario, launch.shadowTrains()))
           .toList();
     }
     String name = Integer.toString(launch.partition().generatorIndex());
@@ -114,11 +117,16 @@ public final class GeneratorMain {
     return monitor.getClients();
   }
 
-  private Caller createClient(NettyEventLoop loop, InetSocketAddress gateway, Scenario scenario) {
+  private Caller createClient(
+      NettyEventLoop loop,
+      InetSocketAddress gateway,
+      Scenario scenario,
+      ShadowTrains shadowTrains) {
     if (scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1) {
-      return new RiderHttp1Client(loop, gateway, scenario.inventory(), () -> isWarmingUp);
+      return new RiderHttp1Client(
+          loop, gateway, scenario.inventory(), shadowTrains, () -> isWarmingUp);
     }
-    var client = new RiderHttpClient(loop, gateway, scenario.inventory());
+    var client = new RiderHttpClient(loop, gateway, scenario.inventory(), shadowTrains);
     loop.execute(client::connectIfIdle);
     return client;
   }

@@ -3,6 +3,7 @@ package dev.marisol.testbed.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.JvmCommand;
 import dev.marisol.node.process.NodeAddress;
 import dev.marisol.services.settings.ControlSet;
@@ -80,6 +81,7 @@ class GeneratorMainIT {
                   ControlSet.OFF,
                   KeyPartition.ALL_KEYS,
                   List.of(gateway),
+                  ShadowTrains.deriveFrom("token"),
                   runDirectory.toString())));
       readNext(output, GeneratorEvent.Ready.class);
       long originNanos = System.nanoTime();
