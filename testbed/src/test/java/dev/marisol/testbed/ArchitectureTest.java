@@ -1,8 +1,12 @@
 package dev.marisol.testbed;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
@@ -127,6 +131,33 @@ class ArchitectureTest {
         .callMethod(System.class, "nanoTime")
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
+        .check(CLASSES);
+  }
+
+  /** These methods of {@link Math} may round differently on another processor. */
+  @Test
+  void simulatedCodeUsesStrictMath() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            toPatterns(
+                "controls",
+                "runtime",
+                "services",
+                "peers",
+                "node",
+                "checker",
+                "testbed.load",
+                "testbed.search",
+                "testbed.simulation",
+                "testbed.sweep"))
+        .should()
+        .callMethodWhere(
+            target(owner(type(Math.class)))
+                .and(
+                    target(
+                        nameMatching(
+                            "exp|expm1|log|log10|log1p|pow|cbrt|hypot|a?(sin|cos|tan)[h2]?"))))
         .check(CLASSES);
   }
 

@@ -32,13 +32,18 @@ public final class AdmissionController implements AdmissionStatistics {
 
   private static final double MAX_ERROR_SHARE = 0.35;
 
-  /** A retry of this priority counts as a hedge, whose first attempt may be answered too. */
+  /**
+   * A retry of this priority counts as a hedge, whose first attempt may be answered too. So does a
+   * critical retry, which has no rank to tell the two apart.
+   */
   private static final Priority HEDGE_PRIORITY = Priority.ofRank(0);
 
   private final QueueDelayLimit limit;
   private final QueueTracker queue;
   private final ShedPolicy policy;
   private final DownstreamMonitor downstream;
+  private final CostProbe criticalProbe;
+  private final CostProbe otherProbe;
   private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
   private long admittedCount;
   private boolean isSoleQueue = true;
@@ -53,6 +58,8 @@ public final class AdmissionController implements AdmissionStatistics {
   public AdmissionController(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
     this.queue = new QueueTracker(clock);
+    this.criticalProbe = new CostProbe(queue, /* isCritical= */ true, clock);
+    this.otherProbe = new CostProbe(queue, /* isCritical= */ false, clock);
     this.policy = new ShedPolicy(limit, clock);
     this.downstream = new DownstreamMonitor(limit.promptShedTime().toNanos());
   }
@@ -68,9 +75,7 @@ public final class AdmissionController implements AdmissionStatistics {
     boolean isExempt = currentMode == Mode.OFF || context.priority().equals(Priority.EXEMPT);
     ShedReason reason = isExempt ? null : findShedReason(context, maxWaitNanos);
     boolean isProbe =
-        reason == ShedReason.DEADLINE_UNREACHABLE
-            && queue.waiting.count == 0
-            && (queue.running.count == 0 || queue.getStallNanos() > PROBE_INTERVAL_NANOS);
+        reason == ShedReason.DEADLINE_UNREACHABLE && tryStartProbe(context.priority());
     if (reason != null && !isProbe) {
       shedCounts.merge(reason, 1L, Long::sum);
       if (currentMode == Mode.ENFORCE) {
@@ -80,9 +85,22 @@ public final class AdmissionController implements AdmissionStatistics {
     return grantPermit(context.priority(), isProbe && currentMode == Mode.ENFORCE);
   }
 
+  private boolean tryStartProbe(Priority priority) {
+    return getProbe(priority).tryStartProbe()
+        || (queue.waiting.count == 0
+            && (queue.running.count == 0 || queue.getStallNanos() > PROBE_INTERVAL_NANOS));
+  }
+
+  private CostProbe getProbe(Priority priority) {
+    return priority.isCritical() ? criticalProbe : otherProbe;
+  }
+
   /** Grants a permit without a decision, as for a request that finds a free worker. */
   synchronized Permit grantPermit(Priority priority, boolean isProbe) {
     admittedCount++;
+    if (!isProbe) {
+      getProbe(priority).recordAdmission();
+    }
     queue.waiting.addRequests(priority.isCritical(), 1);
     return new TrackedPermit(priority.isCritical(), isProbe);
   }
@@ -91,19 +109,20 @@ public final class AdmissionController implements AdmissionStatistics {
     Priority priority = context.priority();
     Deadline deadline = context.deadline();
     long remainingNanos = deadline.getRemainingNanos();
-    double slackNanos =
-        remainingNanos - SERVICE_MARGIN * queue.getServiceNanos(priority.isCritical());
+    double slackNanos = getSlackNanos(priority, remainingNanos);
     if (slackNanos <= 0) {
       return remainingNanos <= 0 ? ShedReason.DEADLINE_EXPIRED : ShedReason.DEADLINE_UNREACHABLE;
     }
     // Even an idle worker is soon needed for critical work that is being shed.
-    if (priority.equals(Priority.BACKGROUND) && policy.isCriticalOverloaded()) {
+    if (priority.equals(Priority.BACKGROUND) && policy.isCriticalOverloaded(deadline)) {
       return ShedReason.QUEUE_DELAY;
     }
     if (!queue.isBusy()) {
       return null;
     }
-    if (!priority.isCritical() && policy.isCrowded() && !limit.isOverdue(priority, deadline)) {
+    if (!priority.isCritical()
+        && policy.isCrowded(deadline)
+        && !limit.isOverdue(priority, deadline)) {
       return ShedReason.QUEUE_DELAY;
     }
     double waitNanos = queue.predictDelayNanos() + queue.predictIntervalNanos();
@@ -116,17 +135,17 @@ public final class AdmissionController implements AdmissionStatistics {
     }
     double burstLimitNanos = getBurstLimitNanos(priority, deadline, maxWaitNanos);
     if (context.isRetry()
-        && priority.equals(HEDGE_PRIORITY)
+        && (priority.equals(HEDGE_PRIORITY) || priority.isCritical())
         && !policy.tryAdmitHedge(
-            waitNanos, getHedgeLimitNanos(context, burstLimitNanos, maxWaitNanos))) {
+            deadline, waitNanos, getHedgeLimitNanos(context, burstLimitNanos, maxWaitNanos))) {
       return ShedReason.QUEUE_DELAY;
     }
     // Work of lower priority that is too old to refuse may fill the queue past a critical limit.
     double countedNanos = priority.isCritical() ? queue.predictCriticalDelayNanos() : waitNanos;
     if (waitNanos > burstLimitNanos) {
-      policy.recordFullQueue(priority);
+      policy.recordFullQueue(priority, deadline);
       if (priority.isCritical() && countedNanos + queue.predictIntervalNanos() <= burstLimitNanos) {
-        policy.recordCrowding();
+        policy.recordCrowding(deadline);
       }
       return ShedReason.QUEUE_DELAY;
     }
@@ -146,7 +165,8 @@ public final class AdmissionController implements AdmissionStatistics {
       RequestContext context, double burstLimitNanos, long maxWaitNanos) {
     return Math.min(
         Math.min(
-            limit.getMaxRetryWaitNanos(context),
+            limit.getMaxRetryWaitNanos(context)
+                - QueueDelayLimit.RETRY_SHARE * getReservedNanos(context.priority()),
             QueueDelayLimit.RETRY_SHARE * (double) maxWaitNanos),
         policy.getLimitNanos(
             context.priority(),
@@ -168,8 +188,25 @@ public final class AdmissionController implements AdmissionStatistics {
     isSoleQueue = false;
   }
 
+  private double getReservedNanos(Priority priority) {
+    return QUEUED_SERVICE_MARGIN * queue.getServiceNanos(priority.isCritical());
+  }
+
+  private double getSlackNanos(Priority priority, long remainingNanos) {
+    return remainingNanos - SERVICE_MARGIN * queue.getServiceNanos(priority.isCritical());
+  }
+
   private double getBurstLimitNanos(Priority priority, Deadline deadline, long maxWaitNanos) {
-    double reservedNanos = QUEUED_SERVICE_MARGIN * queue.getServiceNanos(priority.isCritical());
+    double reservedNanos = getReservedNanos(priority);
+    if (priority.isCritical()) {
+      // It may always wait as long as a first waiter. Where a service takes most of the timeout,
+      // priority would otherwise decide nothing.
+      long remainingNanos = deadline.getRemainingNanos();
+      reservedNanos =
+          Math.min(
+              reservedNanos,
+              remainingNanos - getSlackNanos(priority, remainingNanos) / (2 * SERVICE_MARGIN));
+    }
     // A short queue, or a mean from few samples, can be off by more than the share leaves.
     double errorShare = Math.min(MAX_ERROR_SHARE, ERROR_MARGIN * queue.getRelativeError());
     return Math.min(
@@ -183,16 +220,22 @@ public final class AdmissionController implements AdmissionStatistics {
    * critical waits at most {@link QueueDelayLimit#promptShedTime}, so that its refusals are in
    * time.
    */
-  public synchronized void recordDownstreamCall(long latencyNanos, boolean wasRefused) {
+  public void recordDownstreamCall(long latencyNanos, boolean wasRefused) {
+    recordDownstreamCall(Deadline.NONE, latencyNanos, wasRefused);
+  }
+
+  /** The same for a request with {@code deadline}, which affects none with a longer timeout. */
+  public synchronized void recordDownstreamCall(
+      Deadline deadline, long latencyNanos, boolean wasRefused) {
     downstream.recordCall(latencyNanos, queue.waiting.count == 0);
     if (wasRefused || downstream.hasSlowed()) {
-      policy.recordDownstreamOverload();
+      policy.recordDownstreamOverload(deadline);
     }
   }
 
   /** Reports that a request was refused for the length of the queue, without a decision here. */
-  synchronized void recordFullQueue(Priority priority) {
-    policy.recordFullQueue(priority);
+  synchronized void recordFullQueue(Priority priority, Deadline deadline) {
+    policy.recordFullQueue(priority, deadline);
   }
 
   @Override
@@ -271,10 +314,10 @@ public final class AdmissionController implements AdmissionStatistics {
     private final boolean isCritical;
     private final boolean isProbe;
 
-    /** Null once released. */
-    private QueueTracker.@Nullable Group group = queue.waiting;
+    private boolean isReleased;
 
-    private long startNanos;
+    /** Null while the request waits. */
+    private QueueTracker.@Nullable Service service;
 
     TrackedPermit(boolean isCritical, boolean isProbe) {
       this.isCritical = isCritical;
@@ -294,30 +337,35 @@ public final class AdmissionController implements AdmissionStatistics {
     @Override
     public void start() {
       synchronized (AdmissionController.this) {
-        if (group == queue.waiting) {
-          startNanos = queue.recordStart(isCritical);
-          group = queue.running;
+        if (!isReleased && service == null) {
+          service = queue.recordStart(isCritical);
         }
       }
     }
 
     @Override
     public void discard() {
-      synchronized (AdmissionController.this) {
-        if (group != null) {
-          group.addRequests(isCritical, -1);
-          group = null;
-        }
-      }
+      releaseRequest(/* isMeasured= */ false);
     }
 
     @Override
     public void close() {
+      releaseRequest(/* isMeasured= */ true);
+    }
+
+    private void releaseRequest(boolean isMeasured) {
       synchronized (AdmissionController.this) {
-        if (group == queue.running) {
-          queue.recordService(isCritical, startNanos);
+        if (isReleased) {
+          return;
         }
-        discard();
+        isReleased = true;
+        if (service == null) {
+          queue.waiting.addRequests(isCritical, -1);
+        } else if (isMeasured) {
+          queue.recordService(service);
+        } else {
+          queue.discardService(service);
+        }
       }
     }
   }

@@ -51,6 +51,7 @@ public final class EventLoopQueue {
   private final BooleanSupplier hasUnreadInput;
   private final Executor nextIteration;
   private final QueueDelayLimit limit;
+  private final long maxOtherWaitNanos;
   private final Runnable iterationTask = this::endIteration;
   private final Queue<Runnable> criticalTasks = new ArrayDeque<>();
   private final Queue<Runnable> otherTasks = new ArrayDeque<>();
@@ -83,6 +84,18 @@ public final class EventLoopQueue {
       BooleanSupplier hasUnreadInput,
       Executor nextIteration,
       QueueDelayLimit limit) {
+    this(clock, lagNanos, hasUnreadInput, nextIteration, limit, Long.MAX_VALUE);
+  }
+
+  /** The same, if a request that is not critical is of no use after {@code maxOtherWaitNanos}. */
+  public EventLoopQueue(
+      NanoClock clock,
+      LongSupplier lagNanos,
+      BooleanSupplier hasUnreadInput,
+      Executor nextIteration,
+      QueueDelayLimit limit,
+      long maxOtherWaitNanos) {
+    this.maxOtherWaitNanos = maxOtherWaitNanos;
     this.clock = clock;
     this.lagNanos = lagNanos;
     this.hasUnreadInput = hasUnreadInput;
@@ -140,8 +153,13 @@ public final class EventLoopQueue {
   }
 
   private long getMaxWaitNanos(RequestContext context) {
-    long maxWaitNanos = limit.getMaxWaitNanos(context.priority(), context.deadline());
-    return (long) Math.min((double) maxWaitNanos, limit.getMaxRetryWaitNanos(context));
+    long usefulNanos =
+        context.priority().isCritical()
+            ? Long.MAX_VALUE
+            : Math.max(0, maxOtherWaitNanos - context.deadline().getElapsedNanos());
+    double maxWaitNanos =
+        limit.getMaxWaitNanos(context.priority(), context.deadline(), 0, usefulNanos);
+    return (long) Math.min(maxWaitNanos, limit.getMaxRetryWaitNanos(context));
   }
 
   private void endIteration() {
@@ -180,7 +198,7 @@ public final class EventLoopQueue {
     double sampleNanos =
         (double) (isCatchingUp ? Math.min(elapsedNanos, nowNanos - startNanos) : elapsedNanos);
     isCatchingUp &= isBehind;
-    double decay = Math.exp(-sampleNanos / RATE_WINDOW_NANOS);
+    double decay = StrictMath.exp(-sampleNanos / RATE_WINDOW_NANOS);
     recentNanos = decay * recentNanos + sampleNanos;
     recentTaskCount = decay * recentTaskCount + taskCount;
     nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount));

@@ -104,7 +104,7 @@ final class GateQueue {
         partition.controller.shareWorkers();
       }
       if (isQueueFull(partition, context.priority())) {
-        partition.controller.recordFullQueue(context.priority());
+        partition.controller.recordFullQueue(context.priority(), context.deadline());
         return deferOrRefuse(request, partition, ShedReason.QUEUE_FULL);
       }
     }

@@ -26,6 +26,9 @@ final class QueueTracker {
     }
   }
 
+  /** A request that holds a worker. */
+  record Service(boolean isCritical, long startNanos, CostRatioEstimator.Sample costSample) {}
+
   final Group waiting = new Group();
   final Group running = new Group();
   private final ServiceTimeEstimator serviceTime = new ServiceTimeEstimator();
@@ -38,20 +41,44 @@ final class QueueTracker {
     this.clock = clock;
   }
 
-  /** Moves a request from waiting to running, and returns the time. */
-  long recordStart(boolean isCritical) {
+  /** Moves a request from waiting to running. */
+  Service recordStart(boolean isCritical) {
     waiting.addRequests(isCritical, -1);
     running.addRequests(isCritical, 1);
     maxRunningCount = Math.max(maxRunningCount, running.count);
     progressNanos = clock.nanoTime();
-    return progressNanos;
+    return new Service(isCritical, progressNanos, criticalCost.startSample(isCritical));
   }
 
-  void recordService(boolean isCritical, long startNanos) {
+  /** Removes a running request, and measures it. */
+  void recordService(Service service) {
+    running.addRequests(service.isCritical(), -1);
     progressNanos = clock.nanoTime();
-    double sampleNanos = (double) Math.max(1, progressNanos - startNanos);
-    criticalCost.addSample(isCritical, sampleNanos);
-    serviceTime.addSample(sampleNanos / (isCritical ? criticalCost.getRatio() : 1));
+    double sampleNanos = (double) Math.max(1, progressNanos - service.startNanos());
+    criticalCost.endSample(service.costSample(), sampleNanos);
+    serviceTime.addSample(sampleNanos / (service.isCritical() ? criticalCost.getRatio() : 1));
+  }
+
+  /** Removes a running request without measuring it. */
+  void discardService(Service service) {
+    running.addRequests(service.isCritical(), -1);
+    criticalCost.endSample(service.costSample(), -1);
+  }
+
+  /** Lets the next few services outweigh what is known of the two kinds' relative cost. */
+  void discountCostRatio() {
+    criticalCost.discountEarlierPairs();
+  }
+
+  /** Returns whether a request of one kind is waiting or running. */
+  boolean hasRequests(boolean isCritical) {
+    int criticalCount = waiting.criticalCount + running.criticalCount;
+    return isCritical ? criticalCount > 0 : waiting.count + running.count > criticalCount;
+  }
+
+  /** Returns the time for which one request would occupy all workers. */
+  double getPoolNanos(boolean isCritical) {
+    return getServiceNanos(isCritical) / Math.max(1, maxRunningCount);
   }
 
   /** Returns whether a new request finds others waiting, or as many running as ever did. */

@@ -54,8 +54,8 @@ final class ServiceTimeEstimator {
       windowMeans[index] += (sampleNanos - windowMeans[index]) / size;
       // The standard error of the logarithm of a mean, if that mean is lognormal.
       double logError =
-          Math.sqrt(Math.log1p(Math.max(relativeVariance, MIN_RELATIVE_VARIANCE) / size));
-      if (Math.abs(Math.log(windowMeans[index] / windowMeans[0]))
+          Math.sqrt(StrictMath.log1p(Math.max(relativeVariance, MIN_RELATIVE_VARIANCE) / size));
+      if (Math.abs(StrictMath.log(windowMeans[index] / windowMeans[0]))
           > MAX_STANDARD_ERRORS * logError) {
         Arrays.fill(windowMeans, 0, index, windowMeans[index]);
         meanSampleCount = Math.min(size, RESTART_SAMPLE_COUNT);

@@ -22,33 +22,10 @@ final class ShedPolicy {
   private static final long OVERLOAD_GAP_NANOS = 1_000_000_000;
   private static final long CROWDING_GAP_NANOS = 300_000_000;
 
-  /** A series of events that are less than {@code maxGapNanos} apart. */
-  private final class Episode {
-    private final long maxGapNanos;
-    private long startNanos;
-    private long endNanos = clock.nanoTime();
-
-    Episode(long maxGapNanos) {
-      this.maxGapNanos = maxGapNanos;
-    }
-
-    void recordEvent() {
-      long nowNanos = clock.nanoTime();
-      startNanos = isActive() ? startNanos : nowNanos;
-      endNanos = nowNanos + maxGapNanos;
-    }
-
-    boolean isActive() {
-      return clock.nanoTime() - endNanos < 0;
-    }
-
-    long getDurationNanos() {
-      return isActive() ? clock.nanoTime() - startNanos : 0;
-    }
-  }
+  /** The ratio of the timeouts of two adjacent levels of an {@link Episode}. */
+  private static final double LEVEL_RATIO = 1.25;
 
   private final QueueDelayLimit limit;
-  private final NanoClock clock;
   private final Episode rankedOverload;
 
   /** Critical work keeps its allowance for bursts while only ranked work exceeds the capacity. */
@@ -60,34 +37,37 @@ final class ShedPolicy {
 
   ShedPolicy(QueueDelayLimit limit, NanoClock clock) {
     this.limit = limit;
-    this.clock = clock;
-    this.rankedOverload = new Episode(OVERLOAD_GAP_NANOS);
-    this.criticalOverload = new Episode(OVERLOAD_GAP_NANOS);
-    this.downstreamOverload = new Episode(OVERLOAD_GAP_NANOS);
-    this.hedgeOverload = new Episode(CROWDING_GAP_NANOS);
-    this.crowding = new Episode(CROWDING_GAP_NANOS);
+    this.rankedOverload = new Episode(clock, OVERLOAD_GAP_NANOS);
+    this.criticalOverload = new Episode(clock, OVERLOAD_GAP_NANOS);
+    this.downstreamOverload = new Episode(clock, OVERLOAD_GAP_NANOS);
+    this.hedgeOverload = new Episode(clock, CROWDING_GAP_NANOS);
+    this.crowding = new Episode(clock, CROWDING_GAP_NANOS);
   }
 
-  void recordDownstreamOverload() {
-    downstreamOverload.recordEvent();
+  void recordDownstreamOverload(Deadline deadline) {
+    downstreamOverload.recordEvent(getLevel(deadline));
   }
 
   /** Records that a critical request was refused only because other work was waiting. */
-  void recordCrowding() {
-    crowding.recordEvent();
+  void recordCrowding(Deadline deadline) {
+    crowding.recordEvent(getLevel(deadline));
   }
 
-  boolean isCrowded() {
-    return crowding.isActive();
+  boolean isCrowded(Deadline deadline) {
+    return crowding.isActive(getLevel(deadline));
   }
 
-  boolean isCriticalOverloaded() {
-    return criticalOverload.isActive();
+  boolean isCriticalOverloaded(Deadline deadline) {
+    return criticalOverload.isActive(getLevel(deadline));
   }
 
-  void recordFullQueue(Priority priority) {
+  /** Where critical work has no room, ranked work has none either. */
+  void recordFullQueue(Priority priority, Deadline deadline) {
     if (!priority.equals(Priority.BACKGROUND)) {
-      getOverload(priority).recordEvent();
+      rankedOverload.recordEvent(getLevel(deadline));
+    }
+    if (priority.isCritical()) {
+      criticalOverload.recordEvent(getLevel(deadline));
     }
   }
 
@@ -95,12 +75,12 @@ final class ShedPolicy {
    * Returns whether a hedge may join the queue. While hedges are shed, {@code limitNanos} falls to
    * a quarter, since their queue would delay first attempts and cause more hedges.
    */
-  boolean tryAdmitHedge(double waitNanos, double limitNanos) {
-    double drainedNanos = DRAIN_RATE * hedgeOverload.getDurationNanos();
+  boolean tryAdmitHedge(Deadline deadline, double waitNanos, double limitNanos) {
+    double drainedNanos = DRAIN_RATE * hedgeOverload.getDurationNanos(getLevel(deadline));
     if (waitNanos <= Math.max(limitNanos / 4, limitNanos - drainedNanos)) {
       return true;
     }
-    hedgeOverload.recordEvent();
+    hedgeOverload.recordEvent(getLevel(deadline));
     return false;
   }
 
@@ -115,7 +95,7 @@ final class ShedPolicy {
     double limitNanos =
         getLimitNanos(priority, deadline, burstLimitNanos, intervalNanos, isChanging);
     if (waitNanos > FULL_SHARE * limitNanos && !isChanging) {
-      recordFullQueue(priority);
+      recordFullQueue(priority, deadline);
     }
     return waitNanos <= limitNanos;
   }
@@ -136,10 +116,10 @@ final class ShedPolicy {
       return burstLimitNanos;
     }
     double share = QueueDelayLimit.getShare(priority);
-    if (downstreamOverload.isActive() && !priority.isCritical()) {
+    if (downstreamOverload.isActive(getLevel(deadline)) && !priority.isCritical()) {
       return Math.min(burstLimitNanos, share * limit.promptShedTime().toNanos());
     }
-    double drainedNanos = DRAIN_RATE * getOverload(priority).getDurationNanos();
+    double drainedNanos = DRAIN_RATE * getOverload(priority).getDurationNanos(getLevel(deadline));
     // The first term keeps the priorities apart where a short deadline bounds the queue.
     double overloadLimitNanos =
         Math.min(
@@ -148,6 +128,16 @@ final class ShedPolicy {
     return isChanging
         ? overloadLimitNanos
         : Math.max(overloadLimitNanos, burstLimitNanos - drainedNanos);
+  }
+
+  private int getLevel(Deadline deadline) {
+    int level = 0;
+    for (double timeoutNanos = LEVEL_RATIO * (double) deadline.getTimeoutNanos();
+        timeoutNanos < (double) limit.defaultTimeout().toNanos() && level < Episode.LEVEL_COUNT - 1;
+        timeoutNanos *= LEVEL_RATIO) {
+      level++;
+    }
+    return level;
   }
 
   private Episode getOverload(Priority priority) {

@@ -53,7 +53,7 @@ public record Backoff(long initialNanos, double multiplier, long maxNanos, Jitte
   public long getMaxDelayNanos(int retryIndex) {
     return initialNanos == 0
         ? 0
-        : (long) Math.min((double) maxNanos, initialNanos * Math.pow(multiplier, retryIndex));
+        : (long) Math.min((double) maxNanos, initialNanos * StrictMath.pow(multiplier, retryIndex));
   }
 
   /** Returns the delay with jitter. Without jitter, {@code random} is not used. */

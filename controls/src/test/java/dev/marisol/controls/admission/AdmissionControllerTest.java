@@ -9,6 +9,9 @@ import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +93,60 @@ class AdmissionControllerTest {
     permit.close();
 
     assertThat(controller.getServiceTimeNanos()).isEqualTo(SERVICE_TIME.toNanos());
+  }
+
+  @Test
+  void criticalRequestWithAShortTimeoutShedsNoOtherRequest() {
+    startRequest();
+    for (int count = 0; count < 20; count++) {
+      acquire(ofSeconds(1));
+    }
+
+    assertThat(
+            controller.acquire(Priority.CRITICAL, clock.createDeadline(ofMillis(20))).isGranted())
+        .isFalse();
+    assertThat(acquire(ofSeconds(1)).isGranted()).isTrue();
+  }
+
+  @Test
+  void shedsOfShortTimeoutsLeaveOtherRequestsTheirBurstLimit() {
+    Queue<Permit> permits = new ArrayDeque<>(List.of(startRequest()));
+    for (int step = 0; step < 2000; step++) {
+      while (permits.size() < 200) {
+        Permit permit = acquire(ofSeconds(1));
+        assertThat(permit.isGranted()).as("step %d", step).isTrue();
+        permits.add(permit);
+      }
+      assertThat(acquire(ofMillis(50)).isGranted()).isFalse();
+      clock.advance(SERVICE_TIME);
+      permits.remove().close();
+      permits.element().start();
+    }
+  }
+
+  @Test
+  void criticalWorkThatWasSlowIsMeasuredAgainWhileOtherWorkRuns() {
+    for (int count = 0; count < 300; count++) {
+      for (Priority priority : List.of(Priority.CRITICAL, Priority.NORMAL)) {
+        try (Permit permit = controller.acquire(priority, Deadline.NONE)) {
+          permit.start();
+          clock.advance(priority.isCritical() ? ofSeconds(1) : SERVICE_TIME);
+        }
+      }
+    }
+
+    boolean isAdmitted = false;
+    for (int step = 0; step < 15_000 && !isAdmitted; step++) {
+      try (Permit unused = startRequest();
+          Permit critical =
+              controller.acquire(Priority.CRITICAL, clock.createDeadline(ofMillis(200)))) {
+        isAdmitted = critical.isGranted() && !critical.isProbe();
+        critical.start();
+        clock.advance(SERVICE_TIME);
+      }
+    }
+
+    assertThat(isAdmitted).isTrue();
   }
 
   private Permit acquire(Duration timeout) {

@@ -28,6 +28,9 @@ final class LoopAdmission implements RequestHandler {
   /** An answer takes several iterations, and must come before the rider hedges. */
   private static final double HEDGED_ACCEPT_WAIT_SHARE = 1.0 / 16;
 
+  /** Of {@code max_staleness}, for a read's waits. The rest is for the age of its answer. */
+  private static final double STALENESS_SHARE = 0.6;
+
   private final EventLoopQueue queue;
   private final boolean isGateway;
   private final long riderTimeoutNanos;
@@ -50,7 +53,8 @@ final class LoopAdmission implements RequestHandler {
             loop::getLagNanos,
             loop::hasUnreadInput,
             loop::executeAfterPoll,
-            NodeAssembly.createQueueDelayLimit(settings));
+            NodeAssembly.createQueueDelayLimit(settings),
+            (long) (STALENESS_SHARE * (double) settings.cache().maxStalenessNanos()));
     isGateway = tier == Tier.GATEWAY;
     riderTimeoutNanos = settings.riderTimeoutNanos();
     this.bookingPriority = bookingPriority;

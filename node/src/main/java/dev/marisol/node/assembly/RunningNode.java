@@ -7,12 +7,14 @@ import dev.marisol.runtime.ScopedEnvironment;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.CacheHolder;
+import dev.marisol.services.availability.PollBudget;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.Pong;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
+import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.store.StoreService;
@@ -33,6 +35,7 @@ public final class RunningNode implements RiderHandler {
   private final ControlledStage stage;
   private final LoadMeter loadMeter;
   private final InjectedRefusals refusals;
+  private final PollBudget pollBudget;
   private ChainSettings settings;
   private Service service;
   private RequestHandler handler;
@@ -50,6 +53,9 @@ public final class RunningNode implements RiderHandler {
       metrics.bind(Metric.BACKLOG_NANOS, this::getLoopBacklogNanos);
     }
     refusals = new InjectedRefusals(tier, environment.random(), metrics);
+    pollBudget =
+        new PollBudget(
+            settings.topology(), settings.cache().maxStalenessNanos(), environment.loop());
     loadMeter = new LoadMeter(environment.loop(), metrics);
     loadMeter.start();
     startService();
@@ -91,6 +97,8 @@ public final class RunningNode implements RiderHandler {
       responder.reply(new Pong(context.deadline().getElapsedNanos()));
     } else if (request instanceof ReadLoad) {
       responder.reply(loadMeter.getReport());
+    } else if (request instanceof PollChanges) {
+      handler.handle(request, pollBudget.prioritizePoll(context), responder);
     } else {
       handler.handle(request, context, responder);
     }

@@ -46,6 +46,10 @@ public final class AvailabilityCache {
         emptiedAtNanos);
   }
 
+  public int countEntries() {
+    return table.countRows();
+  }
+
   /** Replaces all entries by those of {@code state}. */
   public void reset(WarmState state) {
     table.reset(state);

@@ -45,7 +45,7 @@ record FeedPlan(
       relays.remove(Integer.valueOf(nodeIndex));
     }
     int tierSize = topology.countNodes(topology.getTier(nodeIndex));
-    long relayIntervalNanos = maxStalenessNanos / 8;
+    long relayIntervalNanos = getRelayIntervalNanos(maxStalenessNanos);
     long intervalNanos =
         isRelay
             ? relayIntervalNanos
@@ -62,11 +62,15 @@ record FeedPlan(
         DIRECT_INTERVAL_NANOS_PER_NODE * tierSize);
   }
 
+  static long getRelayIntervalNanos(long maxStalenessNanos) {
+    return maxStalenessNanos / 8;
+  }
+
   /**
    * Two booking nodes and two cache nodes, in turns, so that the loss of a tier costs one attempt.
    * They are at opposite ends of their tiers, which puts them on different hosts.
    */
-  private static List<Integer> listRelays(Topology topology) {
+  static List<Integer> listRelays(Topology topology) {
     int firstBooking = topology.getFirstIndex(Tier.BOOKING);
     int lastCache = topology.getFirstIndex(Tier.CACHE) + topology.cacheNodes() - 1;
     List<Integer> relays = new ArrayList<>(List.of(firstBooking, lastCache));

@@ -1,5 +1,6 @@
 package dev.marisol.services.availability;
 
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.runtime.Environment;
@@ -11,6 +12,7 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.StoreMessage.Changes;
@@ -30,6 +32,10 @@ import java.util.random.RandomGenerator;
  * could wait in a socket buffer through a pause, and so would prove nothing.
  */
 public final class FeedPoller {
+  /** Of a poll that is sent only because a feed lags; see {@link PollBudget}. */
+  private static final RequestContext EXTRA_POLL_CONTEXT =
+      RequestContext.DEFAULT.withPriority(Priority.BACKGROUND);
+
   private final EventLoop loop;
   private final RandomGenerator random;
   private final Metrics metrics;
@@ -42,6 +48,7 @@ public final class FeedPoller {
   private boolean isRelayUnanswered;
   private int relayIndex;
   private long directDueNanos;
+  private long regularDueNanos;
 
   public FeedPoller(
       ChainSettings settings,
@@ -82,6 +89,7 @@ public final class FeedPoller {
   /** Starts polling, unless the scenario has no change feed. */
   public void start() {
     if (settings.changeFeed()) {
+      regularDueNanos = loop.nanoTime();
       directDueNanos = loop.nanoTime() + random.nextLong(plan.directIntervalNanos());
       pollSources();
     }
@@ -101,13 +109,18 @@ public final class FeedPoller {
               + plan.directIntervalNanos()
               - (nowNanos - directDueNanos) % plan.directIntervalNanos();
     }
+    boolean isRegular = plan.isRelay() && nowNanos >= regularDueNanos;
+    if (isRegular) {
+      regularDueNanos = nowNanos + plan.intervalNanos();
+    }
     boolean isLagging = false;
     for (int shard = 0; shard < shards.size(); shard++) {
       ChangeFeed feed = feeds.getFeed(shard);
       boolean isShardLagging = !feed.isCurrent(nowNanos, plan.maxLagNanos());
       isLagging |= isShardLagging;
       if (plan.isRelay() || (isShardLagging && isDirectDue)) {
-        pollShard(shard, feed.getVersion());
+        pollShard(
+            shard, feed.getVersion(), isRegular ? RequestContext.DEFAULT : EXTRA_POLL_CONTEXT);
       }
     }
     boolean shouldFailOver = isLagging || (isRelayUnanswered && !plan.isRelay());
@@ -126,6 +139,7 @@ public final class FeedPoller {
     sendPoll(
         relays.get(relayIndex),
         feeds.createPoll(),
+        RequestContext.DEFAULT,
         reply -> {
           if (reply instanceof RelayedChanges changes) {
             isRelayUnanswered = false;
@@ -134,7 +148,7 @@ public final class FeedPoller {
         });
   }
 
-  private void pollShard(int shard, long version) {
+  private void pollShard(int shard, long version, RequestContext context) {
     if (isShardUnanswered[shard]) {
       shards.get(shard).searchLeader();
     }
@@ -144,14 +158,16 @@ public final class FeedPoller {
     sendPoll(
         shards.get(shard),
         new PollChanges(version),
+        context,
         reply -> {
+          isShardUnanswered[shard] &= reply != Refusal.SHED;
           if (!(reply instanceof Changes changes)) {
             return;
           }
           isShardUnanswered[shard] = false;
           if (version == PollChanges.LATEST && changes.fromVersion() > 0 && plan.isRelay()) {
             // The subscribers of a restarted relay are behind the latest version.
-            pollShard(shard, Math.max(0, changes.fromVersion() - Changes.MAX_SALES / 4));
+            pollShard(shard, Math.max(0, changes.fromVersion() - Changes.MAX_SALES / 4), context);
           } else {
             feeds.getFeed(shard).applyChanges(changes, sentNanos);
           }
@@ -161,10 +177,10 @@ public final class FeedPoller {
   /**
    * A reply proves something for as long as the staleness bound. The next poll repairs a failure.
    */
-  private void sendPoll(Caller source, Message poll, Responder onReply) {
+  private void sendPoll(Caller source, Message poll, RequestContext context, Responder onReply) {
     source.call(
         poll,
-        RequestContext.DEFAULT,
+        context,
         settings.maxStalenessNanos(),
         ReplyHandler.of(onReply::reply, failure -> {}));
   }

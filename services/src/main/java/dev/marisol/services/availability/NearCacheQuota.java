@@ -3,6 +3,7 @@ package dev.marisol.services.availability;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The size of one booking node's near cache: a quarter of the entries that the cache nodes have
@@ -14,6 +15,7 @@ public final class NearCacheQuota {
   private final int bookingIndex;
   private final double gatewayEntryCount;
   private final int[] entryCounts;
+  private final BitSet requestedCounts = new BitSet();
   private double rangeEntryCount;
   private int minEntryCount;
 
@@ -25,7 +27,17 @@ public final class NearCacheQuota {
     entryCounts = new int[topology.cacheNodes()];
   }
 
+  /** Returns whether to ask a cache node for its count, which must then be recorded, or else 0. */
+  public boolean tryRequestEntryCount(int cacheIndex) {
+    if (minEntryCount > 0 || entryCounts[cacheIndex] > 0 || requestedCounts.get(cacheIndex)) {
+      return false;
+    }
+    requestedCounts.set(cacheIndex);
+    return true;
+  }
+
   public void recordEntryCount(int cacheIndex, int entryCount) {
+    requestedCounts.clear(cacheIndex);
     if (entryCount > entryCounts[cacheIndex]) {
       rangeEntryCount +=
           Placement.getSharedRange(cacheIndex, bookingIndex, topology)

@@ -1,5 +1,6 @@
 package dev.marisol.services.booking;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheLoader;
 import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.cache.LookAsideCacheBuilder;
@@ -7,6 +8,7 @@ import dev.marisol.controls.cache.NearCacheMode;
 import dev.marisol.controls.cache.PopularityEstimator;
 import dev.marisol.controls.routing.ConnectionPacer;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.availability.CacheControls;
 import dev.marisol.services.availability.CacheHolder;
@@ -16,7 +18,9 @@ import dev.marisol.services.availability.FrequencyEviction;
 import dev.marisol.services.availability.LruEviction;
 import dev.marisol.services.availability.NearCacheQuota;
 import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.protocol.CacheMessage.EntryCount;
 import dev.marisol.services.protocol.CacheMessage.Miss;
+import dev.marisol.services.protocol.CacheMessage.ReadEntryCount;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.settings.ChainSettings;
@@ -63,6 +67,7 @@ final class LocalCaches implements CacheHolder {
             settings.topology(),
             downstream,
             this::recordMiss,
+            key -> requestEntryCount(downstream, key),
             createConnectionFilter(layout, nodeIndex, loop),
             loop);
     handoff = new CacheHandoff(settings.topology(), loop, cacheTier, near, fallback);
@@ -113,6 +118,25 @@ final class LocalCaches implements CacheHolder {
     near.reset(state);
     fallback.reset(WarmState.EMPTY);
     handoff.reset();
+  }
+
+  /** A miss reports its node's entry count, but a node that is warm may give only hits. */
+  private void requestEntryCount(Downstream downstream, int key) {
+    int cacheIndex = Placement.getCacheNode(key, layout.settings().topology());
+    if (controls.hasNearCache() && quota.tryRequestEntryCount(cacheIndex)) {
+      downstream
+          .getCache(key)
+          .getEndpoint()
+          .call(
+              new ReadEntryCount(),
+              RequestContext.DEFAULT,
+              layout.settings().riderTimeoutNanos(),
+              ReplyHandler.of(
+                  reply ->
+                      quota.recordEntryCount(
+                          cacheIndex, reply instanceof EntryCount count ? count.entryCount() : 0),
+                  failure -> quota.recordEntryCount(cacheIndex, 0)));
+    }
   }
 
   private void recordMiss(Miss miss, int cacheIndex) {

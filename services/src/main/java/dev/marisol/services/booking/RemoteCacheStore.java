@@ -22,6 +22,7 @@ import dev.marisol.services.settings.Topology;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
   private final Topology topology;
   private final Downstream downstream;
   private final ObjIntConsumer<Miss> missListener;
+  private final IntConsumer hitListener;
   private final IntPredicate mayConnect;
   private final NanoClock clock;
   private final @Nullable ClockReading[] readings;
@@ -59,11 +61,13 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
       Topology topology,
       Downstream downstream,
       ObjIntConsumer<Miss> missListener,
+      IntConsumer hitListener,
       IntPredicate mayConnect,
       NanoClock clock) {
     this.topology = topology;
     this.downstream = downstream;
     this.missListener = missListener;
+    this.hitListener = hitListener;
     this.mayConnect = mayConnect;
     this.clock = clock;
     this.readings = new ClockReading[topology.cacheNodes()];
@@ -198,6 +202,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     @Override
     public void onReply(Message reply) {
       if (reply instanceof SeatSnapshot hit) {
+        hitListener.accept(key);
         complete(new CacheLookup.Hit<>(hit.toEntry(clock)));
       } else {
         complete(

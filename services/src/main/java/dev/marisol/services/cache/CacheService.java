@@ -15,8 +15,10 @@ import dev.marisol.services.availability.FeedPoller;
 import dev.marisol.services.availability.FrequencyEviction;
 import dev.marisol.services.availability.LruEviction;
 import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.protocol.CacheMessage.EntryCount;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Get;
+import dev.marisol.services.protocol.CacheMessage.ReadEntryCount;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.settings.ChainSettings;
@@ -83,6 +85,8 @@ public final class CacheService implements Service, CacheHolder {
       lookupHandler.handle(request, context, responder);
     } else if (request instanceof Fill fill) {
       cache.fill(fill);
+    } else if (request instanceof ReadEntryCount) {
+      responder.reply(new EntryCount(cache.countEntries()));
     } else if (request instanceof PollRelay poll) {
       responder.reply(poller.answerPoll(poll));
     } else {

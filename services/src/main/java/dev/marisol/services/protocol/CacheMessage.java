@@ -8,6 +8,12 @@ public sealed interface CacheMessage extends Message {
   /** Answered by {@link SeatSnapshot} on a hit, or by {@link Miss} or {@link Refusal}. */
   record Get(int key) implements CacheMessage {}
 
+  /** Answered at once by {@link EntryCount}. */
+  record ReadEntryCount() implements CacheMessage {}
+
+  /** As in a {@link Miss}, for a caller that has had none. */
+  record EntryCount(int entryCount) implements CacheMessage {}
+
   /** The cache process and its clock at a miss. A later store read is at least this recent. */
   record FillToken(long incarnation, long issuedAtNanos) {}
 

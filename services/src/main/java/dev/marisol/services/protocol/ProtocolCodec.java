@@ -3,10 +3,12 @@ package dev.marisol.services.protocol;
 import dev.marisol.controls.cache.KeyGroup;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
+import dev.marisol.services.protocol.CacheMessage.EntryCount;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.Miss;
+import dev.marisol.services.protocol.CacheMessage.ReadEntryCount;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
@@ -188,6 +190,11 @@ public final class ProtocolCodec implements MessageCodec {
                 .writeLong(message.excessNanos()),
         input -> new RelayedComplaint(input.readByte(), input.readInt(), input.readLong())),
     new Format<>(SoldOutConflict.class, ProtocolCodec::writeConflict, ProtocolCodec::readConflict),
+    new Format<>(ReadEntryCount.class, (message, output) -> {}, input -> new ReadEntryCount()),
+    new Format<>(
+        EntryCount.class,
+        (message, output) -> output.writeInt(message.entryCount()),
+        input -> new EntryCount(input.readInt())),
     new Format<>(ReadSyncTime.class, (message, output) -> {}, input -> new ReadSyncTime()),
     new Format<>(Ping.class, (message, output) -> {}, input -> new Ping()),
     new Format<>(

@@ -31,11 +31,11 @@ public record ServiceTimeDistribution(Type type, double sigma, double share, dou
         switch (type) {
           case UNIFORM -> uniformSquare;
           case EXPONENTIAL -> 2;
-          case LOGNORMAL -> Math.exp(sigma * sigma);
+          case LOGNORMAL -> StrictMath.exp(sigma * sigma);
           case BIMODAL ->
               uniformSquare
                   * (1 + share * (factor * factor - 1))
-                  / Math.pow(1 + share * (factor - 1), 2);
+                  / StrictMath.pow(1 + share * (factor - 1), 2);
         };
     return Math.sqrt(meanSquare - 1);
   }
@@ -45,7 +45,7 @@ public record ServiceTimeDistribution(Type type, double sigma, double share, dou
     return switch (type) {
       case UNIFORM -> 0.5 + random.nextDouble();
       case EXPONENTIAL -> random.nextExponential();
-      case LOGNORMAL -> Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
+      case LOGNORMAL -> StrictMath.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
       case BIMODAL ->
           UNIFORM.drawMultiple(random)
               * (random.nextDouble() < share ? factor : 1)

@@ -244,7 +244,7 @@ final class LeaderQueries {
         sendReply(Refusal.SHED);
         return;
       }
-      responder = stage.trackDownstream(responder);
+      responder = stage.trackDownstream(deadline, responder);
       if (!(request instanceof BookSeat booking)) {
         round = barrier.isRoundOld() ? barrier.getNextRound() : round;
         barrier.awaitRound(this);

@@ -1,5 +1,6 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
@@ -23,8 +24,8 @@ public record ChainedAdmission(AdmissionPolicy first, AdmissionPolicy second)
   }
 
   @Override
-  public Responder trackDownstream(Responder responder) {
-    return first.trackDownstream(second.trackDownstream(responder));
+  public Responder trackDownstream(Deadline deadline, Responder responder) {
+    return first.trackDownstream(deadline, second.trackDownstream(deadline, responder));
   }
 
   private record TicketPair(Ticket first, Ticket second) implements Ticket {

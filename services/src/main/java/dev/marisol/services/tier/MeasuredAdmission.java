@@ -1,5 +1,6 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.AdmissionController;
@@ -102,13 +103,14 @@ public final class MeasuredAdmission implements AdmissionPolicy {
   }
 
   @Override
-  public Responder trackDownstream(Responder responder) {
+  public Responder trackDownstream(Deadline deadline, Responder responder) {
     if (controller.getMode() == Mode.OFF) {
       return responder;
     }
     long servedNanos = clock.nanoTime();
     return reply -> {
-      controller.recordDownstreamCall(clock.nanoTime() - servedNanos, reply instanceof Refusal);
+      controller.recordDownstreamCall(
+          deadline, clock.nanoTime() - servedNanos, reply instanceof Refusal);
       if (reply instanceof SeatSnapshot snapshot) {
         recordAge(clock.getLoopNanos() - snapshot.currentAtNanos());
       }

@@ -1,5 +1,6 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
@@ -37,7 +38,10 @@ public interface ServiceStage {
     work.onRefused(Refusal.SHED);
   }
 
-  /** Serves work with the cost of {@code operation} ahead of the queue, without admission. */
+  /**
+   * Serves work with the cost of {@code operation} ahead of the queue, without admission.
+   * Background work that has a cost is shed unless a worker is idle.
+   */
   default void submitOverhead(Operation operation, RequestContext context, Work work) {
     work.onServed();
   }
@@ -46,7 +50,7 @@ public interface ServiceStage {
    * Wraps the responder of work that was served just now, so that admission learns what follows the
    * stage.
    */
-  default Responder trackDownstream(Responder responder) {
+  default Responder trackDownstream(Deadline deadline, Responder responder) {
     return responder;
   }
 

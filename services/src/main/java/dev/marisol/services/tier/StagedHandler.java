@@ -24,7 +24,7 @@ public final class StagedHandler implements RequestHandler {
         new ServiceStage.Work() {
           @Override
           public void onServed() {
-            handler.handle(request, context, stage.trackDownstream(responder));
+            handler.handle(request, context, stage.trackDownstream(context.deadline(), responder));
           }
 
           @Override

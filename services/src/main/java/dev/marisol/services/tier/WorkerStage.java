@@ -1,5 +1,7 @@
 package dev.marisol.services.tier;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
@@ -164,15 +166,19 @@ public final class WorkerStage implements NodeStage {
     double cost = costs.getCost(operation);
     if (cost == 0) {
       work.onServed();
+      return;
+    }
+    finishDueJobs();
+    if (context.priority().equals(Priority.BACKGROUND) && runningJobs.size() >= workerCount) {
+      work.onRefused(Refusal.SHED);
     } else {
-      finishDueJobs();
       enqueueOverhead(work, context, cost);
     }
   }
 
   @Override
-  public Responder trackDownstream(Responder responder) {
-    return admission.trackDownstream(responder);
+  public Responder trackDownstream(Deadline deadline, Responder responder) {
+    return admission.trackDownstream(deadline, responder);
   }
 
   @Override

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.controls.cache.KeyGroup;
 import dev.marisol.runtime.Message;
+import dev.marisol.services.protocol.CacheMessage.EntryCount;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.Miss;
+import dev.marisol.services.protocol.CacheMessage.ReadEntryCount;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
@@ -62,6 +64,8 @@ class ProtocolCodecTest {
           new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT),
           new BookingResult(BookingResult.Status.EXISTING, 6, 7),
           new ReadBooking(5, "b_2"),
+          new ReadEntryCount(),
+          new EntryCount(7),
           new PollChanges(6),
           new PollRelay(List.of(1L, PollChanges.LATEST)),
           new RelayedChanges(

@@ -347,7 +347,7 @@ class WorkerStageTest {
     WorkerStage stage = createStage(10_000, 1, createAdmission(isChained));
     offerLoad(stage, 20_000, 5 * SECOND, Priority.NORMAL);
     for (int step = 0; step < 500; step++) {
-      stage.trackDownstream(reply -> {}).reply(Refusal.SHED);
+      stage.trackDownstream(Deadline.NONE, reply -> {}).reply(Refusal.SHED);
       world.runFor(MILLISECONDS.toNanos(10));
     }
     assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(20));

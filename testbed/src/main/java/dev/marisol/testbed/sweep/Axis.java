@@ -79,7 +79,8 @@ public record Axis(String key, Unit unit, double min, double max) {
   /** Returns at most {@code maxCount} values in range, 1, 2 or 5 times a power of ten apart. */
   List<Double> listTicks(int maxCount) {
     double minStep = Math.max((max - min) / (maxCount - 1), unit == Unit.INTEGER ? 1 : 0);
-    BigDecimal power = BigDecimal.ONE.scaleByPowerOfTen((int) Math.floor(Math.log10(minStep)));
+    BigDecimal power =
+        BigDecimal.ONE.scaleByPowerOfTen((int) Math.floor(StrictMath.log10(minStep)));
     BigDecimal step =
         Stream.of(1, 2, 5, 10)
             .map(factor -> power.multiply(BigDecimal.valueOf(factor)))
