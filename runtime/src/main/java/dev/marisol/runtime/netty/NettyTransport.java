@@ -8,6 +8,7 @@ import dev.marisol.runtime.fault.NetworkFaults;
 import io.netty.channel.Channel;
 import java.net.SocketAddress;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,6 +22,7 @@ public final class NettyTransport implements Transport {
   public static final int MAX_EXTRA_HANDSHAKES = 128;
 
   private final Settings settings;
+  private final BackgroundResolver resolver = new BackgroundResolver();
   private final NettyConnection.Endpoint endpoint;
   private final CompletableFuture<SocketAddress> boundAddress = new CompletableFuture<>();
 
@@ -68,10 +70,14 @@ public final class NettyTransport implements Transport {
   @Override
   public void connect(
       int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
+    Optional<SocketAddress> address =
+        resolver.findResolved(settings.addressOfNode().apply(nodeIndex));
+    if (address.isEmpty()) {
+      endpoint.loop().execute(onFailure);
+      return;
+    }
     var lifecycle = new ConnectionLifecycle(endpoint.loop(), onOpen, onFailure);
-    lifecycle.connect(
-        settings.addressOfNode().apply(nodeIndex),
-        channel -> addConnection(channel, nodeIndex, lifecycle));
+    lifecycle.connect(address.get(), channel -> addConnection(channel, nodeIndex, lifecycle));
   }
 
   private void acceptConnection(Channel channel, Function<Connection, ConnectionHandler> acceptor) {

@@ -10,6 +10,7 @@ import dev.marisol.testbed.run.PinnedDirectory;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Scenario;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -66,8 +67,13 @@ final class ClusterConsole {
       return CompletableFuture.completedFuture(Long.toString(nodes.loop().nanoTime()));
     }
     if (request instanceof ControlRequest.SetControls change) {
-      requireUnexpired(change.expiryNanos());
-      return setControls(change.controls());
+      return otherHosts
+          .refreshReports()
+          .thenCompose(
+              reports -> {
+                requireUnexpired(change.expiryNanos());
+                return setControls(change.controls(), reports);
+              });
     }
     if (request instanceof ControlRequest.InjectFault injection) {
       requireUnexpired(injection.expiryNanos());
@@ -96,14 +102,18 @@ final class ClusterConsole {
     }
   }
 
-  private CompletableFuture<String> setControls(String name) {
+  private CompletableFuture<String> setControls(String name, List<HostMessage.Report> reports) {
     try {
       PeerPresets.validateSettings(scenario.toChainSettings(ControlSet.parseSwitchTarget(name)));
     } catch (IllegalArgumentException e) {
       throw new BadRequestException(String.valueOf(e.getMessage()), e);
     }
+    long lastVersion =
+        reports.stream()
+            .mapToLong(report -> report.controls().version())
+            .reduce(latestControls.version(), Math::max);
     // The time orders the switches of hosts that are cut off from each other.
-    long version = Math.max(latestControls.version() + 1, System.currentTimeMillis());
+    long version = Math.max(lastVersion + 1, System.currentTimeMillis());
     HostMessage.Controls change = new HostMessage.Controls(version, name);
     return adoptControls(change)
         .thenCombine(

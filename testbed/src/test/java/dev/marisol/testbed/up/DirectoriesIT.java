@@ -47,7 +47,7 @@ class DirectoriesIT {
   @Test
   void takesLayoutFromDataAndSurvivesWrongCommand() throws Exception {
     restoreData();
-    Path oldCopy = Files.createDirectory(output.resolve("data/store-0-0.saved"));
+    Path oldCopy = Files.createDirectories(output.resolve("data/store-0-0.saved"));
 
     assertThat(runRefusedUp("--scale=0.2", TOPOLOGY)).contains("holds bookings for", "trains 140");
     assertThat(output).isDirectoryNotContaining("glob:**{.json,logs}");

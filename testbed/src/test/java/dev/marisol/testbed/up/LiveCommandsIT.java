@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -100,6 +101,26 @@ class LiveCommandsIT {
   /** Sends host 2 what it would read from its socket after host 0 has given up. */
   @Test
   void refusesFaultThatItsSenderNoLongerAwaits() throws Exception {
+    HostMessage fault =
+        new HostMessage.FaultKeys(
+            7, "flush cache", Map.of("type", "flush", "target", "cache"), false);
+
+    assertThat(sendToLastHost(fault))
+        .contains(
+            new HostMessage.Result(false, "flush cache was not applied: the request expired"));
+  }
+
+  /** Sends host 2 what it would hear from a host that switched earlier, while it was cut off. */
+  @Test
+  void earlierSwitchOfAnotherHostDoesNotWin() throws Exception {
+    HostMessage earlierSwitch = new HostMessage.Controls(System.currentTimeMillis() - 1000, "off");
+    last.runCommand(0, "controls", "on");
+
+    assertThat(sendToLastHost(earlierSwitch)).isPresent();
+    assertThat(last.getStatus()).contains("controls: on");
+  }
+
+  private static Optional<HostMessage> sendToLastHost(HostMessage request) throws Exception {
     ScenarioDocument document = ScenarioDocument.load("cache-restart");
     for (String assignment : ASSIGNMENTS) {
       document = document.withAssignment(assignment);
@@ -109,16 +130,11 @@ class LiveCommandsIT {
             Collections.nCopies(3, "127.0.0.1"), 0, 3, basePort, "127.0.0.1", "0123456789abcdef");
     String token =
         hosts.deriveRunToken(ControlSet.ON, "up\0" + document.withoutFaults().resolve().yaml());
-    HostMessage fault =
-        new HostMessage.FaultKeys(
-            7, "flush cache", Map.of("type", "flush", "target", "cache"), false);
     try (NettyEventLoop loop = NettyEventLoop.start("sender", PollSchedule.IMMEDIATE)) {
       HostLinks<HostMessage> links =
           new HostLinks<>(loop, hosts, token, HostMessage.class, message -> {});
 
-      assertThat(loop.callAndWait(() -> links.callHost(2, fault, Duration.ofMinutes(1))).get())
-          .contains(
-              new HostMessage.Result(false, "flush cache was not applied: the request expired"));
+      return loop.callAndWait(() -> links.callHost(2, request, Duration.ofMinutes(1))).get();
     }
   }
 
