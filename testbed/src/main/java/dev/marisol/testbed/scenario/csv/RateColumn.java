@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,18 +18,23 @@ import java.util.stream.IntStream;
 /**
  * Converts the cells of a rate column to requests/s.
  *
- * @param titleCells the cells above the header
+ * @param notes the cells outside the column that may state its unit or multiplier
  * @param bucketSeconds supplies the time between two rows, for {@link RateUnit#PER_ROW}
  */
 record RateColumn(
-    List<Cell> titleCells, String header, RateCsv.Options options, DoubleSupplier bucketSeconds) {
+    List<Cell> notes, String header, RateCsv.Options options, DoubleSupplier bucketSeconds) {
   private static final Set<String> MISSING_VALUES =
       Set.of("", "null", "nan", "undefined", "n/a", "na", "#n/a", "-");
 
   /** Group 1 is the number, and group 2 its multiplier and unit. */
   private static final Pattern RATE = Pattern.compile("(.*[0-9]) ?([A-Za-z/ ]*)");
 
+  private static final Pattern NOTE_PUNCTUATION = Pattern.compile("[#*:;=\"!]|,(?![0-9])");
+
   private static final String MALFORMED_CAUSE = "is not a rate such as 45000, 45.2K or 45.2K req/s";
+
+  /** How the number of a cell is read. */
+  private record Scale(RateUnit unit, double multiplier) {}
 
   static boolean isMissing(Cell cell) {
     return MISSING_VALUES.contains(cell.text().toLowerCase(Locale.ROOT));
@@ -37,9 +43,7 @@ record RateColumn(
   List<Double> parseRates(List<Cell> cells) {
     // The header "rate" means what the scenario key of that name does.
     RateLabel label = RateLabel.parseLabel(header.equalsIgnoreCase("rate") ? "req/s" : header);
-    if (options.rateUnit() == null && label.multiplier() == 1) {
-      titleCells.forEach(RateColumn::rejectMultiplier);
-    }
+    Set<Scale> scales = new LinkedHashSet<>();
     Optional<RateUnit> columnUnit = Optional.ofNullable(options.rateUnit()).or(label::findUnit);
     double secondsPerRow = options.rateUnit() == RateUnit.PER_ROW ? bucketSeconds.getAsDouble() : 1;
     Map<String, RateLabel> cellLabels = new HashMap<>();
@@ -76,8 +80,12 @@ record RateColumn(
             case PER_HOUR -> 3600;
             case PER_ROW -> secondsPerRow;
           };
+      scales.add(new Scale(unit, label.multiplier() * cellLabel.multiplier()));
       numberCells.add(new Cell(cell.rowNumber(), matcher.group(1)));
       multipliers.add(label.multiplier() * cellLabel.multiplier() / unitSeconds);
+    }
+    if (options.rateUnit() == null) {
+      notes.forEach(note -> rejectConflict(note, scales));
     }
     List<BigDecimal> numbers = NumberColumn.parseNumbers(numberCells, options.decimalSeparator());
     return IntStream.range(0, numbers.size())
@@ -86,13 +94,21 @@ record RateColumn(
         .toList();
   }
 
-  /** A title such as {@code Figures in thousands} may or may not describe the rate column. */
-  private static void rejectMultiplier(Cell title) {
-    if (RateLabel.parseLabel(title.text()).multiplier() != 1) {
+  /** A note such as {@code Figures in thousands} may or may not describe the rate column. */
+  private static void rejectConflict(Cell note, Set<Scale> scales) {
+    RateLabel label = RateLabel.parseLabel(NOTE_PUNCTUATION.matcher(note.text()).replaceAll(" "));
+    if (label.multiplier() != 1
+        && scales.stream().noneMatch(scale -> scale.multiplier() == label.multiplier())) {
       throw new RateCsvException(
-          title,
-          "has a multiplier above the header; move it into the header, or set"
+          note,
+          "has a multiplier above, below or beside the rates; move it into their header, or set"
               + " workload.rate_csv.rate_unit, and workload.rate_factor if the multiplier applies");
+    }
+    if (label.statedUnit() != null
+        && scales.stream().noneMatch(scale -> scale.unit() == label.statedUnit())) {
+      throw new RateCsvException(
+          note,
+          "has another unit than the rates; move it into their header, or set workload.rate_csv.rate_unit");
     }
   }
 

@@ -54,7 +54,7 @@ public final class RateCsv {
     Duration start = Collections.min(times);
     Iterator<Double> rates =
         new RateColumn(
-                table.titleCells(),
+                table.listNotes(timeIndex),
                 table.header().get(rateIndex),
                 options,
                 () -> getBucketSeconds(timeCells, times))

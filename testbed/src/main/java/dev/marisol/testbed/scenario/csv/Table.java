@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -20,9 +22,11 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
  * The data rows of a CSV file, all as wide as {@code header}, which is the row above them. Anything
- * above that, such as a title or Excel's {@code sep=} line, is in {@code titleCells}.
+ * above that, such as a title or Excel's {@code sep=} line, is in {@code titleCells}. Rows that
+ * start with {@code #} are in {@code commentCells}.
  */
-record Table(List<Cell> titleCells, List<String> header, List<List<Cell>> rows) {
+record Table(
+    List<Cell> titleCells, List<Cell> commentCells, List<Cell> headerCells, List<List<Cell>> rows) {
   private static final long MAX_BYTES = 16 << 20;
   private static final int MAX_COLUMNS = 200;
 
@@ -44,18 +48,18 @@ record Table(List<Cell> titleCells, List<String> header, List<List<Cell>> rows) 
     try (UnicodeReader reader = new UnicodeReader(Files.newInputStream(file))) {
       text = IOUtils.toString(reader);
     }
-    List<List<Cell>> rows = splitRows(text, findDelimiter(text), maxRows);
+    List<Cell> commentCells = new ArrayList<>();
+    List<List<Cell>> rows = splitRows(text, findDelimiter(text), maxRows, commentCells);
     int firstDataIndex = findFirstDataRow(rows);
     int width = rows.get(firstDataIndex).size();
     boolean hasHeader = firstDataIndex > 0 && rows.get(firstDataIndex - 1).size() > 1;
-    List<String> header =
-        hasHeader
-            ? rows.get(firstDataIndex - 1).stream().map(Cell::text).toList()
-            : Collections.nCopies(width, "");
+    List<Cell> header =
+        hasHeader ? rows.get(firstDataIndex - 1) : Collections.nCopies(width, new Cell(0, ""));
     return new Table(
         rows.subList(0, firstDataIndex - (hasHeader ? 1 : 0)).stream()
             .flatMap(List::stream)
             .toList(),
+        commentCells,
         header,
         rows.subList(firstDataIndex, rows.size()).stream()
             .map(row -> fitToWidth(row, header.size()))
@@ -71,8 +75,40 @@ record Table(List<Cell> titleCells, List<String> header, List<List<Cell>> rows) 
     return NUMERIC.matcher(cell.text()).matches();
   }
 
+  List<String> header() {
+    return headerCells.stream().map(Cell::text).toList();
+  }
+
+  /**
+   * Returns the first cell with each text that may describe the rates: titles, comments, rows
+   * without a number, and columns that hold neither the times nor a series.
+   */
+  List<Cell> listNotes(int timeIndex) {
+    Stream<Cell> noteRows =
+        rows.stream().filter(row -> row.stream().noneMatch(Table::isNumeric)).flatMap(List::stream);
+    Stream<Cell> noteColumns =
+        IntStream.range(0, headerCells.size())
+            .filter(index -> index != timeIndex)
+            .boxed()
+            .flatMap(this::streamColumnNotes);
+    Map<String, Cell> notesByText = new LinkedHashMap<>();
+    Stream.of(titleCells.stream(), commentCells.stream(), noteRows, noteColumns)
+        .flatMap(cells -> cells)
+        .forEach(cell -> notesByText.putIfAbsent(cell.text(), cell));
+    return List.copyOf(notesByText.values());
+  }
+
+  /** The header of a column with numbers describes only those. */
+  private Stream<Cell> streamColumnNotes(int index) {
+    List<Cell> texts =
+        rows.stream().map(row -> row.get(index)).filter(cell -> !isNumeric(cell)).toList();
+    return texts.size() == rows.size()
+        ? Stream.concat(Stream.of(headerCells.get(index)), texts.stream())
+        : texts.stream();
+  }
+
   List<Integer> listFilledColumns() {
-    return IntStream.range(0, header.size())
+    return IntStream.range(0, headerCells.size())
         .filter(index -> rows.stream().anyMatch(row -> !row.get(index).text().isEmpty()))
         .boxed()
         .toList();
@@ -80,6 +116,7 @@ record Table(List<Cell> titleCells, List<String> header, List<List<Cell>> rows) 
 
   /** Finds a column by its header, or by its number counting from 1. */
   int findColumn(String name, String option) {
+    List<String> header = header();
     return IntStream.range(0, header.size())
         .filter(index -> header.get(index).equalsIgnoreCase(name) || name.equals("" + (index + 1)))
         .findFirst()
@@ -146,8 +183,8 @@ record Table(List<Cell> titleCells, List<String> header, List<List<Cell>> rows) 
         .orElse(',');
   }
 
-  private static List<List<Cell>> splitRows(String text, char delimiter, int maxRows)
-      throws IOException {
+  private static List<List<Cell>> splitRows(
+      String text, char delimiter, int maxRows, List<Cell> commentCells) throws IOException {
     CSVFormat format =
         CSVFormat.EXCEL
             .builder()
@@ -168,7 +205,9 @@ record Table(List<Cell> titleCells, List<String> header, List<List<Cell>> rows) 
                 .map(
                     cell -> new Cell(record.getRecordNumber(), cell.replaceAll("\\h", " ").strip()))
                 .toList();
-        if (countFilledCells(row) > 0 && !COMMENT.matcher(row.get(0).text()).lookingAt()) {
+        if (COMMENT.matcher(row.get(0).text()).lookingAt()) {
+          commentCells.addAll(row);
+        } else if (countFilledCells(row) > 0) {
           rows.add(row);
         }
       }

@@ -44,6 +44,7 @@ class RateCsvTest {
         "timestamp,req/s\n1799431200000000,900.5\n1799431260000000,45200\n",
         "rate,minutes\n45200,6\n900.5,5\n",
         "s,K req/s\n0,0.9005\n60,45.2\n",
+        "Thousands of requests per second\ns,K req/s,note\n0,0.9005,start\n60,45.2,\n",
         "s,kRPS\n0,0.9005\n60,45.2\n",
         "s,kreq/s\n0,0.9005\n60,45.2\n",
         "s,req/s (k)\n0,0.9005\n60,45.2\n",
@@ -84,6 +85,14 @@ class RateCsvTest {
           s,rate~0,6 dozen req/s~5,7 dozen req/s         | row 2: "6 dozen req/s" is not a rate
           Figures in thousands~s,req/s~0,60~5,120        | row 1: "Figures in thousands" has a multiplier above
           Time,Requests (000s)~s,req/s~0,60~5,120        | row 1: "Requests (000s)" has a multiplier above
+          s,rps~0,2~5,3~,~All figures in thousands,      | row 5: "All figures in thousands" has a multiplier
+          `# requests in thousands~s,rps~0,2~5,3`        | row 1: "# requests in thousands" has a multiplier
+          s,rate,unit~0,2,K req/s~5,3,K req/s            | row 2: "K req/s" has a multiplier
+          s,rate,unit~0,2,rpm~5,3,rpm                    | row 2: "rpm" has another unit
+          s,rps,(in thousands)~0,2,~5,3,                 | row 1: "(in thousands)" has a multiplier
+          In millions~s,K req/s~0,2~5,3                  | row 1: "In millions" has a multiplier
+          Requests per minute,~s,rate~0,2~5,3            | row 1: "Requests per minute" has another unit
+          s,rate~0,2~5,3~#unit:req/min                   | row 4: "#unit:req/min" has another unit
           s,count~0,60~5,120                             | row 2: "60" has no unit
           s,rate~0,60 ms~5,120 ms                        | row 2: "60 ms" is not a rate
           t,a,b~0,1,2~1,3,4                              | 2 columns [a, b] could be the rate column
