@@ -7,16 +7,26 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Samples an axis coarsely, and bisects each interval whose ends differ. Then it repeats, to their
- * end, the runs on which a boundary rests, and bisects further if that changes a region. A region
- * that lies wholly between two equal samples is missed.
+ * end, the runs on which a boundary rests, and bisects further if that changes a region. Near a
+ * boundary a collapse depends on chance, so two stable samples say little about the values between
+ * them. The stable side of a stated boundary is therefore sampled at full resolution.
  *
  * @param category what differs between the ends of an interval that is bisected
+ * @param statedCriteria the meanings of stable for which the map states a boundary
  */
-record BoundarySearch(Axis axis, Sampler sampler, Function<MapCell, ?> category) {
+record BoundarySearch(
+    Axis axis,
+    Sampler sampler,
+    Function<MapCell, ?> category,
+    List<Predicate<MapCell>> statedCriteria) {
   private static final int COARSE_SAMPLE_COUNT = 5;
+
+  /** Full resolution extends from a boundary to this multiple, or this fraction, of it. */
+  private static final double VERIFIED_RATIO = 2;
 
   /** Runs all seeds at one value of the axis. */
   interface Sampler {
@@ -24,7 +34,7 @@ record BoundarySearch(Axis axis, Sampler sampler, Function<MapCell, ?> category)
   }
 
   BoundarySearch(Axis axis, Sampler sampler) {
-    this(axis, sampler, MapCell::findWorstRegion);
+    this(axis, sampler, MapCell::findWorstRegion, List.of(MapCell::isAlwaysStable));
   }
 
   /** Completes with the last sample of each value, in ascending order of value. */
@@ -60,7 +70,33 @@ record BoundarySearch(Axis axis, Sampler sampler, Function<MapCell, ?> category)
         axis.findMidpoint(low.value(), high.value()).ifPresent(midpoints::add);
       }
     }
-    return midpoints;
+    return midpoints.isEmpty() ? listUnverifiedValues(cells) : midpoints;
+  }
+
+  private List<Double> listUnverifiedValues(List<MapCell> cells) {
+    List<Boundary> boundaries =
+        statedCriteria.stream().map(criterion -> Boundary.findIn(cells, criterion)).toList();
+    List<Double> values = new ArrayList<>();
+    for (int index = 1; index < cells.size(); index++) {
+      double low = cells.get(index - 1).value();
+      double high = cells.get(index).value();
+      if (boundaries.stream().anyMatch(boundary -> isNearStableSide(boundary, low, high))) {
+        axis.findMidpoint(low, high).ifPresent(values::add);
+      }
+    }
+    return values;
+  }
+
+  private static boolean isNearStableSide(Boundary boundary, double low, double high) {
+    Double stable = boundary.stable();
+    Double unstable = boundary.unstable();
+    if (stable == null) {
+      return false;
+    }
+    if (unstable == null || unstable > stable) {
+      return high <= stable && high > stable / VERIFIED_RATIO;
+    }
+    return low >= stable && low < stable * VERIFIED_RATIO;
   }
 
   /** Without a stable cell, the finding that there is none rests on every cell. */

@@ -96,7 +96,8 @@ public final class Sweep {
             plan.x(),
             (x, mayStopEarly) ->
                 samplePoint(controls, x, mayStopEarly, seed -> plan.createPoint(x, y, seed)),
-            cell -> List.of(cell.findWorstRegion(), isOwnRow && cell.withinLimits()))
+            cell -> List.of(cell.findWorstRegion(), isOwnRow && cell.withinLimits()),
+            isOwnRow ? List.of(MapCell::isAlwaysStable, MapCell::withinLimits) : List.of())
         .searchAxis()
         .thenApply(samples -> new Row(y, samples));
   }

@@ -128,6 +128,28 @@ class SweepTest {
     assertThat(map.runCounts().stoppedEarly()).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {21_000, 26_000, 31_000, 35_000})
+  void findsAVulnerableRangeBetweenTwoStableSamples(int firstVulnerableRate) throws Exception {
+    PointClassifier classifier =
+        (scenario, controls, mayStopEarly) -> {
+          double rate = scenario.workload().rateProfile().getRate(0);
+          boolean collapses =
+              rate > 40_000 || (rate > firstVulnerableRate && rate < 1.05 * firstVulnerableRate);
+          return createOutcome(collapses ? Region.VULNERABLE : Region.STABLE, mayStopEarly, 0);
+        };
+    SweepPlan plan =
+        new SweepPlan(
+            DOCUMENT,
+            SweepPlan.createDefaultX(DOCUMENT),
+            SweepPlan.createDefaultY(DOCUMENT),
+            0,
+            List.of(ControlSet.OFF),
+            List.of(1L));
+
+    assertBrackets(computeMap(plan, classifier, 2).panels().get(0).safeLoad(), firstVulnerableRate);
+  }
+
   @Test
   void keepsShapeOfProfileWhenLoadIsLowered() {
     ScenarioDocument document =
