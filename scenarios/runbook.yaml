@@ -2,7 +2,7 @@
 description: The chain has been collapsed for 20 s. Each variant is something that an operator tries.
 scale: 0.2
 # Every variant runs equally long, so that their losses compare.
-duration: 130s
+duration: 145s
 recovery_window: 15s
 faults:
   - {at: 20s, type: slowdown, target: store, factor: 5, duration: 5s}

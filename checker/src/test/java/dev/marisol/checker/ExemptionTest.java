@@ -307,7 +307,7 @@ class ExemptionTest extends RunTest {
     "PAUSE, 1, 19000, PASS",
     "PAUSE, 0, 19000, FAIL",
     "PAUSE, 1, 20001, FAIL",
-    "KILL, 1, 35000, PASS",
+    "KILL, 1, 15500, PASS",
     "PARTITION, 1, 19000, FAIL"
   })
   void exemptsUncooperativeAttemptsSentToStoppedGateway(
@@ -391,7 +391,8 @@ class ExemptionTest extends RunTest {
     "KILL, cache-0, 5000, FAIL",
     "PARTITION, cache-0, 5000, FAIL",
     "PAUSE, cache-0, 3600, FAIL",
-    "PARTITION, cache-0, 3600, PASS",
+    "PARTITION, cache-0, 3600, FAIL",
+    "PARTITION, cache-0, 2000, PASS",
     "DELAY, cache-0, 5000, PASS",
     "PARTITION, gateway-0, 5000, PASS"
   })
@@ -402,6 +403,67 @@ class ExemptionTest extends RunTest {
     run.addFailedRead(15_500, 1000, Outcome.TIMED_OUT);
 
     assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELAY, 2000, DELAY, 2001, 1000, 1",
+    "DELAY, 600, DELAY, 900, 1000, 2",
+    "PAUSE, 0, PARTITION, 0, 1000, 1",
+    "PARTITION, 0, DELAY, 1500, 1000, 1",
+    "PAUSE, 0, PAUSE, 0, 940, 1",
+    "DELAY, 1, PAUSE, 0, 1000, 8"
+  })
+  void exemptsAlternatingFaultsOnlyUntilOneAsLargeWasDetected(
+      FaultType firstType,
+      long firstLatencyMillis,
+      FaultType secondType,
+      long secondLatencyMillis,
+      long durationMillis,
+      long expectedExemptCount) {
+    for (long time = 12_000; time < 20_000; time += 2000) {
+      addFault(firstType, "store-0-0", null, time, durationMillis, 1, firstLatencyMillis);
+      addFault(secondType, "store-0-0", null, time + 1000, durationMillis, 1, secondLatencyMillis);
+      run.addFailedRead(time + 500, 1000, Outcome.TIMED_OUT);
+      run.addFailedRead(time + 1500, 1000, Outcome.TIMED_OUT);
+    }
+
+    assertCounts(expectedExemptCount, 8 - expectedExemptCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL, gateway-0, FAIL", "RESTART, gateway-0, FAIL", "KILL, host-0, PASS"})
+  void exemptsTimeoutAtDeadGatewayOnlyIfItsHostCannotRefuseConnections(
+      FaultType type, String target, PromiseStatus expected) {
+    run.addFault(
+        new Event.FaultStarted(15 * SECOND, 0, type, target, List.of(0), List.of(), 1, 0, false),
+        20_000);
+    run.addFailedRead(18_000, 1000, Outcome.TIMED_OUT);
+
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gateway-0, 1", "gateway-0 gateway-1, 0"})
+  void exemptsNoRetryAtTheSameSilentGatewayWhileAnotherIsUntried(
+      String targets, long expectedLateCount) {
+    addFault(FaultType.PAUSE, targets, null, 15_000, 5000, 1, 0);
+    run.addRequest(17_000)
+        .addRead(17_000, 18_000, Outcome.TIMED_OUT, 0)
+        .addRead(18_000, 19_000, Outcome.TIMED_OUT, 0);
+
+    assertCounts(2 - expectedLateCount, expectedLateCount);
+  }
+
+  @Test
+  void addsNoUndetectedDelayOfBookingNodeThatGotNoRequest() {
+    run.metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER", "REQUESTS");
+    addSamples("booking-0", time -> new long[] {0, time * MILLISECOND, 0, time});
+    addSamples("booking-1", time -> new long[4]);
+    addFault(FaultType.DELAY, "booking-1", null, 15_000, 5000, 1, 100);
+    run.addFailedRead(15_500, 200, Outcome.SHED);
+
+    assertCounts(0, 1);
   }
 
   /** A harmless fault is off the attempt's path, too small, or not in effect during the attempt. */

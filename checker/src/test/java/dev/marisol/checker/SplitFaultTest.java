@@ -72,7 +72,7 @@ class SplitFaultTest extends RunTest {
 
   /** A negative gap is the lag with which a real fault's end is confirmed. */
   @ParameterizedTest
-  @CsvSource({"-30, 1", "0, 1", "1, 1", "50, 1", "51, 0", "500, 0"})
+  @CsvSource({"-30, 1", "0, 1", "1, 1", "50, 1", "51, 1", "499, 1", "500, 0"})
   void detectsFaultAnewOnlyAfterGap(long gapMillis, long expectedLateCount) {
     run.addFault(FaultType.PARTITION, 12_000, 15_000 - gapMillis, 0);
     run.addFault(FaultType.PARTITION, 15_000, 18_000, 0);

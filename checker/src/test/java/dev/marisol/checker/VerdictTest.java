@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
@@ -33,7 +34,7 @@ class VerdictTest extends RunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"15000, 0", "18000, 2.9", "25100, 10"})
+  @CsvSource({"15000, 0", "15100, 0.1", "18000, 3", "25000, 10"})
   void measuresRecoveryFromEndOfTrigger(long outageEndMillis, double expectedSeconds) {
     shedReads(12_000, outageEndMillis);
     RunResult result = assertStatus(RECOVERY, PASS);
@@ -42,7 +43,7 @@ class VerdictTest extends RunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12000, 25200", "30000, 30200", "39800, 40000"})
+  @CsvSource({"12000, 25100", "30000, 30200", "39800, 40000"})
   void isDegradedWhenGoodputFallsAfterRecoveryWindow(long startMillis, long endMillis) {
     shedReads(startMillis, endMillis);
     RunResult result = assertStatus(RECOVERY, FAIL);
@@ -60,7 +61,7 @@ class VerdictTest extends RunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20000, RECOVERED, 4.5", "40000, DEGRADED, NaN"})
+  @CsvSource({"20000, RECOVERED, 5", "40000, DEGRADED, NaN"})
   void doesNotRecoverWhileOneShardIsCollapsed(
       long outageEndMillis, Verdict expected, Double expectedSeconds) {
     for (long time = 0; time < RunBuilder.END_MILLIS; time += 100) {
@@ -83,8 +84,8 @@ class VerdictTest extends RunTest {
     RunResult result = run.checkRun();
     assertThat(result.trigger())
         .isEqualTo(new Interval(expectedStartSeconds * SECOND, 26 * SECOND));
-    assertThat(result.recoverySeconds()).isEqualTo(1.9);
-    assertThat(result.outageSeconds()).isCloseTo(27.9 - expectedStartSeconds, within(1e-9));
+    assertThat(result.recoverySeconds()).isEqualTo(2);
+    assertThat(result.outageSeconds()).isCloseTo(28.0 - expectedStartSeconds, within(1e-9));
   }
 
   @Test
@@ -96,9 +97,37 @@ class VerdictTest extends RunTest {
     shedReads(12_000, 30_000);
     RunResult result = assertStatus(RECOVERY, PASS);
     assertThat(List.of(result.recoverySeconds(), result.actionRecoverySeconds()))
-        .containsExactly(14.9, 11.9);
+        .containsExactly(15.0, 12.0);
     assertThat(result.getPromise(Promise.AMPLIFICATION).status()).isEqualTo(PASS);
     assertThat(result.amplification().perRequest()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 26000, 28000, NaN", "500, 26000, 29000, NaN", "100, 18000, 21000, 6"})
+  void findsShardCollapseThatTheMeanWouldHide(
+      long intervalMillis, long startMillis, long endMillis, Double expectedSeconds) {
+    for (long time = 0; time < RunBuilder.END_MILLIS; time += intervalMillis) {
+      run.addFailedRead(
+          time, 1, time >= startMillis && time < endMillis ? Outcome.SHED : Outcome.AVAILABILITY);
+    }
+
+    RunResult result = run.checkRun();
+
+    assertThat(result.recoverySeconds()).isEqualTo(expectedSeconds);
+    assertThat(result.collapsedShards())
+        .isEqualTo(expectedSeconds.isNaN() ? List.of(0) : List.of());
+  }
+
+  @Test
+  void isInvalidWhenTwoOfThreeRareBookingsStillFail() {
+    run.addBooking(28_000, Outcome.SHED, Attempt.NO_SEAT).addReadBack(Attempt.NO_SEAT);
+    run.addSale(32_000, 0);
+    run.addBooking(36_000, Outcome.SHED, Attempt.NO_SEAT).addReadBack(Attempt.NO_SEAT);
+
+    assertThat(run.checkRun().invalidReasons())
+        .singleElement()
+        .asString()
+        .startsWith("bookings are too rare to judge (2 of the last 3");
   }
 
   @Test

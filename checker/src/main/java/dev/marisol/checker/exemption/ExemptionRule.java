@@ -42,7 +42,8 @@ final class ExemptionRule {
     while (!futureFaults.isEmpty() && futureFaults.getFirst().startNanos() < attempt.endNanos()) {
       Fault fault = futureFaults.removeFirst();
       effects.add(
-          new FaultEffect(fault, run, layout, answerNanos.getMaximum(), findPriorFactor(fault)));
+          new FaultEffect(
+              fault, run, layout, answerNanos.getMaximum(), findPriorFactor(fault), effects));
     }
     if (attempt.outcome().isAnswer()) {
       answerNanos.addValue(attempt.endNanos(), attempt.getRoundTripNanos());
@@ -63,7 +64,7 @@ final class ExemptionRule {
         .filter(
             earlier ->
                 earlier.type() == FaultType.SLOWDOWN
-                    && earlier.endNanos() > fault.startNanos()
+                    && earlier.endNanos() > fault.startNanos() + BOUND_NANOS
                     && earlier.nodes().containsAll(fault.nodes()))
         .mapToDouble(Fault::factor)
         .reduce(1, (product, factor) -> product * factor);
@@ -79,7 +80,8 @@ final class ExemptionRule {
             && isOnAnyPath(countPathMessages(effect, attempt, booking)));
   }
 
-  Timeliness judgeFailure(Attempt attempt, boolean booking, boolean refused) {
+  Timeliness judgeFailure(
+      Attempt attempt, boolean booking, boolean refused, boolean metSilentGateway) {
     if (refused && attempt.getRoundTripNanos() <= BOUND_NANOS) {
       return Timeliness.PROMPT;
     }
@@ -91,7 +93,12 @@ final class ExemptionRule {
       if (effect.getOverlapNanos(attempt) > 0) {
         int[] messageCounts = countPathMessages(effect, attempt, booking);
         if (isOnAnyPath(messageCounts)) {
-          paths.addFault(effect, messageCounts, isUndetectable(effect, attempt));
+          paths.addFault(
+              effect,
+              messageCounts,
+              isUndetectable(effect, attempt, booking)
+                  || (metSilentGateway
+                      && makesGatewayUnresponsive(effect, layout.getGateway(attempt), attempt)));
         }
       }
     }
@@ -131,10 +138,10 @@ final class ExemptionRule {
         .anyMatch(effect -> effect.getOverlapNanos(attempt) > 0 && condition.test(effect));
   }
 
-  /** An unresponsive gateway can refuse nothing, and riders that share no state cannot avoid it. */
-  private boolean isUndetectable(FaultEffect effect, Attempt attempt) {
-    return (effect.isInExemptInterval(attempt) && !isMasked(effect.fault, attempt))
-        || makesGatewayUnresponsive(effect, layout.getGateway(attempt), attempt);
+  private boolean isUndetectable(FaultEffect effect, Attempt attempt, boolean booking) {
+    return effect.isInExemptInterval(attempt)
+        && !isMasked(effect.fault, attempt)
+        && !new FaultSuccession(effect, attempt, booking).continuesDetectedFault();
   }
 
   /**
@@ -170,12 +177,7 @@ final class ExemptionRule {
    */
   private boolean makesGatewayUnresponsive(FaultEffect effect, int gateway, Attempt attempt) {
     Fault fault = effect.fault;
-    boolean delaysPastTimeout =
-        fault.type() == FaultType.DELAY
-            && fault.fromNodes().isEmpty()
-            && fault.latencyNanos()
-                >= Math.max(run.riderTimeoutNanos() - BOUND_NANOS, run.riderTimeoutNanos() / 2);
-    return (fault.type().stopsProcess() || delaysPastTimeout)
+    return (fault.type().stopsProcess() || SilentGateways.silencesTargets(fault, run))
         && effect.scope.isTarget(gateway)
         && fault.overlaps(attempt.sendNanos(), attempt.sendNanos());
   }

@@ -9,6 +9,7 @@ import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /** How much time one fault can add to an attempt on its path, and until when it is undetectable. */
@@ -36,6 +37,9 @@ final class FaultEffect {
   final Fault fault;
   final FaultScope scope;
 
+  /** The earlier faults that were in effect when this one began, or less than 1 s before. */
+  final List<FaultEffect> predecessors;
+
   /** When the fault and the repair of what it damaged are over. */
   private final long endNanos;
 
@@ -50,6 +54,9 @@ final class FaultEffect {
   /** By booking node, the refusals after detection that were prompt only through this delay. */
   private final long[] delayedRefusalCounts;
 
+  /** The same before detection. */
+  private final long[] earlyRefusalCounts;
+
   /** When the chain had to have detected the fault. */
   private long detectionNanos;
 
@@ -58,13 +65,22 @@ final class FaultEffect {
    *
    * @param priorLatencyNanos the slowest answer just before the fault
    * @param priorFactor the product of the slowdowns already in effect at the fault's targets
+   * @param earlierEffects those of the faults that began no later
    */
   FaultEffect(
       Fault fault,
       RunDescription run,
       ChainLayout layout,
       long priorLatencyNanos,
-      double priorFactor) {
+      double priorFactor,
+      List<FaultEffect> earlierEffects) {
+    predecessors =
+        earlierEffects.stream()
+            .filter(
+                earlier ->
+                    earlier.fault.startNanos() < fault.startNanos()
+                        && earlier.getGapNanos(fault) < DETECTION_NANOS)
+            .toList();
     this.fault = fault;
     this.layout = layout;
     scope = new FaultScope(fault, layout);
@@ -77,6 +93,7 @@ final class FaultEffect {
                 priorFactor * tier.map(TierSettings::serviceTimeNanos).orElse(0L));
     this.priorLatencyNanos = Math.max(priorLatencyNanos, MIN_SERVICE_TIMES * serviceNanos);
     delayedRefusalCounts = new long[layout.countPaths()];
+    earlyRefusalCounts = new long[layout.countPaths()];
     endNanos = findEndNanos();
     reactionNanos =
         findReactionNanos(tier.map(TierSettings::callerTimeoutNanos).orElse(timeoutNanos));
@@ -143,6 +160,29 @@ final class FaultEffect {
     return endNanos + timeoutNanos + DETECTION_NANOS < timeNanos;
   }
 
+  /**
+   * Returns the time from this fault's end to the start of {@code later}; negative if they overlap.
+   */
+  long getGapNanos(Fault later) {
+    return later.startNanos()
+        - (fault.type() == FaultType.KILL ? Fault.NOT_REMOVED : fault.endNanos());
+  }
+
+  /** Returns {@code baseNanos} plus the time that the fault adds to a call, up to the timeout. */
+  double getSeverityNanos(double baseNanos) {
+    double addedNanos =
+        switch (fault.type()) {
+          case KILL, RESTART, PAUSE, PARTITION, COMMAND, EXTERNAL ->
+              destroysWork(ShedExemptions.BOUND_NANOS)
+                  ? (double) timeoutNanos
+                  : (double) (fault.endNanos() - fault.startNanos());
+          case DELAY, SLOW_DISK -> (double) fault.latencyNanos();
+          case SLOWDOWN -> fault.factor() * serviceNanos;
+          case FLUSH, SURGE, RELEASE, ERROR, CPU_LIMIT -> 0;
+        };
+    return Math.min((double) timeoutNanos, baseNanos + addedNanos);
+  }
+
   long getOverlapNanos(Attempt attempt) {
     return Math.min(attempt.endNanos(), endNanos)
         - Math.max(attempt.sendNanos(), fault.startNanos());
@@ -191,20 +231,24 @@ final class FaultEffect {
 
   /**
    * Returns whether {@code attempt} can have met this delay through the booking node at {@code
-   * bookingIndex}. After detection, it accounts for no more refusals than that node got requests.
+   * bookingIndex}. Before detection and after it, the delay accounts for no more refusals than that
+   * node got requests.
    */
   boolean mayHavePassed(int bookingIndex, Attempt attempt) {
-    return !isDetected(attempt)
-        || delayedRefusalCounts[bookingIndex]
-            < layout.countRequests(
-                layout.getBookingNodes().get(bookingIndex),
-                new Interval(detectionNanos, attempt.endNanos() + SAMPLE_LAG_NANOS));
+    long fromNanos =
+        isDetected(attempt) ? detectionNanos : Math.max(0, fault.startNanos() - timeoutNanos);
+    return getRefusalCounts(attempt)[bookingIndex]
+        < layout.countRequests(
+            layout.getBookingNodes().get(bookingIndex),
+            new Interval(fromNanos, attempt.endNanos() + SAMPLE_LAG_NANOS));
   }
 
   void countDelayedRefusal(int bookingIndex, Attempt attempt) {
-    if (isDetected(attempt)) {
-      delayedRefusalCounts[bookingIndex]++;
-    }
+    getRefusalCounts(attempt)[bookingIndex]++;
+  }
+
+  private long[] getRefusalCounts(Attempt attempt) {
+    return isDetected(attempt) ? delayedRefusalCounts : earlyRefusalCounts;
   }
 
   /** Returns whether {@code attempt} was sent after the chain had to have detected the fault. */

@@ -3,6 +3,7 @@ package dev.marisol.checker.exemption;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.history.Attempt;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -10,6 +11,12 @@ import java.util.function.IntPredicate;
 
 /** The nodes and links on which one fault acts. Immutable. */
 final class FaultScope {
+  /** The two ends of a call on an attempt's path. */
+  record Link(int caller, int callee) {}
+
+  /** The caller of a gateway. */
+  private static final int RIDER = -1;
+
   private final Fault fault;
   private final ChainLayout layout;
   private final BitSet targets = new BitSet();
@@ -52,9 +59,7 @@ final class FaultScope {
         }
       }
     }
-    boolean affectsRider =
-        fault.type() == FaultType.COMMAND
-            || (isTarget(gateway) && fault.type() != FaultType.PARTITION && fromNodes.isEmpty());
+    boolean affectsRider = affectsLink(new Link(RIDER, gateway));
     int[] counts = new int[layout.countPaths()];
     Arrays.fill(counts, (affectsRider ? 1 : 0) + replicationCount);
     for (int index = 0; index < bookingNodes.size(); index++) {
@@ -65,6 +70,38 @@ final class FaultScope {
               + countMaxMessages(node, leaders);
     }
     return counts;
+  }
+
+  /**
+   * Returns the affected links of all paths of {@code attempt}, without those behind an affected
+   * leader.
+   */
+  List<Link> listAffectedLinks(Attempt attempt, boolean booking) {
+    int gateway = layout.getGateway(attempt);
+    List<Integer> leaders = layout.findLeaders(attempt);
+    List<Link> links = new ArrayList<>(List.of(new Link(RIDER, gateway)));
+    for (int node : layout.getBookingNodes()) {
+      links.add(new Link(gateway, node));
+      layout.getCacheNodes(attempt, booking).forEach(cache -> links.add(new Link(node, cache)));
+      leaders.forEach(leader -> links.add(new Link(node, leader)));
+    }
+    links.removeIf(link -> !affectsLink(link));
+    for (int leader : leaders) {
+      if (layout.getBookingNodes().stream().anyMatch(node -> countMessages(node, leader) == 0)) {
+        layout.getReplicas(attempt).stream()
+            .filter(follower -> impairsReplication(leader, follower))
+            .forEach(follower -> links.add(new Link(leader, follower)));
+      }
+    }
+    return links;
+  }
+
+  boolean affectsLink(Link link) {
+    if (link.caller() != RIDER) {
+      return countMessages(link.caller(), link.callee()) > 0;
+    }
+    return fault.type() == FaultType.COMMAND
+        || (isTarget(link.callee()) && fault.type() != FaultType.PARTITION && fromNodes.isEmpty());
   }
 
   private int countReplicationMessages(int leader, int follower) {

@@ -27,7 +27,7 @@ public final class ShedExemptions {
   }
 
   /** A client may take this long to connect to a process that has started again. */
-  private static final long RECONNECT_NANOS = Nanos.SECOND;
+  static final long RECONNECT_NANOS = Nanos.SECOND;
 
   private static final Set<FaultType> STOPPING_TYPES =
       Set.of(FaultType.KILL, FaultType.RESTART, FaultType.EXTERNAL);
@@ -37,6 +37,10 @@ public final class ShedExemptions {
   private final List<Fault> stops;
   private final ExemptionRule withoutSamples;
   private final ExemptionRule withSamples;
+  private final SilentGateways silentGateways;
+
+  /** Whether the last observed attempt unavoidably went to a silent gateway. */
+  private boolean metSilentGateway;
 
   /** Creates the exemptions that {@code faults} give. */
   public ShedExemptions(RunDescription run, List<Fault> faults, ClusterSamples samples) {
@@ -44,6 +48,7 @@ public final class ShedExemptions {
     isExternalService = run.isExternalService();
     layout = new ChainLayout(samples);
     stops = faults.stream().filter(fault -> STOPPING_TYPES.contains(fault.type())).toList();
+    silentGateways = new SilentGateways(run, faults);
     withoutSamples = new ExemptionRule(run, normalized, new ClusterSamples(run));
     withSamples = new ExemptionRule(run, normalized, samples);
   }
@@ -64,6 +69,7 @@ public final class ShedExemptions {
 
   /** Records an attempt with any outcome. Call this before {@link #judgeFailure}. */
   public void observeAttempt(Attempt attempt, boolean booking) {
+    metSilentGateway = silentGateways.addAttempt(attempt);
     withoutSamples.observeAttempt(attempt, booking);
     withSamples.observeAttempt(attempt, booking);
   }
@@ -74,11 +80,12 @@ public final class ShedExemptions {
    * @param refused false if it got no reply at all
    */
   public Timeliness judgeFailure(Attempt attempt, boolean booking, boolean refused) {
-    Timeliness bySchedule = withoutSamples.judgeFailure(attempt, booking, refused);
+    Timeliness bySchedule =
+        withoutSamples.judgeFailure(attempt, booking, refused, metSilentGateway);
     if (bySchedule == Timeliness.LATE) {
       return bySchedule;
     }
-    Timeliness bySamples = withSamples.judgeFailure(attempt, booking, refused);
+    Timeliness bySamples = withSamples.judgeFailure(attempt, booking, refused, metSilentGateway);
     return bySamples.compareTo(bySchedule) > 0 ? bySamples : bySchedule;
   }
 }

@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 /** The reads and the bookings of each shard over time. */
 public final class ShardTraffic {
   /** Fewer lost requests than this can be chance. */
-  private static final int MIN_LOST_COUNT = 5;
+  public static final int MIN_LOST_COUNT = 5;
+
+  public static final double COLLAPSED_GOODPUT = 0.5;
 
   /** The reads of shard n at index 2n, and its bookings at 2n + 1. */
   private final List<RequestCounts> counts;
@@ -59,10 +61,12 @@ public final class ShardTraffic {
    * Returns whether {@code shard} lost most of its reads or of its bookings in {@code interval}.
    */
   public boolean isCollapsed(int shard, Interval interval) {
-    return Stream.of(getReads(shard), getBookings(shard))
-        .anyMatch(
-            requestClass ->
-                requestClass.countLost(interval) >= MIN_LOST_COUNT
-                    && requestClass.getGoodput(interval) < 0.5);
+    return isCollapsed(getReads(shard), interval) || isCollapsed(getBookings(shard), interval);
+  }
+
+  /** The same for the reads or the bookings of one shard. */
+  public static boolean isCollapsed(RequestCounts counts, Interval interval) {
+    return counts.countLost(interval) >= MIN_LOST_COUNT
+        && counts.getGoodput(interval) < COLLAPSED_GOODPUT;
   }
 }

@@ -11,8 +11,10 @@ import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.checker.traffic.KindTraffic;
+import dev.marisol.checker.traffic.RequestCounts;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -29,6 +31,9 @@ public final class RecoveryCheck {
 
   /** Arrivals are Poisson, so a rate is higher only if it exceeds this many standard errors. */
   private static final double RATE_TOLERANCE_SIGMAS = 4;
+
+  /** A kind that fails two of three requests has this many answers in a row in 0.4% of runs. */
+  private static final int MIN_KIND_REQUEST_COUNT = 5;
 
   private final RunEvents events;
   private final Traffic traffic;
@@ -55,7 +60,12 @@ public final class RecoveryCheck {
     collapsedShards =
         IntStream.range(0, events.run().countGroups(Tier.STORE))
             .filter(
-                shard -> shards.isCollapsed(shard, afterWindow) || shards.isCollapsed(shard, last))
+                shard ->
+                    shards.isCollapsed(shard, afterWindow)
+                        || shards.isCollapsed(shard, last)
+                        || recoveryTime.findShardRecoveryNanos(
+                                shard, events.getTrigger().endNanos())
+                            > events.getRecoveryWindow().endNanos())
             .boxed()
             .toList();
     recoveryNanos =
@@ -70,9 +80,43 @@ public final class RecoveryCheck {
     return recoveryNanos.isPresent() ? Verdict.RECOVERED : classifyFailure(traffic);
   }
 
+  /** Returns a clause for each class of requests that is too rare to support {@code recovered}. */
+  public List<String> findProblems() {
+    if (recoveryNanos.isEmpty()) {
+      return List.of();
+    }
+    List<String> problems = new ArrayList<>();
+    if (kinds.isEmpty()) {
+      findProblem("reads", traffic.getReads(), 0).ifPresent(problems::add);
+      findProblem("bookings", traffic.getBookings(), 0).ifPresent(problems::add);
+    }
+    for (KindTraffic kind : kinds) {
+      findProblem(
+              "requests '" + kind.kind().name() + "'",
+              kind.traffic().getRequests(),
+              MIN_KIND_REQUEST_COUNT)
+          .ifPresent(problems::add);
+    }
+    return problems;
+  }
+
+  private Optional<String> findProblem(String name, RequestCounts counts, int minRequestCount) {
+    return recoveryTime
+        .findMissingEvidence(counts, minRequestCount)
+        .map(
+            sample ->
+                "%s are too rare to judge (%s); raise their share or the duration"
+                    .formatted(name, sample));
+  }
+
   /** Returns the verdict of one kind of request. */
   Verdict getVerdict(Traffic kind) {
-    return Double.isNaN(getRecoverySeconds(kind)) ? classifyFailure(kind) : Verdict.RECOVERED;
+    if (Double.isNaN(getRecoverySeconds(kind))) {
+      return classifyFailure(kind);
+    }
+    return recoveryTime.findMissingEvidence(kind.getRequests(), MIN_KIND_REQUEST_COUNT).isPresent()
+        ? Verdict.INVALID
+        : Verdict.RECOVERED;
   }
 
   /** Returns the time from the trigger's end to the recovery of one kind of request, or NaN. */
@@ -194,7 +238,7 @@ public final class RecoveryCheck {
 
   private String describeUnrecoveredKinds() {
     return kinds.stream()
-        .filter(kind -> getVerdict(kind.traffic()) != Verdict.RECOVERED)
+        .filter(kind -> Double.isNaN(getRecoverySeconds(kind.traffic())))
         .map(kind -> " of '" + kind.kind().name() + "'")
         .collect(Collectors.joining(" and"));
   }

@@ -8,6 +8,7 @@ import dev.marisol.checker.traffic.RequestCounts;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,11 +31,14 @@ final class RecoveryTime {
   /** A healthy class may lose 1%, so fewer losses can be chance unless they are all requests. */
   private static final int MIN_LOST_COUNT = 3;
 
+  private static final int FINAL_SAMPLE_SIZE = 10;
+
   private final Traffic traffic;
   private final ShardTraffic shards;
   private final Interval preTrigger;
   private final List<RequestCounts> requestClasses;
   private final int recoveryWindowEndBin;
+  private final int triggerEndBin;
   private final int endBin;
 
   RecoveryTime(RunEvents events, Traffic traffic, ShardTraffic shards, List<KindTraffic> kinds) {
@@ -44,6 +48,7 @@ final class RecoveryTime {
             ? List.of(traffic.getReads(), traffic.getBookings())
             : kinds.stream().map(kind -> kind.traffic().getRequests()).toList();
     recoveryWindowEndBin = BinnedCounter.toBin(events.getRecoveryWindow().endNanos());
+    triggerEndBin = toNextBin(events.getTrigger().endNanos());
     this.traffic = traffic;
     preTrigger = events.getPreTriggerPeriod();
     endBin = BinnedCounter.toBin(events.endNanos());
@@ -71,13 +76,77 @@ final class RecoveryTime {
             .noneMatch(shard -> shards.isCollapsed(shard, second));
   }
 
-  /** One shard of many can stay collapsed while the whole chain is above 90%. */
-  private long findShardRecoveryNanos(int shard, long fromNanos) {
-    long timeNanos = fromNanos;
-    while (shards.isCollapsed(shard, new Interval(timeNanos, timeNanos + Nanos.SECOND))) {
-      timeNanos += BinnedCounter.BIN_NANOS;
+  /**
+   * Returns the end of the last collapse of {@code shard} after {@code fromNanos}, or {@code
+   * fromNanos} without one. One shard of many can be collapsed while the whole chain is above 90%.
+   */
+  long findShardRecoveryNanos(int shard, long fromNanos) {
+    long recoveryNanos = fromNanos;
+    for (RequestCounts counts : List.of(shards.getReads(shard), shards.getBookings(shard))) {
+      for (int startBin = endBin - 1; startBin >= toNextBin(recoveryNanos); startBin--) {
+        if (counts.countLost(toInterval(startBin, startBin + 1)) > 0
+            && ShardTraffic.isCollapsed(counts, findShardWindow(counts, startBin))) {
+          recoveryNanos = findOutageEndNanos(counts, startBin, ShardTraffic.COLLAPSED_GOODPUT);
+        }
+      }
     }
-    return timeNanos;
+    return recoveryNanos;
+  }
+
+  /** Widens the window at {@code startBin} until it has enough requests to show a collapse. */
+  private Interval findShardWindow(RequestCounts counts, int startBin) {
+    int end = startBin + MIN_WINDOW_BINS;
+    long requestCount = counts.requests().sumBins(startBin, end);
+    while (requestCount < 2 * ShardTraffic.MIN_LOST_COUNT - 1 && end - startBin < MAX_WINDOW_BINS) {
+      requestCount += counts.requests().sumBins(end, end + 1);
+      end++;
+    }
+    return toInterval(startBin, end);
+  }
+
+  /**
+   * Returns when the outage in the last failing window, which starts at {@code startBin}, ended.
+   * The next window passes although it may still begin within that outage.
+   */
+  private long findOutageEndNanos(RequestCounts counts, int startBin, double minGoodput) {
+    int outageEndBin = startBin + 1;
+    for (int bin = outageEndBin; bin < endBin; bin++) {
+      double goodput = counts.getGoodput(toInterval(bin, bin + 1));
+      if (goodput >= minGoodput) {
+        break;
+      }
+      outageEndBin = Double.isNaN(goodput) ? outageEndBin : bin + 1;
+    }
+    return outageEndBin * BinnedCounter.BIN_NANOS;
+  }
+
+  /**
+   * Returns why the last requests of a class cannot show that it recovered, if they cannot. Two
+   * losses never fail a window, so a class must also reach its level in a sample of its own: the
+   * requests after the recovery window, or the last ten after the trigger if those are more.
+   */
+  Optional<String> findMissingEvidence(RequestCounts counts, int minRequestCount) {
+    int startBin = Math.min(recoveryWindowEndBin, endBin);
+    long requestCount = counts.requests().sumBins(startBin, endBin);
+    while (requestCount < FINAL_SAMPLE_SIZE && startBin > triggerEndBin) {
+      requestCount += counts.requests().sumBins(startBin - 1, startBin);
+      startBin--;
+    }
+    Interval sample = toInterval(startBin, endBin);
+    return requestCount < minRequestCount
+            || counts.getGoodput(sample) < RECOVERED_SHARE * getPreTriggerLevel(counts)
+        ? Optional.of(
+            "%d of the last %d after the trigger were lost"
+                .formatted(counts.countLost(sample), requestCount))
+        : Optional.empty();
+  }
+
+  private static int toNextBin(long timeNanos) {
+    return BinnedCounter.toBin(timeNanos + BinnedCounter.BIN_NANOS - 1);
+  }
+
+  private static Interval toInterval(int startBin, int endBin) {
+    return new Interval(startBin * BinnedCounter.BIN_NANOS, endBin * BinnedCounter.BIN_NANOS);
   }
 
   private OptionalLong findChainRecoveryNanos(long fromNanos) {
@@ -93,13 +162,18 @@ final class RecoveryTime {
   /** Returns when one class recovered, at {@code fromNanos} or later, or nothing. */
   OptionalLong findRecoveryNanos(RequestCounts counts, long fromNanos) {
     double level = getPreTriggerLevel(counts);
-    int firstBin = BinnedCounter.toBin(fromNanos + BinnedCounter.BIN_NANOS - 1);
+    // The window before the first shows an outage that lasts only one bin past fromNanos.
+    int firstBin = Math.max(0, toNextBin(fromNanos) - 1);
     int lastBin = counts.requests().sumAll() == 0 ? -1 : endBin - MIN_WINDOW_BINS;
     for (int startBin = lastBin; startBin >= firstBin; startBin--) {
       if (isBelowLevel(counts, findWindow(counts, startBin), level)) {
-        return startBin >= recoveryWindowEndBin
+        long recoveryNanos = findOutageEndNanos(counts, startBin, RECOVERED_SHARE * level);
+        if (recoveryNanos == (firstBin + 1) * BinnedCounter.BIN_NANOS) {
+          break;
+        }
+        return BinnedCounter.toBin(recoveryNanos) > recoveryWindowEndBin
             ? OptionalLong.empty()
-            : OptionalLong.of((startBin + 1) * BinnedCounter.BIN_NANOS);
+            : OptionalLong.of(recoveryNanos);
       }
     }
     return OptionalLong.of(fromNanos);
@@ -126,7 +200,7 @@ final class RecoveryTime {
       int addedBin = end < endBin ? end++ : --start;
       requestCount += counts.requests().sumBins(addedBin, addedBin + 1);
     }
-    return new Interval(start * BinnedCounter.BIN_NANOS, end * BinnedCounter.BIN_NANOS);
+    return toInterval(start, end);
   }
 
   private double getPreTriggerLevel(RequestCounts counts) {

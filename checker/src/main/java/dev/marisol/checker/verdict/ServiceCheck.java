@@ -17,7 +17,7 @@ import java.util.Locale;
 /** Judges each kind of request to a user's service on its own. */
 public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
 
-  /** Returns a clause for each kind about which the run proves nothing. */
+  /** Returns a clause for each kind that was unhealthy before the trigger. */
   public List<String> findProblems() {
     List<String> problems = new ArrayList<>();
     Interval preTrigger = events.getPreTriggerPeriod();
@@ -32,20 +32,9 @@ public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
                 100 * counts.getGoodput(preTrigger),
                 kind.kind().name(),
                 ServiceResponse.describeCounts(kind.lostByStatus())));
-      } else if (!hasEvidenceOfFinalState(counts)) {
-        problems.add(
-            "no request '%s' arrived after the recovery window; raise its share or the duration"
-                .formatted(kind.kind().name()));
       }
     }
     return problems;
-  }
-
-  /** A kind with no request after the recovery window must have had only answers within it. */
-  private boolean hasEvidenceOfFinalState(RequestCounts counts) {
-    Interval afterTrigger = new Interval(events.getTrigger().endNanos(), events.endNanos());
-    return counts.requests().sumInterval(events.getPeriodAfterRecoveryWindow()) > 0
-        || counts.getGoodput(afterTrigger) == 1;
   }
 
   public ServiceResult createResult(RecoveryCheck recovery, boolean valid) {

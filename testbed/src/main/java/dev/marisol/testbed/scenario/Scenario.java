@@ -9,6 +9,7 @@ import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,9 @@ public record Scenario(
 
   /** The period after the recovery window over which the final state is measured. */
   private static final Duration FINAL_PERIOD = Duration.ofSeconds(10);
+
+  /** A run is not prolonged for entries that live longer than this. */
+  private static final Duration MAX_RELAPSE_DELAY = Duration.ofMinutes(5);
 
   /** The nominal service time of a tier other than the store, if it has a capacity. */
   public static final Duration TIER_SERVICE_TIME = Duration.ofMillis(1);
@@ -147,8 +151,36 @@ public record Scenario(
 
   /** Returns the measured period of a run whose trigger ends at {@code triggerEnd}. */
   public Duration getMeasuredDuration(Duration triggerEnd) {
-    Duration required = getRecoveryWindowStart(triggerEnd).plus(recoveryWindow).plus(FINAL_PERIOD);
+    Duration observed = Collections.max(List.of(recoveryWindow, getRelapseDelay()));
+    Duration required = getRecoveryWindowStart(triggerEnd).plus(observed).plus(FINAL_PERIOD);
     return required.compareTo(duration) > 0 ? required : duration;
+  }
+
+  /**
+   * Returns how long after its recovery the chain can still relapse. Entries that are refilled
+   * together also expire together, which is a new trigger if the load has risen in between.
+   */
+  private Duration getRelapseDelay() {
+    RateProfile profile = workload.rateProfile();
+    double finalRate = profile.getRate(Long.MAX_VALUE);
+    boolean refillsAtLowerLoad =
+        actions.stream().anyMatch(Action.Throttle.class::isInstance)
+            || faults.stream()
+                .anyMatch(fault -> fault instanceof Fault.LoadChange && fault.factor() < 1)
+            || (!faults.isEmpty()
+                && profile.points().stream().anyMatch(point -> point.rate() < finalRate));
+    if (service != null || !refillsAtLowerLoad) {
+      return Duration.ZERO;
+    }
+    return Stream.concat(
+            Stream.of(this),
+            actions.stream()
+                .filter(Action.SetKey.class::isInstance)
+                .map(action -> ((Action.SetKey) action).chain()))
+        .map(chain -> chain.cache().getEntryLifetime())
+        .filter(lifetime -> lifetime.compareTo(MAX_RELAPSE_DELAY) <= 0)
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
   }
 
   /** Returns whether a run that starts with {@code controls} later switches to others. */

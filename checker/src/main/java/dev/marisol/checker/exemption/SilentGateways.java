@@ -1,0 +1,91 @@
+package dev.marisol.checker.exemption;
+
+import static dev.marisol.checker.exemption.ShedExemptions.BOUND_NANOS;
+
+import dev.marisol.checker.events.Fault;
+import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.history.Attempt;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the attempts that no design could have kept from a gateway that neither replies nor refuses
+ * connections. Riders share no state, so each request must discover that by an attempt of its own.
+ * Takes the attempts of one history, in order.
+ */
+final class SilentGateways {
+  private final List<Integer> gateways;
+  private final List<Fault> gatewayFaults;
+  private final List<Fault> silencingFaults;
+  private final Map<Long, List<Attempt>> silencedAttemptsByRequest = new HashMap<>();
+
+  SilentGateways(RunDescription run, List<Fault> faults) {
+    gateways = run.findNodes(RunDescription.Tier.GATEWAY);
+    gatewayFaults =
+        faults.stream().filter(fault -> !Collections.disjoint(fault.nodes(), gateways)).toList();
+    silencingFaults = gatewayFaults.stream().filter(fault -> silencesTargets(fault, run)).toList();
+  }
+
+  /** The kernel refuses connections to a dead process, unless its whole host is lost. */
+  static boolean silencesTargets(Fault fault, RunDescription run) {
+    long timeoutNanos = run.riderTimeoutNanos();
+    return switch (fault.type()) {
+      case PAUSE, EXTERNAL -> true;
+      case KILL, RESTART -> IntStream.range(0, run.hostCount()).anyMatch(fault::targetsHost);
+      case DELAY ->
+          fault.fromNodes().isEmpty()
+              && fault.latencyNanos() >= Math.max(timeoutNanos - BOUND_NANOS, timeoutNanos / 2);
+      default -> false;
+    };
+  }
+
+  /** Records {@code attempt}, and returns whether it unavoidably went to a silent gateway. */
+  boolean addAttempt(Attempt attempt) {
+    if (silencingFaults.isEmpty()) {
+      return false;
+    }
+    boolean isUnavoidable = false;
+    if (silencingFaults.stream()
+        .anyMatch(
+            fault ->
+                fault.overlaps(attempt.sendNanos(), attempt.sendNanos())
+                    && fault.nodes().contains(gateways.get(attempt.gateway())))) {
+      List<Attempt> silenced =
+          silencedAttemptsByRequest.computeIfAbsent(attempt.requestId(), id -> new ArrayList<>());
+      // A hedge can end, and so be recorded, before the attempt that preceded it.
+      boolean isRepeated =
+          silenced.stream()
+              .anyMatch(
+                  other ->
+                      other.gateway() == attempt.gateway()
+                          && other.attemptIndex() < attempt.attemptIndex());
+      isUnavoidable = !isRepeated || !hadUntriedGateway(attempt);
+      silenced.add(attempt);
+    }
+    if (attempt.last()) {
+      silencedAttemptsByRequest.remove(attempt.requestId());
+    }
+    return isUnavoidable;
+  }
+
+  private boolean hadUntriedGateway(Attempt attempt) {
+    long stoppedCount =
+        gatewayFaults.stream()
+            .filter(fault -> fault.type().stopsProcess() || silencingFaults.contains(fault))
+            .filter(
+                fault ->
+                    fault.overlaps(
+                        attempt.arrivalNanos() - ShedExemptions.RECONNECT_NANOS,
+                        attempt.sendNanos()))
+            .flatMap(fault -> fault.nodes().stream())
+            .filter(gateways::contains)
+            .distinct()
+            .count();
+    // One of the earlier attempts went to the silent gateway.
+    return attempt.attemptIndex() - 1 < gateways.size() - stoppedCount;
+  }
+}

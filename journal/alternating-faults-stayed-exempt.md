@@ -1,0 +1,16 @@
+# Alternating faults stayed exempt
+
+Known from exemptions.md, and reproduced by a model tester. Twenty delays of 1 s that alternated between 2,000 and 2,001 ms passed
+`shed_latency` with 13,406 exempt failures. With equal delays, 13,401 were late.
+
+**Cause.** Only equal faults were joined, and only across 50 ms. Any other got a new second for detection.
+
+**Fix.** `FaultSuccession` follows each affected link of the attempt's path back through earlier faults of any type. If one of about the same
+size had been detected, the new one exempts nothing. A gap under 1 s earns only its own length for detection.
+
+Joining whatever touches was rejected: a lasting delay of 1 ms would then remove the exemption of every later pause. A fault that is over
+twice as large as the one before it is still a new one.
+
+**Tests.** `ExemptionTest.exemptsAlternatingFaultsOnlyUntilOneAsLargeWasDetected`, `SplitFaultTest.detectsFaultAnewOnlyAfterGap`.
+
+**Cost.** Not measured.
