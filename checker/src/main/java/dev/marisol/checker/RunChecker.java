@@ -50,6 +50,11 @@ public final class RunChecker {
     if (invalidReasons.isEmpty()) {
       invalidReasons.addAll(service.findProblems());
     }
+    RecoveryCheck recovery =
+        new RecoveryCheck(events, history.traffic, history.shards, history.kinds);
+    if (invalidReasons.isEmpty()) {
+      invalidReasons.addAll(recovery.findProblems());
+    }
     List<Event.RunFailed> failures = events.findEvents(Event.RunFailed.class);
     if (!failures.isEmpty()) {
       // Everything else that the record lacks follows from this.
@@ -63,8 +68,7 @@ public final class RunChecker {
             history.shards,
             history.keys.measureLeastPopularKeys(),
             history.problems.isEmpty());
-    RecoveryCheck recovery =
-        new RecoveryCheck(events, history.traffic, history.shards, history.kinds);
+
     long promiseStartNanos = valid ? recovery.getPromiseStartNanos() : 0;
     AmplificationCheck amplification =
         new AmplificationCheck(events, history.traffic, promiseStartNanos);
@@ -159,7 +163,7 @@ public final class RunChecker {
     logs.sort(EventLog.ORDER);
     for (int index = 1; index < logs.size(); index++) {
       EventLog log = logs.get(index);
-      if (!log.run().equals(logs.get(0).run())) {
+      if (!log.hasSameRun(logs.get(0))) {
         throw new HistoryFormatException(
             log.file() + " and " + logs.get(0).file() + " describe different runs");
       }

@@ -12,6 +12,7 @@ import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.Verdict;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -96,9 +97,45 @@ class DecoderFuzzTest extends RunTest {
   }
 
   @Test
+  void detectsBitFlipsAndEveryMissingLineInEventLog() throws IOException {
+    Path file = directory.resolve("events-0.jsonl");
+    byte[] original = Files.readAllBytes(file);
+    List<String> lines = Files.readAllLines(file);
+    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
+      byte[] damaged = original.clone();
+      damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      Files.write(file, damaged);
+      assertThat(findRejection()).contains("events-0.jsonl");
+    }
+    for (String missingLine : lines) {
+      Files.write(file, lines.stream().filter(line -> !line.equals(missingLine)).toList());
+      assertThat(findRejection()).contains("events-0.jsonl");
+    }
+  }
+
+  private String findRejection() throws IOException {
+    try {
+      return RunChecker.checkRun(List.of(directory)).invalidReasons().toString();
+    } catch (HistoryFormatException e) {
+      return e.getMessage();
+    }
+  }
+
+  private static String addChecksums(String log) {
+    CRC32C checksum = new CRC32C();
+    StringBuilder result = new StringBuilder();
+    for (String line : log.lines().toList()) {
+      String fields = line.substring(0, line.length() - 1);
+      checksum.update(fields.getBytes(StandardCharsets.UTF_8));
+      result.append("%s,\"crc\":\"%08x\"}\n".formatted(fields, checksum.getValue()));
+    }
+    return result.toString();
+  }
+
+  @Test
   void decodesOrRejectsEventLogWithReplacedValues() throws IOException {
     Path file = directory.resolve("events-0.jsonl");
-    String original = Files.readString(file);
+    String original = Files.readString(file).replaceAll(",\"crc\":\"\\w+\"", "");
     List<MatchResult> values =
         Pattern.compile("(?<=:)(\\[[^\\]]*]|[^,}{\\[]+)").matcher(original).results().toList();
     int rejectedCount = 0;
@@ -107,7 +144,10 @@ class DecoderFuzzTest extends RunTest {
       String replacement = JSON_VALUES.get(random.nextInt(JSON_VALUES.size()));
       Files.writeString(
           file,
-          original.substring(0, value.start()) + replacement + original.substring(value.end()));
+          addChecksums(
+              original.substring(0, value.start())
+                  + replacement
+                  + original.substring(value.end())));
       try {
         rejectedCount +=
             RunChecker.checkRun(List.of(directory)).verdict() == Verdict.INVALID ? 1 : 0;

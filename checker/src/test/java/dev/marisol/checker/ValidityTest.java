@@ -121,7 +121,7 @@ class ValidityTest extends RunTest {
     }
     assertInvalid(run.checkRun(), "events-1.jsonl is truncated");
     try (EventLogWriter log =
-        new EventLogWriter(directory, 1, 20 * SECOND, run.createDescription())) {
+        new EventLogWriter(directory, 0, 1, 20 * SECOND, run.createDescription())) {
       log.writeEvent(new Event.RunEnded(40 * SECOND));
     }
 
@@ -208,6 +208,30 @@ class ValidityTest extends RunTest {
     assertThatThrownBy(() -> RunChecker.checkRun(List.of(directory, directory)))
         .isInstanceOf(HistoryFormatException.class)
         .hasMessageContaining("second log of host 0");
+  }
+
+  @Test
+  void rejectsHostOfAnotherRunWithTheSameDescription() throws IOException {
+    run.hostCount = 2;
+    run.writeFiles();
+    try (EventLogWriter log = new EventLogWriter(directory, 7, 1, 0, run.createDescription())) {
+      log.writeEvent(new Event.RunEnded(40 * SECOND));
+    }
+
+    assertThatThrownBy(() -> RunChecker.checkRun(List.of(directory)))
+        .hasMessageContaining("describe different runs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.2.0", "0.3.0"})
+  void opensRunWithoutLineChecksums(String release) throws IOException {
+    RunResult result = RunChecker.checkRun(List.of(Path.of("src/test/resources/run-" + release)));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(result.faults()).extracting(Fault::getLabel).containsExactly("partition store");
+    assertThat(result.promises().values())
+        .extracting(PromiseResult::status)
+        .containsOnly(PromiseStatus.PASS);
   }
 
   @Test

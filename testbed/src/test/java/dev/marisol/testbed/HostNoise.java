@@ -2,12 +2,16 @@ package dev.marisol.testbed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
+import dev.marisol.checker.events.EventLogWriter;
+import dev.marisol.checker.history.HistoryFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.condition.OS;
 
 /** Lets a test assert the verdict of a real run on a host that other programs keep busy. */
@@ -20,12 +24,32 @@ public final class HostNoise {
   public static void removeHostSamples(List<Path> runDirectories) throws IOException {
     for (Path directory : runDirectories) {
       for (EventLog log : EventLog.findLogs(directory)) {
-        List<String> lines = new ArrayList<>(Files.readAllLines(log.file()));
-        assertThat(lines.removeIf(line -> line.contains("\"host_sample\"")))
-            .as("the log has host samples")
-            .isEqualTo(OS.LINUX.isCurrentOs());
-        Files.write(log.file(), lines);
+        rewriteLog(directory, log);
       }
     }
+  }
+
+  /** Writes {@code log} anew, for its checksums. One that was incomplete or damaged stays so. */
+  private static void rewriteLog(Path directory, EventLog log) throws IOException {
+    List<Event> events = new ArrayList<>();
+    boolean isIntact = true;
+    try {
+      log.readEvents(events::add);
+    } catch (HistoryFormatException e) {
+      isIntact = false;
+    }
+    assertThat(events.removeIf(Event.HostSample.class::isInstance))
+        .as("the log has host samples")
+        .isEqualTo(OS.LINUX.isCurrentOs());
+    // In a directory without histories, the writer adds no checksum of one.
+    Path emptyDirectory = Files.createTempDirectory(directory, "log");
+    try (EventLogWriter writer =
+        new EventLogWriter(
+            emptyDirectory, log.runId(), log.hostIndex(), log.startNanos(), log.run())) {
+      events.forEach(writer::writeEvent);
+    }
+    List<String> lines = Files.readAllLines(emptyDirectory.resolve(log.file().getFileName()));
+    Files.write(log.file(), isIntact ? lines : lines.subList(0, lines.size() - 1));
+    PathUtils.deleteDirectory(emptyDirectory);
   }
 }

@@ -1,16 +1,21 @@
 package dev.marisol.checker.events;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.RiderHistoryFormat;
+import dev.marisol.checker.history.RunNotFoundException;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The event log of one runner, of which the header has been read.
  *
+ * @param runId random, and equal on all hosts of one run; 0 on a single host and before version 4
  * @param startNanos when the runner rejoined the run, or 0 for the host's first runner
  */
 public record EventLog(
-    Path file, int formatVersion, int hostIndex, long startNanos, RunDescription run) {
+    Path file, int formatVersion, long runId, int hostIndex, long startNanos, RunDescription run) {
   public static final Comparator<EventLog> ORDER =
       Comparator.comparingInt(EventLog::hostIndex).thenComparingLong(EventLog::startNanos);
 
@@ -31,7 +37,7 @@ public record EventLog(
   /** Returns the event logs directly in {@code directory}, ordered by host. */
   public static List<EventLog> findLogs(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
-      throw new HistoryFormatException(directory + " is not a directory");
+      throw new RunNotFoundException(directory + " is not a directory");
     }
     List<EventLog> logs = new ArrayList<>();
     try (DirectoryStream<Path> files =
@@ -53,9 +59,15 @@ public record EventLog(
             "%s: format_version must be from 1 to %d, got '%s'"
                 .formatted(file, EventLogFormat.VERSION, tree.path("format_version")));
       }
+      if (version >= EventLogFormat.CHECKSUM_VERSION) {
+        try (BufferedReader lines = Files.newBufferedReader(file, ISO_8859_1)) {
+          tree = EventLogFormat.MAPPER.readTree(readVerifiedLine(file, lines, new LineChecksums()));
+        }
+      }
       EventLogFormat.upgradeHeader(tree, version);
       var header = EventLogFormat.MAPPER.treeToValue(tree, EventLogFormat.Header.class);
-      return new EventLog(file, version, header.hostIndex(), header.startNanos(), header.run());
+      return new EventLog(
+          file, version, header.runId(), header.hostIndex(), header.startNanos(), header.run());
     } catch (JacksonException e) {
       throw new HistoryFormatException(file + ": bad header: " + e.getOriginalMessage(), e);
     }
@@ -67,6 +79,50 @@ public record EventLog(
    * @throws HistoryFormatException if the file is damaged; the intact events have been passed
    */
   public void readEvents(Consumer<Event> consumer) throws IOException {
+    try {
+      if (formatVersion >= EventLogFormat.CHECKSUM_VERSION) {
+        readVerifiedEvents(consumer);
+      } else {
+        readUnverifiedEvents(consumer);
+      }
+    } catch (JacksonException e) {
+      throw new HistoryFormatException(file + ": bad event: " + e.getOriginalMessage(), e);
+    } catch (IllegalArgumentException e) {
+      throw new HistoryFormatException(file + ": bad event: " + e.getMessage(), e);
+    }
+  }
+
+  private void readVerifiedEvents(Consumer<Event> consumer) throws IOException {
+    byte[] endLine = EventLogFormat.END_LINE.getBytes(ISO_8859_1);
+    LineChecksums checksums = new LineChecksums();
+    // This charset maps each byte to one character, so a line converts back to its exact bytes.
+    try (BufferedReader lines = Files.newBufferedReader(file, ISO_8859_1)) {
+      readVerifiedLine(file, lines, checksums);
+      for (byte[] json = readVerifiedLine(file, lines, checksums);
+          !Arrays.equals(json, endLine);
+          json = readVerifiedLine(file, lines, checksums)) {
+        consumer.accept(validateEvent(EVENT_READER.readValue(json)));
+      }
+      if (!lines.lines().allMatch(String::isBlank)) {
+        throw new HistoryFormatException(file + " is damaged: it has data after log_closed");
+      }
+    }
+  }
+
+  private static byte[] readVerifiedLine(Path file, BufferedReader lines, LineChecksums checksums)
+      throws IOException {
+    String line = lines.readLine();
+    if (line == null) {
+      throw new HistoryFormatException(file + " is truncated: it has no log_closed event");
+    }
+    try {
+      return checksums.verifyLine(line.getBytes(ISO_8859_1));
+    } catch (IllegalArgumentException e) {
+      throw new HistoryFormatException(file + " is truncated or damaged: " + e.getMessage(), e);
+    }
+  }
+
+  private void readUnverifiedEvents(Consumer<Event> consumer) throws IOException {
     try (JsonParser parser = EventLogFormat.createParser(file)) {
       parser.nextToken();
       parser.skipChildren();
@@ -78,11 +134,11 @@ public record EventLog(
                 : EVENT_READER.readValue(parser);
         consumer.accept(validateEvent(event));
       }
-    } catch (JacksonException e) {
-      throw new HistoryFormatException(file + ": bad event: " + e.getOriginalMessage(), e);
-    } catch (IllegalArgumentException e) {
-      throw new HistoryFormatException(file + ": bad event: " + e.getMessage(), e);
     }
+  }
+
+  public boolean hasSameRun(EventLog other) {
+    return runId == other.runId && run.equals(other.run);
   }
 
   public boolean hasSameRunner(EventLog other) {

@@ -15,7 +15,13 @@ import java.nio.file.Path;
 
 /** The layout of an event log: JSON Lines, with a {@link Header} and then one event a line. */
 final class EventLogFormat {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
+
+  /** The first version with {@link LineChecksums}, an {@link #END_LINE} and a run id. */
+  static final int CHECKSUM_VERSION = 4;
+
+  static final String END_LINE = "{\"event\":\"log_closed\"}";
+
   static final String FILE_GLOB = "events-*.jsonl";
   static final ObjectMapper MAPPER =
       JsonMapper.builder(
@@ -25,7 +31,7 @@ final class EventLogFormat {
           .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .build();
 
-  record Header(int formatVersion, int hostIndex, long startNanos, RunDescription run) {
+  record Header(int formatVersion, long runId, int hostIndex, long startNanos, RunDescription run) {
     Header {
       RunDescription.checkRange("startNanos", startNanos, 0, RiderHistoryFormat.MAX_TIME_NANOS);
       RunDescription.checkRange("hostIndex", hostIndex, 0, run.hostCount() - 1);
@@ -49,6 +55,9 @@ final class EventLogFormat {
       ((ObjectNode) header).put("start_nanos", 0);
       run.putArray("request_kinds");
       run.putArray("final_controls");
+    }
+    if (version < CHECKSUM_VERSION) {
+      ((ObjectNode) header).put("run_id", 0);
     }
     if (version < 3 && run.path("limits") instanceof ObjectNode limits) {
       limits.putNull("max_p99_latency_ms");

@@ -1,12 +1,13 @@
 package dev.marisol.checker.events;
 
-import com.fasterxml.jackson.databind.SequenceWriter;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.marisol.checker.history.RiderHistoryFormat;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -16,19 +17,23 @@ import java.nio.file.Path;
  */
 public final class EventLogWriter implements Closeable {
   private final FileOutputStream file;
-  private final SequenceWriter lines;
+  private final OutputStream lines;
+  private final LineChecksums checksums = new LineChecksums();
   private final Path runDirectory;
   private final int generatorCount;
   private final boolean hasSeveralHosts;
   private long latestNanos;
 
-  /** Creates the event log of host {@code hostIndex} in {@code runDirectory}. */
+  /**
+   * Creates the event log of host {@code hostIndex} in {@code runDirectory}, with a run id of 0.
+   */
   public EventLogWriter(Path runDirectory, int hostIndex, RunDescription run) throws IOException {
-    this(runDirectory, hostIndex, 0, run);
+    this(runDirectory, 0, hostIndex, 0, run);
   }
 
-  /** Creates the event log of a runner that rejoins the run at {@code startNanos}. */
-  public EventLogWriter(Path runDirectory, int hostIndex, long startNanos, RunDescription run)
+  /** Creates the event log of one runner of several hosts; see {@link EventLog}. */
+  public EventLogWriter(
+      Path runDirectory, long runId, int hostIndex, long startNanos, RunDescription run)
       throws IOException {
     file =
         new FileOutputStream(
@@ -36,24 +41,23 @@ public final class EventLogWriter implements Closeable {
     this.runDirectory = runDirectory;
     generatorCount = run.generatorCount();
     hasSeveralHosts = run.hostCount() > 1;
-    lines =
-        EventLogFormat.MAPPER
-            .writer()
-            .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-            .withRootValueSeparator("\n")
-            .writeValues(file);
-    lines.write(new EventLogFormat.Header(EventLogFormat.VERSION, hostIndex, startNanos, run));
+    lines = new BufferedOutputStream(file);
+    writeLine(new EventLogFormat.Header(EventLogFormat.VERSION, runId, hostIndex, startNanos, run));
     lines.flush();
   }
 
   /** Appends {@code event}, which is not retained. */
   public synchronized void writeEvent(Event event) {
     try {
-      lines.write(event);
+      writeLine(event);
       latestNanos = Math.max(latestNanos, event.timeNanos());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the event log", e);
     }
+  }
+
+  private void writeLine(Object value) throws IOException {
+    checksums.writeLine(EventLogFormat.MAPPER.writeValueAsBytes(value), lines);
   }
 
   /** Makes the events so far survive a power loss. Writers do not wait for the disk meanwhile. */
@@ -72,11 +76,12 @@ public final class EventLogWriter implements Closeable {
       for (int generator = 0; generator < generatorCount; generator++) {
         Path history = RiderHistoryFormat.resolveFile(runDirectory, generator);
         if (Files.exists(history)) {
-          lines.write(
+          writeLine(
               new Event.HistoryClosed(
                   latestNanos, generator, RiderHistoryFormat.computeChecksum(history)));
         }
       }
+      checksums.writeLine(EventLogFormat.END_LINE.getBytes(StandardCharsets.UTF_8), lines);
       if (hasSeveralHosts) {
         syncEvents();
       }

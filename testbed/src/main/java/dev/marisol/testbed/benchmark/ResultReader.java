@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.marisol.checker.history.HistoryFormatException;
+import dev.marisol.checker.history.RunNotFoundException;
 import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +45,7 @@ public final class ResultReader {
     for (Path directory : directories) {
       List<Path> found = Files.exists(directory) ? findFiles(directory.toRealPath()) : List.of();
       if (found.isEmpty()) {
-        throw new HistoryFormatException(directory + " holds no result.json");
+        throw new RunNotFoundException(directory + " holds no result.json");
       }
       files.addAll(found);
     }

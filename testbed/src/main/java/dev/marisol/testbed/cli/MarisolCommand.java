@@ -1,6 +1,7 @@
 package dev.marisol.testbed.cli;
 
 import dev.marisol.checker.history.HistoryFormatException;
+import dev.marisol.checker.history.RunNotFoundException;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.OutputDirectoryException;
@@ -111,7 +112,7 @@ public final class MarisolCommand {
     if (cause instanceof ScenarioException
         || cause instanceof BadRequestException
         || cause instanceof OutputDirectoryException
-        || cause instanceof HistoryFormatException) {
+        || cause instanceof RunNotFoundException) {
       command.getErr().println("marisol: " + cause.getMessage());
       return ExitStatus.BAD_INPUT;
     }
@@ -120,7 +121,11 @@ public final class MarisolCommand {
       command
           .getErr()
           .println(
-              "marisol: " + (cause.getClass() == IOException.class ? cause.getMessage() : cause));
+              "marisol: "
+                  + (cause.getClass() == IOException.class
+                          || cause instanceof HistoryFormatException
+                      ? cause.getMessage()
+                      : cause));
     } else {
       failure.printStackTrace(command.getErr());
     }

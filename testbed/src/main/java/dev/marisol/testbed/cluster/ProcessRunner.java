@@ -82,7 +82,12 @@ public final class ProcessRunner implements ChainRunner {
                   .map(origin -> Math.max(1, System.nanoTime() - origin))
                   .sum();
       try (EventLogWriter log =
-              new EventLogWriter(runDirectory, layout.hostIndex(), startNanos, description);
+              new EventLogWriter(
+                  runDirectory,
+                  session == null ? 0 : session.getRunId(),
+                  layout.hostIndex(),
+                  startNanos,
+                  description);
           ProcessGroup group = new ProcessGroup(runDirectory, List.of(), log::writeEvent)) {
         Run run = new Run(scenario, controls, runDirectory, listener, layout, group);
         if (scenario.service() != null) {

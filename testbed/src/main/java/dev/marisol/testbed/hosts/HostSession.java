@@ -35,6 +35,7 @@ public final class HostSession implements AutoCloseable {
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final RunnerProtocol protocol;
   private int runIndex;
+  private long runId;
 
   /** Only hosts with equal {@code runDescriptions}, one for each run, connect to each other. */
   public HostSession(HostList hosts, List<String> runDescriptions) {
@@ -70,7 +71,12 @@ public final class HostSession implements AutoCloseable {
 
   /** Waits until every host is ready for the current run, unless that has begun. */
   public void joinRun() throws IOException, InterruptedException {
-    waitForHosts(() -> protocol.joinRun().thenApply(joined -> true));
+    runId = waitForHosts(protocol::joinRun);
+  }
+
+  /** Returns the random id on which the hosts agreed in {@link #joinRun}. */
+  public long getRunId() {
+    return runId;
   }
 
   /** Moves on to the next run. The group of this one reports nothing more. */

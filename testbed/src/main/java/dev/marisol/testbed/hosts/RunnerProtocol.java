@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.netty.NettyEventLoop;
-import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.hosts.RunnerState.Phase;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -28,6 +27,9 @@ final class RunnerProtocol {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final String JOIN_KEY = "join";
+
+  /** A JSON reader that uses doubles keeps integers below this exact. */
+  private static final long MAX_RUN_ID = 1L << 53;
 
   private record Proposal(long value, CompletableFuture<Long> result) {}
 
@@ -72,11 +74,18 @@ final class RunnerProtocol {
     return firstRunIndex;
   }
 
-  /** Completes when every host is ready for the current run, or at once if that has begun. */
-  CompletableFuture<?> joinRun() {
-    return phase == Phase.REJOINING
-        ? Futures.getCompleted()
-        : agreeOnMaximum(JOIN_KEY, 0).thenRun(() -> phase = Phase.PREPARING);
+  /**
+   * Completes with the id of the current run when every host is ready for it, or if it has begun.
+   */
+  CompletableFuture<Long> joinRun() {
+    return agreeOnMaximum(JOIN_KEY, new SecureRandom().nextLong(1, MAX_RUN_ID))
+        .thenApply(
+            runId -> {
+              if (phase != Phase.REJOINING) {
+                phase = Phase.PREPARING;
+              }
+              return runId;
+            });
   }
 
   /** Returns the hosts that {@link #findFirstRun} or {@link #joinRun} waits for. */

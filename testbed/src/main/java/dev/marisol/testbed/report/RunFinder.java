@@ -3,14 +3,18 @@ package dev.marisol.testbed.report;
 import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.HistoryFormatException;
+import dev.marisol.checker.history.RunNotFoundException;
 import dev.marisol.testbed.run.RunNotes;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -30,8 +34,19 @@ final class RunFinder {
       return logs.get(0).run();
     }
 
-    boolean isMissingHostOf(EventLog log) {
-      return getRun().equals(log.run()) && logs.stream().noneMatch(log::hasSameRunner);
+    /** The checker decides whether a run of several hosts needs the log of one of them. */
+    boolean mayHaveShareIn(Path directory) {
+      return getRun().hostCount() > 1
+          && logs.get(0).file().resolveSibling("").endsWith(directory.getFileName());
+    }
+
+    /** In a record without a run id, only the notes tell variants apart. */
+    boolean isMissingHostOf(EventLog log, RunNotes logNotes) {
+      return logs.get(0).hasSameRun(log)
+          && (notes.variant() == null
+              || logNotes.variant() == null
+              || notes.variant().equals(logNotes.variant()))
+          && logs.stream().noneMatch(log::hasSameRunner);
     }
   }
 
@@ -43,6 +58,8 @@ final class RunFinder {
               group.source().toAbsolutePath().normalize().getFileName() + ": " + group.getName(),
           group -> String.valueOf(group.logs().get(0).file().getParent()));
 
+  private static final String RUN_FILES_GLOB = "{notes.json,riders-*.history}";
+
   private RunFinder() {}
 
   static List<FoundRun> findRuns(List<Path> sources) throws IOException {
@@ -51,12 +68,15 @@ final class RunFinder {
       for (EventLog log : findLogs(source)) {
         RunNotes notes = RunNotes.readFrom(log.file().resolveSibling(""));
         groups.stream()
-            .filter(group -> group.isMissingHostOf(log))
+            .filter(group -> group.isMissingHostOf(log, notes))
             .findFirst()
             .ifPresentOrElse(
                 group -> group.logs().add(log),
                 () -> groups.add(new LogGroup(source, new ArrayList<>(List.of(log)), notes)));
       }
+    }
+    for (Path source : sources) {
+      rejectRunsWithoutLog(source, groups);
     }
     Function<LogGroup, String> format =
         LABEL_FORMATS.stream()
@@ -76,21 +96,59 @@ final class RunFinder {
         .toList();
   }
 
+  /** Requires an event log of each run that left a file in {@code source}, or was planned there. */
+  private static void rejectRunsWithoutLog(Path source, List<LogGroup> groups) throws IOException {
+    if (!EventLog.findLogs(source).isEmpty()) {
+      return;
+    }
+    Set<Path> expectedDirectories = new TreeSet<>();
+    if (hasRunFiles(source)) {
+      expectedDirectories.add(source);
+    }
+    for (Path child : listSubdirectories(source)) {
+      if (hasRunFiles(child)) {
+        expectedDirectories.add(child);
+      }
+      List<String> plannedNames = RunNotes.readFrom(child).runs();
+      if (plannedNames.stream().anyMatch(child::endsWith)) {
+        plannedNames.forEach(name -> expectedDirectories.add(source.resolve(name)));
+      }
+    }
+    if (expectedDirectories.isEmpty() && findLogs(source).isEmpty()) {
+      throw new RunNotFoundException(
+          source + " holds no run: neither it nor a subdirectory has an event log");
+    }
+    for (Path directory : expectedDirectories) {
+      boolean hasLog = Files.isDirectory(directory) && !EventLog.findLogs(directory).isEmpty();
+      if (!hasLog && groups.stream().noneMatch(group -> group.mayHaveShareIn(directory))) {
+        throw new HistoryFormatException(
+            "the event log of the run %s is missing; to check only the other runs, give their directories"
+                .formatted(directory));
+      }
+    }
+  }
+
+  private static boolean hasRunFiles(Path directory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, RUN_FILES_GLOB)) {
+      return files.iterator().hasNext();
+    }
+  }
+
+  private static List<Path> listSubdirectories(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.filter(Files::isDirectory).sorted().toList();
+    }
+  }
+
   /**
    * Returns the logs in {@code source}, or else those in its subdirectories, controls off first.
    */
   private static List<EventLog> findLogs(Path source) throws IOException {
     List<EventLog> logs = new ArrayList<>(EventLog.findLogs(source));
     if (logs.isEmpty()) {
-      try (Stream<Path> children = Files.list(source)) {
-        for (Path child : children.filter(Files::isDirectory).sorted().toList()) {
-          logs.addAll(EventLog.findLogs(child));
-        }
+      for (Path child : listSubdirectories(source)) {
+        logs.addAll(EventLog.findLogs(child));
       }
-    }
-    if (logs.isEmpty()) {
-      throw new HistoryFormatException(
-          source + " holds no run: neither it nor a subdirectory has an event log");
     }
     logs.sort(Comparator.comparing(log -> !Assertion.hasControlsOff(log.run())));
     return logs;

@@ -19,6 +19,21 @@ public record PlannedRun(
    * variant that names no controls is run with each of {@code controlSets}.
    */
   public static List<PlannedRun> planRuns(ScenarioDocument document, List<ControlSet> controlSets) {
+    List<PlannedRun> runs = listRuns(document, controlSets);
+    List<String> directoryNames = runs.stream().map(PlannedRun::directoryName).toList();
+    return runs.stream()
+        .map(
+            run ->
+                new PlannedRun(
+                    run.directoryName,
+                    run.scenario,
+                    run.controls,
+                    run.notes.withRuns(directoryNames)))
+        .toList();
+  }
+
+  private static List<PlannedRun> listRuns(
+      ScenarioDocument document, List<ControlSet> controlSets) {
     List<Variant> variants = Variant.readVariants(document);
     if (variants.isEmpty()) {
       Scenario scenario = document.resolve();

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.run;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param variant the name of the scenario's variant, or null if the run is not one
  * @param overrides each {@code KEY=VALUE} by which the run differs from its scenario file
+ * @param runs the directory names of all runs that the command planned; empty if not recorded
  */
-public record RunNotes(@Nullable String variant, String description, List<String> overrides) {
+public record RunNotes(
+    @Nullable String variant,
+    String description,
+    List<String> overrides,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> runs) {
   public static final RunNotes NONE = new RunNotes(null, "", List.of());
 
   private static final String FILE_NAME = "notes.json";
@@ -28,6 +35,15 @@ public record RunNotes(@Nullable String variant, String description, List<String
   public RunNotes {
     Objects.requireNonNull(description, "description");
     overrides = List.copyOf(overrides);
+    runs = List.copyOf(runs);
+  }
+
+  public RunNotes(@Nullable String variant, String description, List<String> overrides) {
+    this(variant, description, overrides, List.of());
+  }
+
+  RunNotes withRuns(List<String> directoryNames) {
+    return new RunNotes(variant, description, overrides, directoryNames);
   }
 
   /** Returns the notes in {@code runDirectory}, or {@link #NONE} if it has none. */

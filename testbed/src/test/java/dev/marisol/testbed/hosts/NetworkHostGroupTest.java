@@ -106,6 +106,7 @@ class NetworkHostGroupTest {
   @Test
   void continuesWithoutLostHostAndAdmitsItToTheNextRun() throws Exception {
     startRun(3);
+    long firstRunId = hosts.get(0).session.getRunId();
     hosts.get(2).close();
 
     CompletableFuture<Long> first = propose(0, "key", 5);
@@ -127,6 +128,10 @@ class NetworkHostGroupTest {
     assertThat(replacement.runIndex).isEqualTo(1);
     assertThat(replacement.group.findOriginNanos()).isEmpty();
     assertThat(joins).allSatisfy(Future::get);
+    assertThat(hosts)
+        .map(host -> host.session.getRunId())
+        .containsOnly(replacement.session.getRunId())
+        .doesNotContain(firstRunId);
   }
 
   @Test
@@ -138,6 +143,9 @@ class NetworkHostGroupTest {
 
     Host restarted = new Host(1, 2, TOKEN, JOIN_TIMEOUT).joinFirstRun();
 
+    assertThat(restarted.session.getRunId())
+        .isPositive()
+        .isEqualTo(hosts.get(0).session.getRunId());
     assertThat(propose(0, "meanwhile", 5).get()).isEqualTo(5);
     assertThat(restarted.group.findOriginNanos().orElseThrow() - originNanos)
         .isBetween(0L, SECONDS.toNanos(2));
