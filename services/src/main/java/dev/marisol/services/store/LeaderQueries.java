@@ -100,7 +100,7 @@ final class LeaderQueries {
     if (query.exceedsReplicationQueue()
         || query.wouldBeLate(request instanceof BookSeat ? queueDelayNanos.getAsLong() : 0)) {
       stage.shedWork(context, query);
-      probeSlowCommits();
+      probeAfterRefusal(query);
     } else {
       stage.submit(request, context, query);
     }
@@ -154,10 +154,24 @@ final class LeaderQueries {
     }
   }
 
+  /** Any estimate can exceed a deadline, and refused bookings alone would never renew it. */
+  private void probeAfterRefusal(Query query) {
+    if (query.request instanceof BookSeat
+        && commitLatency.getAgeNanos() > ReplicaTiming.TICK_NANOS) {
+      probeCommitLatency();
+    } else {
+      probeSlowCommits();
+    }
+  }
+
   private void probeSlowCommits() {
-    if (redirect == null
-        && predictCommitNanos() > ReplicaTiming.TICK_NANOS
-        && !commitLatency.hasPendingCommits()) {
+    if (predictCommitNanos() > ReplicaTiming.TICK_NANOS) {
+      probeCommitLatency();
+    }
+  }
+
+  private void probeCommitLatency() {
+    if (redirect == null && !commitLatency.hasPendingCommits()) {
       CommitLatencyEstimator.Commit probe = commitLatency.startCommit();
       long startNanos = queryLoop.nanoTime();
       replicationLoop.execute(
@@ -242,6 +256,7 @@ final class LeaderQueries {
           && wouldBeLate(0)
           && deadline.getElapsedNanos() < PROMPT_SHED_NANOS) {
         sendReply(Refusal.SHED);
+        probeAfterRefusal(this);
         return;
       }
       responder = stage.trackDownstream(deadline, responder);

@@ -66,6 +66,7 @@ public final class StoreService implements Service {
   private final ServiceStage stage;
   private final Metrics metrics;
   private final Replica replica;
+  private final LedgerLimit ledgerLimit;
   private final ReplicaClients otherReplicas;
   private final TermConfirmation termConfirmation;
   private final ReplicationLatency replicationLatency;
@@ -92,7 +93,15 @@ public final class StoreService implements Service {
       Environment environment,
       ServiceStage stage,
       Metrics metrics) {
-    this(settings, controls, nodeIndex, environment, stage, metrics, SNAPSHOT_INTERVAL);
+    this(
+        settings,
+        controls,
+        nodeIndex,
+        environment,
+        stage,
+        metrics,
+        SNAPSHOT_INTERVAL,
+        LedgerLimit.DEFAULT_BYTES);
   }
 
   StoreService(
@@ -102,7 +111,8 @@ public final class StoreService implements Service {
       Environment environment,
       ServiceStage stage,
       Metrics metrics,
-      int snapshotInterval) {
+      int snapshotInterval,
+      long maxLedgerBytes) {
     Environment.Replication replication = requireNonNull(environment.replication(), "replication");
     this.topology = settings.topology();
     if (!List.of(1, 3, 5).contains(topology.replicas())) {
@@ -113,6 +123,7 @@ public final class StoreService implements Service {
     this.replicationLoop = replication.loop();
     this.lastRelayNanos = queryLoop.nanoTime();
     this.stage = stage;
+    this.ledgerLimit = new LedgerLimit(maxLedgerBytes);
     this.metrics = metrics;
     this.controls = controls;
     this.otherReplicas = new ReplicaClients(topology, nodeIndex, environment);
@@ -172,7 +183,10 @@ public final class StoreService implements Service {
     } else if (request instanceof LeaderComplaint complaint) {
       relayComplaint(complaint);
     } else if (request instanceof RelayedComplaint complaint) {
-      if (leaderQueries != null && complaint.term() == term && controls.transfersLeadership()) {
+      if (leaderQueries != null
+          && complaint.term() == term
+          && controls.transfersLeadership()
+          && otherReplicas.getReplicas().contains(complaint.follower())) {
         leaderQueries
             .getAssessment()
             .recordComplaint(complaint.follower(), complaint.excessNanos());
@@ -222,6 +236,11 @@ public final class StoreService implements Service {
       responder.reply(Refusal.UNAVAILABLE);
     } else if (leaderQueries == null) {
       responder.reply(redirect);
+    } else if (query instanceof BookSeat booking
+        && ledgerLimit.refusesBooking(replica.getDirectory().getLedger(), booking)) {
+      // Callers would take UNAVAILABLE for a fault of this replica, and look for another leader.
+      metrics.increment(Metric.SHED);
+      responder.reply(Refusal.SHED);
     } else if (query instanceof BookSeat && controls.listsSoldOutBookings()) {
       leaderQueries.submitQuery(
           query, context, reply -> responder.reply(attachSoldOutIds(query.key(), reply)));
@@ -271,7 +290,8 @@ public final class StoreService implements Service {
 
   /** Learns of a successor without the replication loop, which a slow disk may be blocking. */
   private void applyAnnouncement(LeaderStatus announcement) {
-    if (announcement.term() > term) {
+    if (announcement.term() > term
+        && otherReplicas.getReplicas().contains(announcement.leaderReplica())) {
       applyStatus(new ReplicaStatus(announcement.term(), announcement.leaderReplica(), null));
     }
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.EventLoop;
@@ -51,6 +52,7 @@ final class SimulatedShard {
   private final HeldLinks heldLinks = new HeldLinks();
   private final StoreService[] services;
   private final EventLoop[] queryLoops;
+  private final EventLoop clientLoop;
   private final Topology topology;
   private final int shardIndex;
   private final int snapshotInterval;
@@ -59,6 +61,7 @@ final class SimulatedShard {
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
   private boolean hasControls;
   private long linkBytesPerSecond;
+  private long maxLedgerBytes = LedgerLimit.DEFAULT_BYTES;
   private long riderTimeoutNanos;
   private long serviceTimeNanos = MILLISECONDS.toNanos(1);
 
@@ -80,6 +83,7 @@ final class SimulatedShard {
             replicaCount,
             replica -> getNode(replica).isRunning() ? services[replica].getReplica() : null);
     Environment clientEnvironment = world.getNode(0).start();
+    this.clientLoop = clientEnvironment.loop();
     for (int replica = 0; replica < replicaCount; replica++) {
       clients.add(new RpcClient(clientEnvironment, getNodeIndex(replica)));
       blockedNodes.add(new HashSet<>());
@@ -122,7 +126,8 @@ final class SimulatedShard {
             environment,
             new DelayStage(process.loop(), () -> serviceTimeNanos),
             metrics[replica],
-            snapshotInterval);
+            snapshotInterval,
+            maxLedgerBytes);
     new RpcServer(process.loop(), service, () -> 0).listen(process.transport());
     process.loop().execute(service::start);
     queryLoops[replica] = process.loop();
@@ -165,6 +170,11 @@ final class SimulatedShard {
 
   void setLinkBytesPerSecond(long bytesPerSecond) {
     linkBytesPerSecond = bytesPerSecond;
+  }
+
+  /** Applies to replicas that start later. */
+  void setMaxLedgerBytes(long maxBytes) {
+    maxLedgerBytes = maxBytes;
   }
 
   BookingLedger getLedger(int replica) {
@@ -278,6 +288,11 @@ final class SimulatedShard {
         .get(replica)
         .call(
             request, context, timeoutNanos, ReplyHandler.of(onOutcome::accept, onOutcome::accept));
+  }
+
+  RequestContext createContext(long timeoutMillis) {
+    return RequestContext.DEFAULT.withDeadline(
+        Deadline.of(clientLoop, clientLoop.nanoTime(), MILLISECONDS.toNanos(timeoutMillis)));
   }
 
   /** Sends all requests at once and returns their outcomes in the same order. */

@@ -19,6 +19,7 @@ import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.tier.Metric;
@@ -32,6 +33,18 @@ class StoreServiceTest {
   private final SimulatedShard shard = new SimulatedShard(1, 3);
   private final int leader = shard.waitForLeader();
   private final int follower = (leader + 1) % 3;
+
+  @Test
+  void ignoresMessagesThatNameNoOtherReplica() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.enableFailover(1000);
+    assertThat(shard.waitForLeader()).isZero();
+    for (int replica : List.of(9, 0, -2)) {
+      shard.callAll(
+          0, List.of(new RelayedComplaint(replica, 1, 1), new LeaderStatus(replica, 2, 0)));
+    }
+    shard.bookSeats(0, 0, 1);
+  }
 
   @Test
   void answersEveryKindOfRequest() {

@@ -4,8 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +72,28 @@ class StoreSlownessTest {
     shard.waitForBookingCount(1, bookingCount);
     shard.getNode(2).kill();
     shard.bookSeats(0, bookingCount, 1);
+  }
+
+  @Test
+  void admitsShortDeadlinesAgainAfterOneSlowCommit() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.enableFailover(1000);
+    assertThat(shard.waitForLeader()).isZero();
+    setSyncMillis(shard, 18);
+    shard.bookSeats(0, 0, 1);
+    setSyncMillis(shard, 0);
+    List<Object> outcomes = new ArrayList<>();
+    for (int rider = 1; rider <= 20; rider++) {
+      shard.send(
+          0,
+          SimulatedShard.createRequest(rider),
+          shard.createContext(15),
+          SimulatedShard.CALL_TIMEOUT_NANOS,
+          outcomes::add);
+      shard.runForMillis(20);
+    }
+    assertThat(outcomes.get(0)).isEqualTo(Refusal.SHED);
+    assertThat(outcomes.subList(5, 20)).hasOnlyElementsOfType(BookingResult.class);
   }
 
   private static void setSyncMillis(SimulatedShard shard, long millis) {

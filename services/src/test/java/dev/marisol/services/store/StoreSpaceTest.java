@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.DirectoryConflict;
@@ -82,6 +86,29 @@ class StoreSpaceTest {
     shard.getDisk(0).setCapacityBytes(Long.MAX_VALUE);
     shard.waitForLeader();
     assertThat(getConflict(shard)).isEqualTo(DirectoryConflict.NONE);
+  }
+
+  @Test
+  void fullLedgerRefusesOnlyNewBookings() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.setMaxLedgerBytes(60_000);
+    shard.restartAll(shard.copyDisks());
+    int leader = shard.waitForLeader();
+    int rider = 0;
+    while (rider < 2000
+        && shard.call(leader, SimulatedShard.createRequest(rider)) != Refusal.SHED) {
+      rider++;
+    }
+    assertThat(rider).isBetween(500, 1100);
+    shard.restartAll(shard.copyDisks());
+    leader = shard.waitForLeader();
+    assertThat(shard.call(leader, SimulatedShard.createRequest(rider))).isEqualTo(Refusal.SHED);
+    BookingResult existing = new BookingResult(Status.EXISTING, 7, 7);
+    assertThat(shard.call(leader, SimulatedShard.createRequest(7))).isEqualTo(existing);
+    assertThat(shard.call(leader, new ReadBooking(0, "id-7"))).isEqualTo(existing);
+    assertThat(shard.call(leader, new BookSeat(0, "late", 1, 7)))
+        .isEqualTo(BookingResult.withoutBooking(Status.SEAT_TAKEN));
+    shard.waitForBookingCount(2, rider);
   }
 
   private static DirectoryConflict getConflict(SimulatedShard shard) {
