@@ -8,6 +8,7 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
+import io.grpc.Context;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
@@ -38,11 +39,23 @@ public final class PropagationInterceptor implements ClientInterceptor {
     if (!context.isRetry()) {
       budget.recordRequest();
     }
+    // Unlike a ClientCall, a context can be cancelled from any thread. It is linked to its parent
+    // only while the call listens to it.
+    Context callerContext = Context.current();
+    Context.CancellableContext callContext = callerContext.withCancellation();
     BudgetedAttempts attempts =
-        new BudgetedAttempts(reservations, retriedStatuses, method.getFullMethodName());
-    return new SimpleForwardingClientCall<>(
-        next.newCall(
-            method, applyDeadline(options, context.deadline()).withStreamTracerFactory(attempts))) {
+        new BudgetedAttempts(
+            reservations, retriedStatuses, method.getFullMethodName(), callContext);
+    ClientCall<RequestT, ReplyT> call;
+    Context previous = callContext.attach();
+    try {
+      call =
+          next.newCall(
+              method, applyDeadline(options, context.deadline()).withStreamTracerFactory(attempts));
+    } finally {
+      callContext.detach(previous);
+    }
+    return new SimpleForwardingClientCall<>(call) {
       @Override
       public void start(Listener<ReplyT> listener, Metadata headers) {
         // gRPC carries the deadline itself.
@@ -52,9 +65,31 @@ public final class PropagationInterceptor implements ClientInterceptor {
         super.start(
             new SimpleForwardingClientCallListener<>(listener) {
               @Override
+              public void onHeaders(Metadata replyHeaders) {
+                callerContext.run(() -> super.onHeaders(replyHeaders));
+              }
+
+              @Override
+              public void onMessage(ReplyT message) {
+                callerContext.run(() -> super.onMessage(message));
+              }
+
+              @Override
+              public void onReady() {
+                callerContext.run(super::onReady);
+              }
+
+              @Override
               public void onClose(Status status, Metadata trailers) {
                 attempts.finishCall();
-                super.onClose(status, trailers);
+                BudgetedAttempts.Failure failure =
+                    status.getCode() == Status.Code.CANCELLED
+                        ? attempts.getUnretriedFailure()
+                        : null;
+                callerContext.run(
+                    failure == null
+                        ? () -> super.onClose(status, trailers)
+                        : () -> super.onClose(failure.status(), failure.trailers()));
               }
             },
             headers);

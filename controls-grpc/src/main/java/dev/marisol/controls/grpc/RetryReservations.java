@@ -26,10 +26,10 @@ final class RetryReservations {
     return holders.contains(call);
   }
 
-  /** Pays for a retry that is being sent. */
-  synchronized void spendReservation(BudgetedAttempts call) {
+  /** Pays for a retry that gRPC is about to send, and returns whether there was credit. */
+  synchronized boolean spendReservation(BudgetedAttempts call) {
     holders.remove(call);
-    budget.tryAcquireRetry();
+    return budget.tryAcquireRetry();
   }
 
   synchronized void cancelReservation(BudgetedAttempts call) {

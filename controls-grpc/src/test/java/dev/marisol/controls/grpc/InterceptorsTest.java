@@ -41,6 +41,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class InterceptorsTest {
@@ -76,7 +78,9 @@ class InterceptorsTest {
   private final RetryBudget budget = new RetryBudget(1, Duration.ofSeconds(1), () -> 0);
   private final BlockingQueue<RequestContext> seenContexts = new LinkedBlockingQueue<>();
   private final Semaphore completedCalls = new Semaphore(0);
+  private final List<Status.Code> failureCodes = new ArrayList<>();
   private Server server;
+  private SocketAddress address;
   private ManagedChannel channel;
 
   /** Closes a call whose message is "invalid", and keeps its other events from the service. */
@@ -129,8 +133,9 @@ class InterceptorsTest {
                 new AdmissionInterceptor(gate, new ContextHeaders(Duration.ofMinutes(5), true)))
             .build()
             .start();
+    address = server.getListenSockets().get(0);
     channel =
-        NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
+        NettyChannelBuilder.forAddress(address)
             .usePlaintext()
             .intercept(new PropagationInterceptor(budget))
             .build();
@@ -306,6 +311,51 @@ class InterceptorsTest {
     assertThat(seenContexts).hasSizeBetween(210, 211);
   }
 
+  @Test
+  void firstRetryOfAnUnknownStatusNeedsCredit() {
+    sendWithRetryPolicy(new RetryBudget(0), "aborted", 1);
+
+    assertThat(seenContexts).hasSize(1);
+    assertThat(failureCodes).containsExactly(Status.Code.ABORTED);
+  }
+
+  @Test
+  void retryOfAnAttemptWithoutTrailersNeedsCredit() throws InterruptedException {
+    server.shutdownNow().awaitTermination();
+    RetryBudget emptyBudget = new RetryBudget(0);
+
+    sendWithRetryPolicy(emptyBudget, "reply", 1);
+
+    assertThat(emptyBudget.getDeniedCount()).isOne();
+    assertThat(failureCodes).containsExactly(Status.Code.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void hedgeNeedsCredit() throws InterruptedException {
+    Map<String, ?> methodConfig =
+        Map.of(
+            "name",
+            List.of(Map.of("service", "test")),
+            "hedgingPolicy",
+            Map.of("maxAttempts", 2.0, "hedgingDelay", "0s"));
+    ManagedChannel hedging =
+        NettyChannelBuilder.forAddress(address)
+            .usePlaintext()
+            .defaultServiceConfig(Map.of("methodConfig", List.of(methodConfig)))
+            .intercept(new PropagationInterceptor(new RetryBudget(0)))
+            .build();
+    try {
+      var unused =
+          ClientCalls.futureUnaryCall(hedging.newCall(STREAM, CallOptions.DEFAULT), "ignore");
+      seenContexts.take();
+
+      assertThat(seenContexts.poll(20, TimeUnit.SECONDS)).isNull();
+    } finally {
+      hedging.shutdownNow();
+    }
+  }
+
   private void sendWithRetryPolicy(RetryBudget retryBudget, String request, int callCount) {
     sendWithRetryPolicy(retryBudget, Map.of(), Collections.nCopies(callCount, request));
   }
@@ -329,19 +379,18 @@ class InterceptorsTest {
     Map<String, Object> config = new HashMap<>(otherConfig);
     config.put("methodConfig", List.of(methodConfig));
     ManagedChannel retrying =
-        NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
+        NettyChannelBuilder.forAddress(address)
             .usePlaintext()
             .defaultServiceConfig(config)
             .intercept(new PropagationInterceptor(retryBudget))
             .build();
     try {
       for (String request : requests) {
-        assertThat(
-                catchThrowable(
-                    () ->
-                        ClientCalls.blockingUnaryCall(
-                            retrying, UNARY, CallOptions.DEFAULT, request)))
-            .isNotNull();
+        Throwable failure =
+            catchThrowable(
+                () -> ClientCalls.blockingUnaryCall(retrying, UNARY, CallOptions.DEFAULT, request));
+        assertThat(failure).isNotNull();
+        failureCodes.add(Status.fromThrowable(failure).getCode());
       }
     } finally {
       retrying.shutdownNow();

@@ -33,6 +33,11 @@ public final class AdmissionFilter extends HttpFilter {
   /** The request attribute of an event stream that has not set its content type yet. */
   public static final String EVENT_STREAM_ATTRIBUTE = "dev.marisol.controls.eventStream";
 
+  /**
+   * The request attribute of an asynchronous request that holds a thread, and so is no long poll.
+   */
+  public static final String BLOCKING_WORK_ATTRIBUTE = "dev.marisol.controls.blockingWork";
+
   private static final long serialVersionUID = 1;
 
   private record Admission(RequestContext context, Permit permit) {}
@@ -143,6 +148,9 @@ public final class AdmissionFilter extends HttpFilter {
       if (request.isAsyncStarted() && !isEventStream(request, response)) {
         request.getAsyncContext().addListener(admitted);
         isReleaseDeferred = true;
+        if (request.getAttribute(BLOCKING_WORK_ATTRIBUTE) == null) {
+          gate.markAsynchronous(permit);
+        }
       }
     } finally {
       if (!isReleaseDeferred) {

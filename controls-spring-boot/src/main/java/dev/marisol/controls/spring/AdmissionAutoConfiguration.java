@@ -24,6 +24,7 @@ import org.springframework.core.Ordered;
 import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.cors.CorsUtils;
 import org.springframework.web.servlet.DispatcherServlet;
+import org.springframework.web.servlet.function.RouterFunction;
 import org.springframework.web.servlet.mvc.method.RequestMappingInfoHandlerMapping;
 
 /** Puts a Spring MVC application behind an {@link AdmissionFilter}, with a partition per route. */
@@ -56,10 +57,12 @@ public final class AdmissionAutoConfiguration {
       AdmissionProperties properties,
       ShedResponder responder,
       ObjectProvider<RequestMappingInfoHandlerMapping> mappings,
+      ObjectProvider<RouterFunction<?>> routers,
       BeanFactory beans) {
     // Filters are created before the controllers are mapped.
     SingletonSupplier<RouteTable<String>> partitions =
-        SingletonSupplier.of(() -> RouteTable.createPartitions(mappings.stream()));
+        SingletonSupplier.of(
+            () -> RouteTable.createPartitions(routers.orderedStream(), mappings.stream()));
     RouteTable<Priority> configured = RouteTable.createPriorities(properties);
     SingletonSupplier<RouteTable<Priority>> priorities =
         SingletonSupplier.of(() -> RouteTable.addActuatorRoutes(configured, mappings.stream()));

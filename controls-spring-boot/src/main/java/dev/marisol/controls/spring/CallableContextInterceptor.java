@@ -1,6 +1,7 @@
 package dev.marisol.controls.spring;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.servlet.AdmissionFilter;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ final class CallableContextInterceptor implements CallableProcessingInterceptor,
 
   @Override
   public <T> void beforeConcurrentHandling(NativeWebRequest request, Callable<T> task) {
+    request.setAttribute(
+        AdmissionFilter.BLOCKING_WORK_ATTRIBUTE, true, RequestAttributes.SCOPE_REQUEST);
     request.setAttribute(
         CONTEXT_ATTRIBUTE,
         new CapturedRequest(RequestContext.captureRequest()),

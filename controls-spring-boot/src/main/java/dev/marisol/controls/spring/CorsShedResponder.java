@@ -2,6 +2,7 @@ package dev.marisol.controls.spring;
 
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.servlet.ShedResponder;
+import jakarta.servlet.Filter;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -12,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.http.HttpHeaders;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.cors.CorsConfiguration;
 import org.springframework.web.cors.CorsConfigurationSource;
 import org.springframework.web.cors.CorsUtils;
-import org.springframework.web.cors.UrlBasedCorsConfigurationSource;
 import org.springframework.web.filter.CorsFilter;
 import org.springframework.web.servlet.HandlerExecutionChain;
 import org.springframework.web.servlet.HandlerMapping;
@@ -27,31 +28,34 @@ import org.springframework.web.util.ServletRequestPathUtils;
  * browser would otherwise report the shed as a network error.
  */
 final class CorsShedResponder implements ShedResponder {
+  private static final boolean HAS_SECURITY =
+      ClassUtils.isPresent(
+          "org.springframework.security.web.SecurityFilterChain",
+          CorsShedResponder.class.getClassLoader());
+
   private final ShedResponder delegate;
 
   /** In the order in which a request meets them. They are created after the admission filter. */
-  private final SingletonSupplier<List<CorsFilter>> policies;
+  private final SingletonSupplier<List<Filter>> policies;
 
   CorsShedResponder(ShedResponder delegate, BeanFactory beans) {
     this.delegate = delegate;
     policies = SingletonSupplier.of(() -> listPolicies(beans));
   }
 
-  private static List<CorsFilter> listPolicies(BeanFactory beans) {
+  private static List<Filter> listPolicies(BeanFactory beans) {
     List<HandlerMapping> mappings =
         beans.getBeanProvider(HandlerMapping.class).orderedStream().toList();
-    return Stream.of(
+    return Stream.<Stream<? extends Filter>>of(
             beans.getBeanProvider(CorsFilter.class).stream(),
             beans.getBeanProvider(FilterRegistrationBean.class).stream()
                 .filter(FilterRegistrationBean::isEnabled)
                 .<Object>map(FilterRegistrationBean::getFilter)
                 .filter(CorsFilter.class::isInstance)
                 .map(CorsFilter.class::cast),
-            // Spring Security builds its filter from such a bean.
-            beans.getBeanProvider(UrlBasedCorsConfigurationSource.class).stream()
-                .map(CorsFilter::new),
+            HAS_SECURITY ? Stream.of(new SecurityCorsFilter(beans)) : Stream.empty(),
             Stream.of(new CorsFilter(request -> findHandlerPolicy(mappings, request))))
-        .flatMap(filters -> filters)
+        .<Filter>flatMap(filters -> filters)
         .toList();
   }
 
@@ -93,7 +97,7 @@ final class CorsShedResponder implements ShedResponder {
 
   private void applyPolicies(HttpServletRequest request, HttpServletResponse response)
       throws IOException {
-    for (CorsFilter policy : policies.obtain()) {
+    for (Filter policy : policies.obtain()) {
       try {
         policy.doFilter(request, response, (unusedRequest, unusedResponse) -> {});
       } catch (ServletException e) {

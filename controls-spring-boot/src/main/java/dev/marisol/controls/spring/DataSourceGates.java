@@ -8,6 +8,7 @@ import dev.marisol.controls.micrometer.AdmissionMetrics;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.lang.reflect.Modifier;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.sql.DataSource;
@@ -25,15 +26,27 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
   private final ObjectProvider<AdmissionProperties> properties;
   private final List<AdmissionMetrics> metrics = new CopyOnWriteArrayList<>();
 
+  /**
+   * By pool and by proxy. Spring finds a transaction by its data source's identity, so all names of
+   * a pool must get one proxy.
+   */
+  private final IdentityHashMap<Object, Object> proxies = new IdentityHashMap<>();
+
   DataSourceGates(ObjectProvider<AdmissionProperties> properties) {
     this.properties = properties;
   }
 
   @Override
-  public Object postProcessAfterInitialization(Object bean, String beanName) {
+  public synchronized Object postProcessAfterInitialization(Object bean, String beanName) {
     if (!(bean instanceof DataSource pool)) {
       return bean;
     }
+    Object proxy = proxies.computeIfAbsent(pool, unused -> createProxy(pool, beanName));
+    proxies.put(proxy, proxy);
+    return proxy;
+  }
+
+  private Object createProxy(DataSource pool, String beanName) {
     WorkerGate gate = properties.getObject().createGate(ConcurrencyLimit.ADAPTIVE);
     metrics.add(new AdmissionMetrics(beanName, gate));
     DataSource gated = new GatedDataSource(pool, gate);

@@ -1,15 +1,39 @@
 package dev.marisol.controls.spring;
 
 import jakarta.servlet.http.HttpServletRequest;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.server.PathContainer;
+import org.springframework.util.AntPathMatcher;
 import org.springframework.web.bind.annotation.RequestMethod;
 import org.springframework.web.util.ServletRequestPathUtils;
 import org.springframework.web.util.pattern.PathPattern;
 import org.springframework.web.util.pattern.PathPatternParser;
 
-/** A path pattern and an HTTP method, or null for any method. */
-record RoutePattern(@Nullable RequestMethod method, PathPattern pattern) {
+/**
+ * A path pattern and an HTTP method, or null for any method.
+ *
+ * @param pattern null if {@code text} is valid only as an Ant pattern
+ */
+record RoutePattern(@Nullable RequestMethod method, String text, @Nullable PathPattern pattern) {
+  static final Comparator<RoutePattern> BY_SPECIFICITY =
+      Comparator.comparing((RoutePattern route) -> route.text().endsWith("/**"))
+          .thenComparing(
+              RoutePattern::pattern, Comparator.nullsLast(PathPattern.SPECIFICITY_COMPARATOR))
+          .thenComparing(route -> route.method() == null);
+
+  private static final AntPathMatcher ANT_MATCHER = new AntPathMatcher();
+
+  /** Returns the route of a handler that Spring has mapped to {@code text}. */
+  static RoutePattern fromMapping(@Nullable RequestMethod method, String text) {
+    PathPatternParser parser = PathPatternParser.defaultInstance;
+    try {
+      return new RoutePattern(method, text, parser.parse(parser.initFullPathPattern(text)));
+    } catch (IllegalArgumentException antOnly) {
+      return new RoutePattern(method, text, null);
+    }
+  }
+
   /** Parses {@code text}, an element of the property {@code key}. */
   static RoutePattern parseRoute(String key, String text) {
     String[] words = text.strip().split("\\s+", 2);
@@ -26,7 +50,7 @@ record RoutePattern(@Nullable RequestMethod method, PathPattern pattern) {
       throw new IllegalArgumentException(message);
     }
     try {
-      return new RoutePattern(method, PathPatternParser.defaultInstance.parse(path));
+      return new RoutePattern(method, path, PathPatternParser.defaultInstance.parse(path));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(message, e);
     }
@@ -41,10 +65,11 @@ record RoutePattern(@Nullable RequestMethod method, PathPattern pattern) {
   }
 
   boolean matchesRequest(String requestMethod, PathContainer path) {
-    return (method == null || method.name().equals(requestMethod)) && pattern.matches(path);
+    return (method == null || method.name().equals(requestMethod))
+        && (pattern == null ? ANT_MATCHER.match(text, path.value()) : pattern.matches(path));
   }
 
   String getName() {
-    return (method == null ? "" : method + " ") + pattern.getPatternString();
+    return (method == null ? "" : method + " ") + text;
   }
 }

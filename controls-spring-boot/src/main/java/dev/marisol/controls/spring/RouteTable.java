@@ -3,14 +3,13 @@ package dev.marisol.controls.spring;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.admission.AdmissionRequest;
 import jakarta.servlet.http.HttpServletRequest;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.springframework.http.server.PathContainer;
+import org.springframework.web.servlet.function.RouterFunction;
 import org.springframework.web.servlet.mvc.method.RequestMappingInfo;
 import org.springframework.web.servlet.mvc.method.RequestMappingInfoHandlerMapping;
-import org.springframework.web.util.pattern.PathPattern;
 
 /** Maps a request to the value of the first route that matches it. */
 record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
@@ -46,13 +45,17 @@ record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
     return new RouteTable<>(extended, priorities.defaultValue());
   }
 
-  /** Returns a partition name for each {@code @RequestMapping}, the most specific pattern first. */
-  static RouteTable<String> createPartitions(Stream<RequestMappingInfoHandlerMapping> mappings) {
+  /** Returns a partition name for each route, in the order in which Spring matches them. */
+  static RouteTable<String> createPartitions(
+      Stream<RouterFunction<?>> routers, Stream<RequestMappingInfoHandlerMapping> mappings) {
     Map<RoutePattern, String> names = new LinkedHashMap<>();
+    routers
+        .flatMap(FunctionalRoutes::listRoutes)
+        .forEachOrdered(route -> names.put(route, route.getName()));
     mappings
         .flatMap(mapping -> mapping.getHandlerMethods().keySet().stream())
         .flatMap(RouteTable::listRoutes)
-        .sorted(Comparator.comparing(RoutePattern::pattern, PathPattern.SPECIFICITY_COMPARATOR))
+        .sorted(RoutePattern.BY_SPECIFICITY)
         .forEachOrdered(route -> names.put(route, route.getName()));
     return new RouteTable<>(names, AdmissionRequest.DEFAULT_PARTITION);
   }
@@ -70,14 +73,16 @@ record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
   private static Stream<RoutePattern> listRoutes(RequestMappingInfo info) {
     var patterns = info.getPathPatternsCondition();
     var methods = info.getMethodsCondition().getMethods();
-    if (patterns == null) {
-      return Stream.empty();
-    }
-    return patterns.getPatterns().stream()
-        .flatMap(
-            pattern ->
-                methods.isEmpty()
-                    ? Stream.of(new RoutePattern(null, pattern))
-                    : methods.stream().map(method -> new RoutePattern(method, pattern)));
+    Stream<RoutePattern> paths =
+        patterns == null
+            ? info.getPatternValues().stream().map(text -> RoutePattern.fromMapping(null, text))
+            : patterns.getPatterns().stream()
+                .map(pattern -> new RoutePattern(null, pattern.getPatternString(), pattern));
+    return methods.isEmpty()
+        ? paths
+        : paths.flatMap(
+            path ->
+                methods.stream()
+                    .map(method -> new RoutePattern(method, path.text(), path.pattern())));
   }
 }

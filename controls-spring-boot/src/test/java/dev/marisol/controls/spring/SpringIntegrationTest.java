@@ -22,6 +22,9 @@ import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.task.AsyncTaskExecutor;
+import org.springframework.security.web.DefaultSecurityFilterChain;
+import org.springframework.security.web.FilterChainProxy;
+import org.springframework.security.web.SecurityFilterChain;
 import org.springframework.web.bind.annotation.CrossOrigin;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -51,7 +54,7 @@ class SpringIntegrationTest {
     @GetMapping("/annotated")
     void getAnnotated() {}
 
-    @GetMapping({"/mapped", "/filtered", "/private"})
+    @GetMapping({"/mapped", "/filtered", "/secured", "/private"})
     void getOther() {}
 
     @Override
@@ -61,11 +64,27 @@ class SpringIntegrationTest {
 
     @Bean
     CorsFilter corsFilter() {
+      return createCorsFilter("/filtered");
+    }
+
+    /** What {@code HttpSecurity.cors} builds from an inline policy. */
+    @Bean
+    SecurityFilterChain securityFilterChain() {
+      return new DefaultSecurityFilterChain(
+          request -> request.getRequestURI().equals("/secured"), createCorsFilter("/**"));
+    }
+
+    @Bean
+    FilterChainProxy securityFilter(SecurityFilterChain chain) {
+      return new FilterChainProxy(chain);
+    }
+
+    private static CorsFilter createCorsFilter(String pattern) {
       CorsConfiguration policy = new CorsConfiguration();
       policy.addAllowedOrigin(ORIGIN);
       policy.addAllowedMethod("GET");
       UrlBasedCorsConfigurationSource source = new UrlBasedCorsConfigurationSource();
-      source.registerCorsConfiguration("/filtered", policy);
+      source.registerCorsConfiguration(pattern, policy);
       return new CorsFilter(source);
     }
   }
@@ -119,7 +138,7 @@ class SpringIntegrationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/annotated", "/mapped", "/filtered"})
+  @ValueSource(strings = {"/annotated", "/mapped", "/filtered", "/secured"})
   void shedFollowsTheCorsPolicy(String path) throws Exception {
     var allowed = sendRequest(createRequest(path, 0).header("Origin", ORIGIN));
     var forbidden = sendRequest(createRequest(path, 0).header("Origin", "https://other.example"));

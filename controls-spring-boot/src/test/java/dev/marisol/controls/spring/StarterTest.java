@@ -28,14 +28,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.context.request.async.DeferredResult;
+import org.springframework.web.servlet.function.RequestPredicates;
+import org.springframework.web.servlet.function.RouterFunction;
+import org.springframework.web.servlet.function.RouterFunctions;
+import org.springframework.web.servlet.function.ServerResponse;
+import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyEmitter;
 import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 
 @Timeout(60)
@@ -63,6 +71,40 @@ class StarterTest {
     @GetMapping("/events")
     SseEmitter openEventStream() {
       return new SseEmitter(-1L);
+    }
+
+    @GetMapping(path = "/lines", produces = "application/x-ndjson")
+    ResponseBodyEmitter openLineStream() {
+      return new ResponseBodyEmitter(-1L);
+    }
+
+    @GetMapping("/poll/{isReady}")
+    DeferredResult<String> pollEvents(@PathVariable("isReady") boolean isReady) {
+      DeferredResult<String> result = new DeferredResult<>(-1L);
+      if (isReady) {
+        result.setResult("event");
+      }
+      return result;
+    }
+
+    @Bean
+    RouterFunction<ServerResponse> createRoutes() {
+      return RouterFunctions.route()
+          .path(
+              "/functional",
+              routes ->
+                  routes
+                      .GET(
+                          "/upload/{id}",
+                          RequestPredicates.param("skip", "true").negate(),
+                          request -> {
+                            receiveUpload();
+                            return ServerResponse.ok().build();
+                          })
+                      .route(
+                          RequestPredicates.POST("/other").or(RequestPredicates.GET("/priority/*")),
+                          request -> ServerResponse.ok().build()))
+          .build();
     }
 
     @GetMapping("/start")
@@ -147,10 +189,45 @@ class StarterTest {
   }
 
   @Test
-  void idleEventStreamHoldsNoWorker() throws Exception {
+  void givesAFunctionalRouteItsOwnQueue() throws Exception {
+    WorkerGate gate = startApplication("marisol.admission.limit.initial=2");
+    var uploads =
+        Stream.of(1, 2, 3).map(id -> sendRequest("/functional/upload/" + id, 100_000)).toList();
+    waitUntil(() -> gate.getWaitingCount() == 1);
+
+    int status = sendRequest("/functional/priority/a", 5_000).get().statusCode();
+    application.getBean(Application.class).uploadEnd.countDown();
+
+    assertThat(status).isEqualTo(200);
+    assertThat(uploads).allMatch(upload -> upload.join().statusCode() == 200);
+  }
+
+  @Test
+  void longPollsAreNotAStall() throws Exception {
+    WorkerGate gate = startApplication();
+    for (int index = 0; index < 20; index++) {
+      sendRequest("/poll/true", 100_000).get();
+    }
+    var polls = Stream.generate(() -> sendRequest("/poll/false", 100_000)).limit(30).toList();
+    waitUntil(() -> gate.getAdmittedCount() == 50);
+    Thread.sleep(1600); // Exceeds the timeout of the next polls.
+
+    var newPolls = Stream.generate(() -> sendRequest("/poll/false", 1500)).limit(3).toList();
+    waitUntil(
+        () ->
+            gate.getAdmittedCount() == 53 || newPolls.stream().anyMatch(CompletableFuture::isDone));
+
+    assertThat(gate.getShedCount(ShedReason.DEADLINE_UNREACHABLE)).isZero();
+    assertThat(polls).noneMatch(CompletableFuture::isDone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/events", "/lines"})
+  @Timeout(30)
+  void idleEventStreamHoldsNoWorker(String path) throws Exception {
     WorkerGate gate = startApplication();
 
-    var stream = sendRequest("/events", 100_000);
+    var stream = sendRequest(path, 100_000);
 
     waitUntil(() -> gate.getAdmittedCount() == 1 && gate.getRunningCount() == 0);
     assertThat(stream).isNotDone();
@@ -179,6 +256,18 @@ class StarterTest {
     assertThat(sendRequest("/query/true", 500).get().statusCode()).isEqualTo(429);
     assertThat(readMeter("admitted", "dataSource")).isEqualTo(1);
     assertThat(readMeter("running", "dataSource")).isZero();
+  }
+
+  @Test
+  void poolWithTwoBeanNamesStaysOneDataSource() {
+    startApplication("marisol.admission.gate-data-sources=true");
+    DataSourceGates gates = application.getBean(DataSourceGates.class);
+    try (HikariDataSource pool = new HikariDataSource()) {
+      Object gated = gates.postProcessAfterInitialization(pool, "main");
+
+      assertThat(gates.postProcessAfterInitialization(gated, "alias")).isSameAs(gated);
+      assertThat(gates.postProcessAfterInitialization(pool, "other")).isSameAs(gated);
+    }
   }
 
   @Test

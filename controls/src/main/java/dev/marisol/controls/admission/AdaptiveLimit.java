@@ -3,6 +3,7 @@ package dev.marisol.controls.admission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The concurrency limit of a gate. Not thread-safe. See journal/adaptive-limit.md.
@@ -51,6 +52,9 @@ final class AdaptiveLimit {
 
   /** The limit that returns if the verifier refutes a provisional one, or else 0. */
   private int fallbackLimit;
+
+  /** The route whose use of the server's threads caused the provisional limit, if one did. */
+  private @Nullable Partition blockingPartition;
 
   private double step = MIN_STEP;
   private boolean isRising = true;
@@ -127,6 +131,9 @@ final class AdaptiveLimit {
     LimitVerifier.Result result = verifier.evaluateExperiment(nowNanos);
     if (result == LimitVerifier.Result.REFUTED) {
       restartBaseline(fallbackLimit, 1);
+      if (blockingPartition != null) {
+        blockingPartition.recordNoContention();
+      }
     }
     if (result != LimitVerifier.Result.PENDING) {
       endVerification();
@@ -135,6 +142,7 @@ final class AdaptiveLimit {
 
   private void endVerification() {
     fallbackLimit = 0;
+    blockingPartition = null;
     verifier.endExperiment();
   }
 
@@ -147,12 +155,13 @@ final class AdaptiveLimit {
   }
 
   /**
-   * Records that fast requests have used up the server's threads. That is contention too, which the
-   * detector misses if the scheduler starves a few of them and not the others.
+   * Records that fast requests have used up the server's threads. That may be contention too, which
+   * the detector misses if the scheduler starves a few of them and not the others.
    */
-  void recordFullServer(int runningCount, long nowNanos) {
-    if (!bounds.isFixed() && runningCount < getLimit()) {
-      endVerification();
+  void recordFullServer(Partition partition, int runningCount, long nowNanos) {
+    if (!bounds.isFixed() && runningCount < getLimit() && !verifier.isRunning()) {
+      fallbackLimit = Math.max(fallbackLimit, limit);
+      blockingPartition = partition;
       startSearch(runningCount / (MAX_STEP * MAX_STEP), nowNanos);
     }
   }

@@ -10,12 +10,16 @@ import java.util.Objects;
  * @param partition the name of the request's route, such as {@code GET /fares/{id}}. A gate keeps
  *     256 partitions apart, and puts any further names in the default one
  * @param serverQueueNanos how long the request waited for a server thread
- * @param isServerFull whether the server had almost no free thread when the request arrived
+ * @param busyThreadShare the share of the server's threads, from 0 to 1, that were busy when the
+ *     request arrived
  */
 public record AdmissionRequest(
-    RequestContext context, String partition, long serverQueueNanos, boolean isServerFull) {
+    RequestContext context, String partition, long serverQueueNanos, double busyThreadShare) {
   /** The partition of a request that names none. */
   public static final String DEFAULT_PARTITION = "";
+
+  private static final double FULL_SHARE = 0.9;
+  private static final double EXHAUSTED_SHARE = 0.98;
 
   /** Rejects null components. */
   public AdmissionRequest {
@@ -25,11 +29,20 @@ public record AdmissionRequest(
 
   /** Creates a request of a server that has free threads. */
   public AdmissionRequest(RequestContext context, String partition, long serverQueueNanos) {
-    this(context, partition, serverQueueNanos, /* isServerFull= */ false);
+    this(context, partition, serverQueueNanos, /* busyThreadShare= */ 0);
   }
 
   /** Creates a request of the default partition that did not wait for a thread. */
   public AdmissionRequest(RequestContext context) {
     this(context, DEFAULT_PARTITION, 0);
+  }
+
+  /** Returns whether the request runs on one of the last tenth of the server's threads. */
+  public boolean isServerFull() {
+    return busyThreadShare > FULL_SHARE;
+  }
+
+  boolean isServerExhausted() {
+    return busyThreadShare > EXHAUSTED_SHARE;
   }
 }

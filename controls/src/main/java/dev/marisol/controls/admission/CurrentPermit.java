@@ -5,6 +5,10 @@ import dev.marisol.controls.RequestContext.Scope;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,9 @@ public final class CurrentPermit {
       Collection<SharedPermit> permits,
       List<SharedPermit> inherited,
       Collection<SharedPermit> submitterPermits) {}
+
+  /** Longer than a lookup in a cache server, which should not free a connection's permit. */
+  private static final long SUSPENSION_DELAY_NANOS = 10_000_000;
 
   private static final Permit NO_REQUEST = new NotifyingPermit(UntrackedPermit.GRANTED, () -> {});
 
@@ -88,6 +95,36 @@ public final class CurrentPermit {
         UntrackedPermit.GRANTED, () -> permit.queue.addSuspensions(permit, -1));
   }
 
+  /**
+   * Waits up to {@code timeoutNanos} for work that has a limit of its own. That work may need a
+   * gate that the current request is in, so a wait of over 10 ms takes the request out of all
+   * adaptive limits.
+   */
+  public static <T> T awaitResult(Future<T> result, long timeoutNanos)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    Holdings current = CURRENT.get();
+    if (current.permits().isEmpty() && current.inherited().isEmpty()) {
+      return timeoutNanos == Long.MAX_VALUE
+          ? result.get()
+          : result.get(timeoutNanos, TimeUnit.NANOSECONDS);
+    }
+    try {
+      return result.get(Math.min(timeoutNanos, SUSPENSION_DELAY_NANOS), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException stillPending) {
+      List<GatePermit> permits =
+          Stream.concat(current.permits().stream(), streamInherited(current))
+              .filter(GatePermit.class::isInstance)
+              .map(GatePermit.class::cast)
+              .toList();
+      permits.forEach(permit -> permit.queue.addSuspensions(permit, 1));
+      try {
+        return result.get(Math.max(0, timeoutNanos) - SUSPENSION_DELAY_NANOS, TimeUnit.NANOSECONDS);
+      } finally {
+        permits.forEach(permit -> permit.queue.addSuspensions(permit, -1));
+      }
+    }
+  }
+
   /** Counts {@code permit} as the current request's until it is released. */
   static void recordPermit(Permit permit) {
     if (permit instanceof NotifyingPermit wrapper) {
@@ -99,9 +136,9 @@ public final class CurrentPermit {
     }
   }
 
-  /** Returns whether the server had almost no free thread when the current request arrived. */
-  static boolean isServerFull() {
-    return CURRENT.get().attached() instanceof GatePermit permit && permit.isServerFull;
+  /** Returns the request of the permit that an adapter attached. */
+  static @Nullable AdmissionRequest findRequest() {
+    return CURRENT.get().attached() instanceof GatePermit permit ? permit.request : null;
   }
 
   static boolean holdsPermit(GateQueue queue) {

@@ -18,7 +18,7 @@ final class GatePermit extends SharedPermit {
   final Partition partition;
   final Priority priority;
   final Deadline deadline;
-  final boolean isServerFull;
+  final AdmissionRequest request;
   final long arrivalNanos;
   final CompletableFuture<Permit> decision = new RequestFuture<>();
 
@@ -44,7 +44,7 @@ final class GatePermit extends SharedPermit {
     this.controllerPermit = controllerPermit;
     this.priority = request.context().priority();
     this.deadline = request.context().deadline();
-    this.isServerFull = request.isServerFull();
+    this.request = request;
     this.arrivalNanos = arrivalNanos;
   }
 

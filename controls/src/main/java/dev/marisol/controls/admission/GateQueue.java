@@ -52,6 +52,7 @@ final class GateQueue {
   private final Deque<GatePermit> deferredPermits = new ArrayDeque<>();
 
   private long admittedCount;
+  private int runningCount;
 
   GateQueue(
       ConcurrencyLimit bounds,
@@ -83,13 +84,19 @@ final class GateQueue {
     RequestContext context = request.context();
     Partition partition = partitions.getPartition(request.partition());
     partition.setPriority(context.priority());
+    AdmissionRequest serverRequest = findServerRequest(request);
+    partition.recordServerLoad(serverRequest.busyThreadShare());
     if (!isServerQueueShort(request)) {
       return refuseRequest(ShedReason.QUEUE_DELAY);
     }
-    if (isServerFull(request) && isBlockingServer(partition, context, nowNanos)) {
+    if (serverRequest.isServerFull()
+        && isBlockingServer(partition, context, serverRequest, nowNanos)) {
       long serviceNanos = partition.controller.getServiceTimeNanos();
-      if (serviceNanos > 0 && serviceNanos < delayLimit.defaultTimeout().toNanos() / 2) {
-        limit.recordFullServer(partitions.getWorkerCount(), nowNanos);
+      if (serviceNanos > 0
+          && serviceNanos < delayLimit.defaultTimeout().toNanos() / 2
+          && partition.mayBeContended(nowNanos)
+          && partitions.getWorkerCount() > partitions.getHungCount()) {
+        limit.recordFullServer(partition, partitions.getWorkerCount(), nowNanos);
       }
       return refuseRequest(ShedReason.QUEUE_FULL);
     }
@@ -100,6 +107,16 @@ final class GateQueue {
         partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, limit.getLimit());
     if (!canStart) {
       partition.limitedNanos = nowNanos;
+      if (!bounds.isFixed()
+          && partitions.isBelowMaximum()
+          && partition.isProbeDue(nowNanos)
+          && !context.deadline().isExpired()) {
+        // The controller would take a probe's start for the end of the stall.
+        GatePermit probe =
+            new GatePermit(this, partition, UntrackedPermit.GRANTED, request, nowNanos);
+        startPermit(probe);
+        return CompletableFuture.completedFuture(probe);
+      }
       if (partitions.getWorkerCount() > partition.runningPermits.size()) {
         partition.controller.shareWorkers();
       }
@@ -133,7 +150,7 @@ final class GateQueue {
         partitions.getWorkerCount() + partitions.getWaitingCount() + deferredPermits.size();
     if (!limit.isProvisional()
         || requestCount >= limit.getFallbackLimit()
-        || isServerFull(request)
+        || findServerRequest(request).isServerFull()
         || request.context().deadline().isExpired()) {
       return refuseRequest(reason);
     }
@@ -144,8 +161,11 @@ final class GateQueue {
     return permit.decision;
   }
 
-  private static boolean isServerFull(AdmissionRequest request) {
-    return request.isServerFull() || CurrentPermit.isServerFull();
+  /** An inner gate takes the state of the server from the request that an adapter admitted. */
+  private static AdmissionRequest findServerRequest(AdmissionRequest request) {
+    return request.busyThreadShare() > 0
+        ? request
+        : Objects.requireNonNullElse(CurrentPermit.findRequest(), request);
   }
 
   void releasePermit(GatePermit permit, boolean isMeasured) {
@@ -156,6 +176,8 @@ final class GateQueue {
           }
           permit.state = State.RELEASED;
           partitions.setRunning(permit, false);
+          partitions.setHung(permit, false);
+          runningCount--;
           LatencySample sample = Objects.requireNonNull(permit.sample);
           sample.isIgnored |= !isMeasured;
           permit.partition.slowdownDetector.recordEnd(sample);
@@ -163,11 +185,40 @@ final class GateQueue {
             permit.controllerPermit.close();
             long nowNanos = scheduler.nanoTime();
             sample.latencyNanos = nowNanos - sample.startNanos;
+            permit.partition.peakLatency.addSample(sample.latencyNanos, nowNanos);
+            releaseHungWorkers(sample, nowNanos);
             limit.recordCompletion(sample, partitions.getWorkerCount(), nowNanos);
           } else {
             permit.controllerPermit.discard();
           }
         });
+  }
+
+  /**
+   * Takes out of an adaptive limit the requests that were long overdue when {@code completed}
+   * started. It has overtaken them, so they are in no queue that the limit could shorten.
+   */
+  private void releaseHungWorkers(LatencySample completed, long nowNanos) {
+    Partition partition = completed.partition;
+    while (!bounds.isFixed() && !partition.runningPermits.isEmpty()) {
+      GatePermit oldest = partition.runningPermits.iterator().next();
+      long leadNanos = completed.startNanos - Objects.requireNonNull(oldest.sample).startNanos;
+      if (!partition.exceedsHangTimeout(leadNanos, nowNanos)) {
+        return;
+      }
+      partitions.setRunning(oldest, false);
+      partitions.setHung(oldest, true);
+      oldest.controllerPermit.discard();
+    }
+  }
+
+  void markAsynchronous(GatePermit permit) {
+    lock.callLocked(() -> Objects.requireNonNull(permit.sample).isAsynchronous = true);
+  }
+
+  /** Includes suspended and hung requests. */
+  int getRunningCount() {
+    return lock.callLocked(() -> runningCount);
   }
 
   /**
@@ -177,7 +228,9 @@ final class GateQueue {
   void addSuspensions(GatePermit permit, int count) {
     updateState(
         () -> {
-          if (permit.state == State.RUNNING && !bounds.isFixed()) {
+          if (permit.state == State.RUNNING
+              && !bounds.isFixed()
+              && !permit.partition.hungPermits.contains(permit)) {
             permit.suspensionCount += count;
             Objects.requireNonNull(permit.sample).isIgnored = true;
             partitions.setRunning(permit, permit.suspensionCount == 0);
@@ -226,11 +279,17 @@ final class GateQueue {
         /* isChanging= */ false);
   }
 
-  /** The server's last threads are kept from a route that holds many of them for long. */
-  private boolean isBlockingServer(Partition partition, RequestContext context, long nowNanos) {
-    return partition.getOldestAgeNanos(nowNanos)
+  /**
+   * The server's last tenth of threads is kept from a route that holds many of them for unusually
+   * long. A route that is always slow may use all but the last few.
+   */
+  private boolean isBlockingServer(
+      Partition partition, RequestContext context, AdmissionRequest serverRequest, long nowNanos) {
+    long ageNanos = partition.getOldestAgeNanos(nowNanos);
+    return ageNanos
             > delayLimit.getLimitNanos(
                 context.priority(), context.deadline(), Double.POSITIVE_INFINITY)
+        && (serverRequest.isServerExhausted() || ageNanos > partition.getOverdueAgeNanos(nowNanos))
         && partitions.isAmongLargest(partition);
   }
 
@@ -260,9 +319,11 @@ final class GateQueue {
             partitions.getWorkerCount(),
             scheduler.nanoTime(),
             permit.deadline.getTimeoutNanos());
+    permit.partition.lastStartNanos = permit.sample.startNanos;
     permit.partition.slowdownDetector.recordStart(permit.sample);
     limit.recordStart(permit.sample);
     admittedCount++;
+    runningCount++;
   }
 
   private void startWait(GatePermit permit) {
@@ -337,7 +398,7 @@ final class GateQueue {
   }
 
   private boolean isAtLimit() {
-    return partitions.getWorkerCount() >= limit.getLimit();
+    return partitions.getWorkerCount() >= limit.getLimit() || !partitions.isBelowMaximum();
   }
 
   /** Starts or refuses {@code permit}, and returns the task that tells its caller. */

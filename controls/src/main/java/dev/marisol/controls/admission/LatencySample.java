@@ -31,6 +31,9 @@ final class LatencySample {
   /** Whether neither this request nor a later one of its partition has ended. */
   boolean isPending;
 
+  /** Whether the request may be waiting for an event, without a thread. */
+  boolean isAsynchronous;
+
   /** Negative until the request completes. */
   long latencyNanos = -1;
 

@@ -10,7 +10,21 @@ final class Partition {
   private static final int RANKED_WEIGHT = 8;
   private static final int CRITICAL_WEIGHT = 64;
 
+  /** A request is overdue at this many times the longest recent latency. */
+  private static final int OVERDUE_FACTOR = 2;
+
+  /** It may be hung once it has also run for this long, and for this many mean service times. */
+  private static final double MIN_HANG_NANOS = 1e9;
+
+  private static final int MIN_HANG_SERVICE_TIMES = 10;
+
+  /** Latency is compared with that at up to this share of busy server threads. */
+  private static final double UNCONTENDED_THREAD_SHARE = 0.25;
+
+  private static final int CONTENDED_FACTOR = 2;
+
   final AdmissionController controller;
+  final PeakLatency peakLatency = new PeakLatency();
   final KneeEstimator kneeEstimator = new KneeEstimator();
   final SlowdownDetector slowdownDetector = new SlowdownDetector();
 
@@ -19,6 +33,14 @@ final class Partition {
 
   /** Those that hold a worker, in start order. */
   final Set<GatePermit> runningPermits = new LinkedHashSet<>();
+
+  /** Those that much later requests have overtaken. They hold a thread, but no worker. */
+  final Set<GatePermit> hungPermits = new LinkedHashSet<>();
+
+  long lastStartNanos;
+
+  /** The mean service time when there was last known to be no contention, or 0. */
+  private long uncontendedNanos;
 
   /** When the limit last kept one of its requests from starting. */
   long limitedNanos;
@@ -44,17 +66,55 @@ final class Partition {
     return (limit * weight - 1) / totalWeight + 1;
   }
 
-  /** Returns the age of its oldest running request, or 0. */
+  /** Returns the age of its oldest running or hung request, or 0. */
   long getOldestAgeNanos(long nowNanos) {
-    return runningPermits.isEmpty() ? 0 : nowNanos - runningPermits.iterator().next().arrivalNanos;
+    Set<GatePermit> permits = hungPermits.isEmpty() ? runningPermits : hungPermits;
+    return permits.isEmpty() ? 0 : nowNanos - permits.iterator().next().arrivalNanos;
+  }
+
+  /** Returns the age from which a request is slower than this route usually is. */
+  double getOverdueAgeNanos(long nowNanos) {
+    return OVERDUE_FACTOR
+        * Math.max(peakLatency.getNanos(nowNanos), (double) controller.getServiceTimeNanos());
+  }
+
+  /** Returns whether a request that has run for {@code durationNanos} may be hung. */
+  boolean exceedsHangTimeout(long durationNanos, long nowNanos) {
+    return durationNanos > MIN_HANG_NANOS
+        && durationNanos > MIN_HANG_SERVICE_TIMES * controller.getServiceTimeNanos()
+        && durationNanos
+            > (controller.getServiceTimeNanos() == 0
+                ? GateQueue.MAX_WAIT_NANOS
+                : getOverdueAgeNanos(nowNanos));
+  }
+
+  /** Returns whether all of its running requests may be hung, which only a new one can show. */
+  boolean isProbeDue(long nowNanos) {
+    return !runningPermits.isEmpty() && exceedsHangTimeout(nowNanos - lastStartNanos, nowNanos);
+  }
+
+  void recordServerLoad(double busyThreadShare) {
+    if (busyThreadShare <= UNCONTENDED_THREAD_SHARE) {
+      recordNoContention();
+    }
+  }
+
+  void recordNoContention() {
+    uncontendedNanos = controller.getServiceTimeNanos();
+  }
+
+  /** Returns false if it is about as fast as it was without contention. */
+  boolean mayBeContended(long nowNanos) {
+    return Math.max(controller.getServiceTimeNanos(), nowNanos - lastStartNanos)
+        > CONTENDED_FACTOR * uncontendedNanos;
   }
 
   int getRequestCount() {
-    return runningPermits.size() + waiters.size();
+    return runningPermits.size() + hungPermits.size() + waiters.size();
   }
 
   boolean isIdle() {
-    return getRequestCount() == 0;
+    return runningPermits.isEmpty() && waiters.isEmpty();
   }
 
   GatePermit getOldestWaiter() {

@@ -27,6 +27,7 @@ final class PartitionTable {
   private final Map<String, Partition> partitionsByName = new HashMap<>();
   private final Set<Partition> activePartitions = new LinkedHashSet<>();
   private int workerCount;
+  private int hungCount;
   private int waitingCount;
 
   PartitionTable(ConcurrencyLimit bounds, Supplier<Partition> partitionFactory) {
@@ -61,6 +62,22 @@ final class PartitionTable {
     }
   }
 
+  int getHungCount() {
+    return hungCount;
+  }
+
+  void setHung(GatePermit permit, boolean isHung) {
+    Set<GatePermit> permits = permit.partition.hungPermits;
+    if (isHung ? permits.add(permit) : permits.remove(permit)) {
+      hungCount += isHung ? 1 : -1;
+    }
+  }
+
+  /** Hung requests count against the configured maximum, but not against the adaptive limit. */
+  boolean isBelowMaximum() {
+    return workerCount + hungCount < bounds.max();
+  }
+
   void addWaiter(GatePermit permit) {
     permit.partition.waiters.add(permit);
     waitingCount++;
@@ -79,7 +96,7 @@ final class PartitionTable {
           partitionsByName.size() > 1 && limit > 1 ? Math.max(1, limit / FIXED_RESERVE_DIVISOR) : 0;
       return workerCount < limit && partition.runningPermits.size() < limit - reserve;
     }
-    return workerCount < limit || (workerCount < bounds.max() && isBelowShare(partition, limit));
+    return isBelowMaximum() && (workerCount < limit || isBelowShare(partition, limit));
   }
 
   /** Returns whether {@code partition} lacks its share only because others exceed theirs. */
@@ -99,7 +116,7 @@ final class PartitionTable {
 
   /** Returns whether {@code partition} has at least half as many requests as any, by weight. */
   boolean isAmongLargest(Partition partition) {
-    return activePartitions.stream()
+    return partitionsByName.values().stream()
         .allMatch(
             other ->
                 2L * partition.getRequestCount() * other.weight

@@ -12,10 +12,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * adapters pass the delay to their gate and subtract it from the deadline.
  */
 public final class ServerQueueTimer {
-  private static final double FULL_SHARE = 0.9;
 
-  private record Wait(long delayNanos, boolean isServerFull) {
-    static final Wait NONE = new Wait(0, false);
+  private record Wait(long delayNanos, double busyThreadShare) {
+    static final Wait NONE = new Wait(0, 0);
   }
 
   private static final ThreadLocal<Wait> CURRENT = ThreadLocal.withInitial(() -> Wait.NONE);
@@ -37,8 +36,8 @@ public final class ServerQueueTimer {
       long submitNanos = System.nanoTime();
       executor.execute(
           () -> {
-            boolean isServerFull = busyCount.incrementAndGet() > FULL_SHARE * threadCount;
-            CURRENT.set(new Wait(System.nanoTime() - submitNanos, isServerFull));
+            double busyThreadShare = (double) busyCount.incrementAndGet() / threadCount;
+            CURRENT.set(new Wait(System.nanoTime() - submitNanos, busyThreadShare));
             try {
               task.run();
             } finally {
@@ -66,6 +65,6 @@ public final class ServerQueueTimer {
               deadline.getTimeoutNanos());
     }
     return new AdmissionRequest(
-        context.withDeadline(deadline), partition, wait.delayNanos(), wait.isServerFull());
+        context.withDeadline(deadline), partition, wait.delayNanos(), wait.busyThreadShare());
   }
 }

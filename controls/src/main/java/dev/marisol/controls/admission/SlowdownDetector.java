@@ -80,7 +80,8 @@ final class SlowdownDetector {
         && nowNanos - pending.getFirst().startNanos > timeoutNanos
         && pending.stream()
             .limit(MIN_PENDING_COUNT)
-            .allMatch(sample -> nowNanos - sample.startNanos > timeoutNanos);
+            .allMatch(
+                sample -> !sample.isAsynchronous && nowNanos - sample.startNanos > timeoutNanos);
   }
 
   /**

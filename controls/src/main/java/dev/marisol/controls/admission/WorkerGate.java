@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
@@ -152,6 +153,18 @@ public final class WorkerGate implements AdmissionStatistics {
         permit::discard);
   }
 
+  /**
+   * Marks a permit whose request may wait for an event without a thread, as a long poll does. Its
+   * age is then no sign that its route has stalled.
+   */
+  public void markAsynchronous(Permit permit) {
+    if (permit instanceof NotifyingPermit wrapper) {
+      markAsynchronous(wrapper.delegate);
+    } else if (permit instanceof GatePermit gatePermit) {
+      gatePermit.queue.markAsynchronous(gatePermit);
+    }
+  }
+
   /** Returns the current concurrency limit. */
   public int getLimit() {
     return queue.getLimit();
@@ -175,7 +188,7 @@ public final class WorkerGate implements AdmissionStatistics {
 
   @Override
   public int getRunningCount() {
-    return (int) readControllers(AdmissionController::getRunningCount).sum();
+    return queue.getRunningCount();
   }
 
   /** Returns the longest predicted queue delay of any partition. */
@@ -203,13 +216,13 @@ public final class WorkerGate implements AdmissionStatistics {
   private static Permit awaitDecision(CompletableFuture<Permit> decision)
       throws InterruptedException {
     try {
-      return decision.get();
+      return CurrentPermit.awaitResult(decision, Long.MAX_VALUE);
     } catch (InterruptedException e) {
       if (!decision.cancel(/* mayInterruptIfRunning= */ false)) {
         decision.join().discard();
       }
       throw e;
-    } catch (ExecutionException e) {
+    } catch (ExecutionException | TimeoutException e) {
       throw new AssertionError("a gate never completes a decision exceptionally", e);
     }
   }

@@ -10,12 +10,20 @@ import java.util.Objects;
  * @param currentAtNanos a time at which, or after which, {@code value} was current: the start of
  *     its load, unless the store has a later proof, such as a change feed
  * @param expiresAtNanos when it is due to be loaded again
+ * @param maxClockSkewNanos how much too late {@code currentAtNanos} may be, if another process
+ *     dated the entry
  * @param <V> the value type
  */
-public record CacheEntry<V>(V value, NanoClock clock, long currentAtNanos, long expiresAtNanos) {
+public record CacheEntry<V>(
+    V value, NanoClock clock, long currentAtNanos, long expiresAtNanos, long maxClockSkewNanos) {
   /** Rejects a null {@code value}. */
   public CacheEntry {
     Objects.requireNonNull(value, "value");
+  }
+
+  /** Creates an entry whose times are exact. */
+  public CacheEntry(V value, NanoClock clock, long currentAtNanos, long expiresAtNanos) {
+    this(value, clock, currentAtNanos, expiresAtNanos, 0);
   }
 
   /** Returns an upper bound on the time since the value was current. */
@@ -30,7 +38,7 @@ public record CacheEntry<V>(V value, NanoClock clock, long currentAtNanos, long 
 
   /** Returns this entry as one that is due to be loaded again. */
   CacheEntry<V> asExpired() {
-    return new CacheEntry<>(value, clock, currentAtNanos, currentAtNanos - 1);
+    return new CacheEntry<>(value, clock, currentAtNanos, currentAtNanos - 1, maxClockSkewNanos);
   }
 
   /** Returns whether this entry was current later than {@code other}, which has the same clock. */

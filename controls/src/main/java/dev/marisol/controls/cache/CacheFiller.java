@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,15 +40,20 @@ final class CacheFiller<K, V> {
   private final RandomGenerator random;
   private final Consumer<CacheEvent> listener;
   private final FreshnessFloors<K> floors;
+  private final LoadContexts contexts;
   private final Predicate<? super Throwable> isTransient;
   private final AtomicBoolean isRefreshFailing = new AtomicBoolean();
   private final Set<K> refreshingKeys = ConcurrentHashMap.newKeySet();
 
   CacheFiller(
-      LookAsideCacheBuilder<K, V> builder, CacheStore<K, V> store, FreshnessFloors<K> floors) {
+      LookAsideCacheBuilder<K, V> builder,
+      CacheStore<K, V> store,
+      FreshnessFloors<K> floors,
+      LoadContexts contexts) {
     BacklogSource measured = new MeasuredBacklog(builder.scheduler);
     this.store = store;
     this.floors = floors;
+    this.contexts = contexts;
     this.isTransient = builder.isTransient;
     this.loader = builder.loader;
     this.backlogs = builder.backlogs == null ? key -> measured : builder.backlogs;
@@ -122,15 +128,20 @@ final class CacheFiller<K, V> {
       listener.accept(CacheEvent.LOAD_PACED);
       return failedFuture(new UnsentLoadException());
     }
-    long startNanos = floors.dateLoad(key);
+    AtomicLong startNanos = new AtomicLong(floors.dateLoad(key));
     CompletableFuture<CacheEntry<V>> loaded = new CompletableFuture<>();
-    BacklogSource.Call call = backlog.recordStart();
+    BacklogSource.Call call =
+        failsAtDeadline || !isPaced ? backlog.recordStart() : recordBoundedCall(backlog, context);
+    CompletionStage<V> load = Stages.start(() -> startLoad(key, context));
+    if (load instanceof QueuedLoad<V> queued) {
+      queued.setStartListener(() -> startNanos.set(floors.dateLoad(key)));
+    }
     Stages.subscribe(
-        Stages.start(() -> startLoad(key, context)),
-        value -> loaded.complete(storeValue(key, value, startNanos)),
+        load,
+        value -> loaded.complete(storeValue(key, value, startNanos.get())),
         failure -> {
           if (mayMeanAbsence(failure)) {
-            floors.recordValue(key, startNanos);
+            floors.recordValue(key, startNanos.get());
           }
           loaded.completeExceptionally(failure);
         });
@@ -153,6 +164,20 @@ final class CacheFiller<K, V> {
           recorded.completeExceptionally(failure);
         });
     return recorded;
+  }
+
+  /**
+   * Counts a call for at most the load timeout, since one that hangs would be a backlog forever.
+   */
+  private BacklogSource.Call recordBoundedCall(BacklogSource backlog, RequestContext context) {
+    CompletableFuture<Boolean> isAnswered = new CompletableFuture<>();
+    var unused = isAnswered.thenAccept(backlog.recordStart()::recordEnd);
+    Stages.runIfIncomplete(
+        isAnswered,
+        scheduler,
+        contexts.detach(context).deadline().getRemainingNanos(),
+        () -> isAnswered.complete(false));
+    return isAnswered::complete;
   }
 
   private QueueDelayLimit getLimit(long callerTimeoutNanos) {

@@ -4,7 +4,6 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +35,14 @@ public interface CacheLoader<K, V> {
    */
   static <K, V> CacheLoader<K, V> blocking(Executor executor, Blocking<K, V> loader) {
     return (key, context) -> {
-      CompletableFuture<V> value = new CompletableFuture<>();
+      QueuedLoad<V> value = new QueuedLoad<>();
       executor.execute(
           () -> {
             try (Scope unused = context.attach()) {
               if (context.deadline().isExpired()) {
                 throw new ShedException(ShedReason.DEADLINE_EXPIRED);
               }
+              value.recordStart();
               value.complete(loader.load(key));
             } catch (Exception | Error failure) {
               value.completeExceptionally(failure);

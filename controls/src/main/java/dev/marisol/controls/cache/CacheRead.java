@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -152,12 +153,18 @@ final class CacheRead<K, V> {
   }
 
   private void loadValue(RequestContext loadContext, Consumer<Throwable> onFailure) {
+    long startNanos = shared.scheduler().nanoTime();
     Stages.subscribe(
         shared
             .filler()
             .fill(key, loadContext, callerContext.deadline().getTimeoutNanos(), isCoalesced),
         entry -> completeIfFresh(new Result<>(entry, false)),
-        onFailure);
+        failure -> {
+          boolean isStaleAbsence =
+              failure instanceof NoSuchElementException
+                  && shared.scheduler().nanoTime() - startNanos > shared.bound().maxNanos();
+          onFailure.accept(isStaleAbsence ? new StaleValueException() : failure);
+        });
   }
 
   /** Returns a new value if a refresh supplies one promptly, and {@code expired} otherwise. */

@@ -59,7 +59,8 @@ final class FreshnessFloors<K> {
 
   /** Returns whether {@code entry}, which comes from a store, may be served. */
   boolean mayServe(K key, CacheEntry<?> entry) {
-    return entry.currentAtNanos() - invalidations.getFloorNanos(key) >= 0
+    return entry.currentAtNanos() - entry.maxClockSkewNanos() - invalidations.getFloorNanos(key)
+            >= 0
         && entry.currentAtNanos() + STORE_RESOLUTION_NANOS - latestValues.getFloorNanos(key) >= 0;
   }
 

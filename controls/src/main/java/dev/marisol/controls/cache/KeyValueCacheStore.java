@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
 import java.time.InstantSource;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -27,6 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
   private static final Pattern HEADER = Pattern.compile("([0-9]{1,15}):([0-9]{1,15}):");
   private static final long MAX_CLOCK_SKEW_MILLIS = 1000;
+
+  private static final int MAX_TRACKED_WRITE_COUNT = 16_384;
+
+  private record Write(int keyHash, long currentAtMillis, int textHash) {}
+
+  /** Its own latest writes, whose times have no skew. Guarded by itself. */
+  private final Set<Write> ownWrites = new LinkedHashSet<>();
 
   private final Function<K, ? extends CompletionStage<@Nullable String>> reader;
   private final BiConsumer<K, String> writer;
@@ -70,7 +79,7 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
     return reader
         .apply(key)
-        .thenApply(text -> CacheLookup.of(text == null ? null : parseEntry(text)));
+        .thenApply(text -> CacheLookup.of(text == null ? null : parseEntry(key, text)));
   }
 
   @Override
@@ -80,8 +89,20 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
     // The 2 ms cover the truncation of the age here, and of the reader's clock.
     long currentAtMillis = nowMillis - NANOSECONDS.toMillis(entry.ageNanos()) - 2;
     long expiresAtMillis = nowMillis + NANOSECONDS.toMillis(entry.ttlNanos());
-    writer.accept(
-        key, currentAtMillis + ":" + expiresAtMillis + ":" + encoder.apply(entry.value()));
+    String text = currentAtMillis + ":" + expiresAtMillis + ":" + encoder.apply(entry.value());
+    synchronized (ownWrites) {
+      ownWrites.add(new Write(key.hashCode(), currentAtMillis, text.hashCode()));
+      if (ownWrites.size() > MAX_TRACKED_WRITE_COUNT) {
+        ownWrites.remove(ownWrites.iterator().next());
+      }
+    }
+    writer.accept(key, text);
+  }
+
+  private boolean isOwnWrite(Write write) {
+    synchronized (ownWrites) {
+      return ownWrites.contains(write);
+    }
   }
 
   /** Overwrites the entry with text that is a miss. */
@@ -90,7 +111,7 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
     writer.accept(key, "invalidated");
   }
 
-  private @Nullable CacheEntry<V> parseEntry(String text) {
+  private @Nullable CacheEntry<V> parseEntry(K key, String text) {
     Matcher header = HEADER.matcher(text);
     if (!header.lookingAt()) {
       return null;
@@ -104,7 +125,9 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
     // Read before the wall clock, for the same reason as in put.
     long nowNanos = clock.nanoTime();
     long nowMillis = wallClock.millis();
-    long ageMillis = nowMillis - Long.parseLong(header.group(1));
+    long currentAtMillis = Long.parseLong(header.group(1));
+    boolean isOwn = isOwnWrite(new Write(key.hashCode(), currentAtMillis, text.hashCode()));
+    long ageMillis = nowMillis - currentAtMillis;
     long ttlMillis = Long.parseLong(header.group(2)) - nowMillis;
     return value == null || ageMillis < -MAX_CLOCK_SKEW_MILLIS
         ? null
@@ -112,6 +135,7 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
             value,
             clock,
             nowNanos - MILLISECONDS.toNanos(Math.max(0, ageMillis)),
-            nowNanos + MILLISECONDS.toNanos(ttlMillis));
+            nowNanos + MILLISECONDS.toNanos(ttlMillis),
+            isOwn ? 0 : MILLISECONDS.toNanos(MAX_CLOCK_SKEW_MILLIS));
   }
 }

@@ -1,7 +1,6 @@
 package dev.marisol.controls.cache;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
@@ -81,7 +80,7 @@ public final class LookAsideCache<K, V> {
               ? shared.contexts().minTimeoutNanos()
               : context.deadline().getRemainingNanos();
       try (Permit unused = CurrentPermit.suspend()) {
-        return entry.get(timeoutNanos, NANOSECONDS).value();
+        return CurrentPermit.awaitResult(entry, timeoutNanos).value();
       }
     } catch (TimeoutException timeout) {
       throw new ShedException(ShedReason.DEADLINE_EXPIRED);

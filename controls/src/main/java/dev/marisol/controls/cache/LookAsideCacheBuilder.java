@@ -257,16 +257,16 @@ public final class LookAsideCacheBuilder<K, V> {
       stores = new NearCacheStore<>(near, stores, nearCacheMode, bound);
     }
 
+    LoadContexts contexts =
+        new LoadContexts(
+            loadTimeoutNanos.orElse(SECONDS.toNanos(10)), loadTimeoutNanos.isEmpty(), scheduler);
     return new LookAsideCache<>(
         new CacheRead.Shared<>(
             stores,
-            new CacheFiller<>(this, stores, floors),
+            new CacheFiller<>(this, stores, floors, contexts),
             bound,
             expiry,
-            new LoadContexts(
-                loadTimeoutNanos.orElse(SECONDS.toNanos(10)),
-                loadTimeoutNanos.isEmpty(),
-                scheduler),
+            contexts,
             new LoadRanker(),
             scheduler,
             listener),

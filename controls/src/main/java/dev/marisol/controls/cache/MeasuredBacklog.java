@@ -45,6 +45,10 @@ public final class MeasuredBacklog implements BacklogSource {
   private final ArrayDeque<Long> startTimes = new ArrayDeque<>();
 
   private int slowCallCount;
+
+  /** By how many the recent slow failures, such as timeouts, outnumber the answers. */
+  private int excessFailureCount;
+
   private int inFlightCount;
   private boolean isProbing;
   private long progressAtNanos;
@@ -102,9 +106,17 @@ public final class MeasuredBacklog implements BacklogSource {
       if (unloadedLatency.weight < MIN_CONCURRENCY && inFlightCount >= EVIDENCE_CALL_COUNT) {
         // The server has answered almost nothing, so its calls are timing out.
         slowNanos = latencyNanos / 2;
+      } else if (latencyNanos >= unloadedLatency.nanos
+          && inFlightCount >= EVIDENCE_CALL_COUNT
+          && ++excessFailureCount == EVIDENCE_CALL_COUNT) {
+        // A pause can raise the unloaded latency so far that calls time out before they are slow.
+        excessFailureCount = 0;
+        slowNanos = Math.min(slowNanos, latencyNanos / 2);
+        unloadedLatency.nanos = slowNanos / 2.0;
       }
       return;
     }
+    excessFailureCount = Math.max(0, excessFailureCount - 1);
     // The first answer of a busy period measures a latency, not the time between completions.
     interval.addSample(interval.weight == 0 ? 0 : nowNanos - progressAtNanos);
     progressAtNanos = nowNanos;

@@ -2,8 +2,12 @@ package dev.marisol.controls.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SimulatedService.Model;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -245,6 +249,32 @@ class AdaptiveLimitTest {
     service.slowdownFactor = 1;
     service.offerLoad(0.25, 2);
     assertThat(service.offerLoad(0.25, 5).shedCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesAndLimitsARouteBesideItsHungRequests(boolean sendsDeadline) {
+    SimulatedService service = new SimulatedService(Model.POOL, 1);
+    service.sendsDeadline = sendsDeadline;
+    service.offerLoad(0.7, 5);
+    service.offerLoad(2, 10);
+    service.offerLoad(0.5, 3);
+    List<CompletableFuture<Permit>> hungRequests =
+        Stream.generate(
+                () ->
+                    service.gate.acquireAsync(
+                        new AdmissionRequest(RequestContext.DEFAULT, "route-0", 0)))
+            .limit(40)
+            .toList();
+    service.offerLoad(0.25, 8);
+
+    assertThat(service.offerLoad(0.25, 5).shedCount).isZero();
+    assertThat(service.gate.getRunningCount()).isGreaterThanOrEqualTo(40);
+    assertThat(service.offerLoad(2, 20).answeredCount / 20.0)
+        .isGreaterThan(0.9 * Model.POOL.capacity);
+    hungRequests.forEach(decision -> decision.join().close());
+    service.offerLoad(0.25, 3);
+    assertThat(service.gate.getRunningCount()).isBetween(0, 10);
   }
 
   @Test

@@ -83,7 +83,7 @@ class LimitVerifierTest {
                 RequestContext.DEFAULT,
                 AdmissionRequest.DEFAULT_PARTITION,
                 0,
-                /* isServerFull= */ true));
+                /* busyThreadShare= */ 0.905));
 
     assertThat(decision).isCompletedWithValueMatching(permit -> !permit.isGranted());
   }

@@ -7,6 +7,7 @@ import dev.marisol.controls.RequestContext;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,7 +47,7 @@ class SharedThreadsTest {
   private final WorkerGate gate = WorkerGate.builder().scheduler(clock).build();
   private final Random random = new Random(1);
   private final Pool threads = new Pool(THREAD_COUNT);
-  private final Pool connections = new Pool(10);
+  private Pool connections = new Pool(10);
   private double queryNanos = 25e6;
   private int pageCount;
   private int answeredPageCount;
@@ -62,6 +63,19 @@ class SharedThreadsTest {
     assertThat(gate.getShedCount(ShedReason.QUEUE_DELAY) + gate.getShedCount(ShedReason.QUEUE_FULL))
         .isGreaterThan(2000);
     assertThat(answeredPageCount).isGreaterThan((int) (0.997 * pageCount));
+  }
+
+  /** The queries need 80% of the threads. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void doesNotShedASlowRouteWithoutABottleneck(boolean wasFaster) {
+    connections = new Pool(THREAD_COUNT);
+    offerLoad(wasFaster ? 5 * SECOND : 0);
+    queryNanos = 570e6;
+    offerLoad(120 * SECOND);
+
+    long shedCount = Stream.of(ShedReason.values()).mapToLong(gate::getShedCount).sum();
+    assertThat(shedCount).isLessThan(pageCount / 200);
   }
 
   /** Offers 280 requests/s to each route. */
@@ -81,7 +95,7 @@ class SharedThreadsTest {
             RequestContext.DEFAULT,
             isPage ? "page" : "query",
             clock.nanoTime() - arrivalNanos,
-            threads.freeCount < THREAD_COUNT / 10);
+            (double) (THREAD_COUNT - threads.freeCount) / THREAD_COUNT);
     var unused =
         gate.acquireAsync(request)
             .thenAccept(

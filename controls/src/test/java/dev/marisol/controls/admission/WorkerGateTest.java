@@ -156,6 +156,23 @@ class WorkerGateTest {
     }
   }
 
+  @Test
+  @Timeout(20)
+  void adaptiveGatesThatAreEnteredInOppositeOrderDoNotDeadlock() throws Exception {
+    WorkerGate.Builder builder =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock);
+    WorkerGate first = builder.build();
+    WorkerGate second = builder.build();
+    Permit otherRequest = second.acquire(DEFAULT);
+    Permit ownPermit = first.acquire(DEFAULT);
+    var unusedDecision = first.acquireAsync(DEFAULT).thenRun(otherRequest::close);
+
+    try (RequestContext.Scope unused = CurrentPermit.attach(UntrackedPermit.GRANTED)) {
+      CurrentPermit.recordPermit(ownPermit);
+      assertThat(second.acquire(DEFAULT).isGranted()).isTrue();
+    }
+  }
+
   private static CompletableFuture<Permit> acquireInTask(WorkerGate target) {
     try (RequestContext.Scope unused = RequestContext.captureRequest().get()) {
       return target
@@ -167,8 +184,9 @@ class WorkerGateTest {
   @Test
   void keepsTheLastServerThreadsFromAStalledRoute() {
     WorkerGate shared = WorkerGate.builder().scheduler(clock).build();
-    AdmissionRequest query = new AdmissionRequest(DEFAULT, "query", 0, /* isServerFull= */ true);
-    AdmissionRequest page = new AdmissionRequest(DEFAULT, "page", 0, /* isServerFull= */ true);
+    AdmissionRequest query =
+        new AdmissionRequest(DEFAULT, "query", 0, /* busyThreadShare= */ 0.905);
+    AdmissionRequest page = new AdmissionRequest(DEFAULT, "page", 0, /* busyThreadShare= */ 0.905);
     for (int index = 0; index < 180; index++) {
       assertThat(shared.acquireAsync(query)).isCompletedWithValueMatching(Permit::isGranted);
     }
@@ -192,7 +210,7 @@ class WorkerGateTest {
     }
     clock.advance(Duration.ofSeconds(1));
 
-    shared.acquireAsync(new AdmissionRequest(DEFAULT, "", 0, /* isServerFull= */ true)).join();
+    shared.acquireAsync(new AdmissionRequest(DEFAULT, "", 0, /* busyThreadShare= */ 0.905)).join();
 
     assertThat(shared.getLimit()).isEqualTo(45);
   }

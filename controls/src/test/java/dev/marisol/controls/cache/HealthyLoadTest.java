@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.RequestContext;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,21 @@ class HealthyLoadTest {
     }
 
     assertThat(load.countFailures()).isZero();
+  }
+
+  @Test
+  void keepsAnsweringAnOverloadThatBeginsWithAPause() {
+    ArrayDeque<Long> pauses = new ArrayDeque<>();
+    ColdReads load = new ColdReads(4, () -> pauses.isEmpty() ? 40_000_000 : pauses.remove());
+    IntStream.range(0, 100)
+        .forEach(index -> load.readBurst(1, Duration.ofSeconds(10), 100_000_000));
+    pauses.addAll(Collections.nCopies(4, 9_000_000_000L));
+
+    // Twice the capacity, for 100 s.
+    IntStream.range(0, 20_000)
+        .forEach(index -> load.readBurst(1, Duration.ofSeconds(10), 5_000_000));
+
+    assertThat(load.countFailures()).isLessThan(13_000);
   }
 
   @Property(seed = "1", tries = 200)

@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.WorkerGate;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -130,6 +132,71 @@ class LookAsideCacheTest {
     assertThatThrownBy(() -> read.getNow(null)).hasCauseInstanceOf(ShedException.class);
     loads.get(0).value().complete("1");
     assertThat(readKey("a")).isCompletedWithValue("1");
+  }
+
+  @Test
+  void refusesAnAbsenceOlderThanTheBound() {
+    builder.maxStaleness(Duration.ofSeconds(1));
+    CompletableFuture<String> read = readKey("a");
+    clock.advance(Duration.ofMillis(1001));
+    loads.get(0).value().complete(null);
+
+    assertThatThrownBy(() -> read.getNow(null)).hasCauseInstanceOf(StaleValueException.class);
+  }
+
+  @Test
+  void readerDoesNotKeepAnAdaptiveGateFromItsLoader() throws InterruptedException {
+    WorkerGate gate =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
+    LookAsideCache<String, String> gated =
+        LookAsideCache.builder(
+                store,
+                CacheLoader.blocking(
+                    task -> new Thread(task).start(), key -> gate.runCall(() -> "1")))
+            .ttl(TTL)
+            .maxStaleness(MAX_STALENESS)
+            .build();
+
+    assertThat(gate.<String, RuntimeException>runCall(() -> gated.get("a"))).isEqualTo("1");
+  }
+
+  @Test
+  void queuedLoadSupersedesAValueThatWasReadDuringItsWait() {
+    List<Runnable> tasks = new ArrayList<>();
+    cache =
+        LookAsideCache.builder(store, CacheLoader.blocking(tasks::add, key -> "new"))
+            .ttl(TTL)
+            .maxStaleness(MAX_STALENESS)
+            .scheduler(clock)
+            .build();
+    CompletableFuture<String> first = readKey("a");
+    clock.advance(Duration.ofMillis(100));
+    CacheEntry<String> otherInstanceEntry = createEntry("old", 0, TTL.toNanos());
+    clock.advance(Duration.ofMillis(100));
+    tasks.remove(0).run();
+    store.put("a", otherInstanceEntry);
+
+    CompletableFuture<String> second = readKey("a");
+    tasks.forEach(Runnable::run);
+
+    assertThat(List.of(first, second)).extracting(CompletableFuture::join).containsOnly("new");
+  }
+
+  @Test
+  void hungLoadsWithoutCoalescingStopCountingAsABacklog() {
+    MeasuredBacklog measured = new MeasuredBacklog(clock);
+    builder.coalescing(false).backlog(key -> measured);
+    for (int index = 0; index < 40; index++) {
+      var unused = readKey("key" + index);
+      if (index < 4) {
+        clock.advance(Duration.ofMillis(5));
+        loads.get(index).value().complete("1");
+      }
+    }
+    clock.advance(Duration.ofSeconds(11));
+
+    assertThat(readKey("a")).isNotDone();
+    assertThat(loads).hasSize(41);
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.marisol.controls.spring.client;
 
 import dev.marisol.controls.client.Outcome;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
@@ -13,17 +15,31 @@ import java.util.concurrent.Flow;
  * the body or its length, which it does once it has a connection. Thread-safe.
  */
 final class HttpAttempt implements HttpRequest.BodyPublisher {
+  /** Up to this version, the JDK is known to read the length once for each HTTP/1.1 exchange. */
+  private static final int MAX_VERIFIED_JDK = 25;
+
   private final HttpCall call;
+  private final boolean refusesResend;
   private final HttpRequest.BodyPublisher body;
   private volatile boolean mayBeSent;
 
-  HttpAttempt(HttpCall call) {
+  HttpAttempt(HttpCall call, HttpClient client) {
+    refusesResend =
+        client.version() == HttpClient.Version.HTTP_1_1
+            && client.followRedirects() == HttpClient.Redirect.NEVER
+            && client.authenticator().isEmpty()
+            && client.getClass().getModule().equals(HttpClient.class.getModule())
+            && Runtime.version().feature() <= MAX_VERIFIED_JDK;
     this.call = call;
     body = call.getRequest().bodyPublisher().orElseGet(HttpRequest.BodyPublishers::noBody);
   }
 
   @Override
   public long contentLength() {
+    if (mayBeSent && refusesResend) {
+      // The JDK's client resends a GET after a lost connection, outside the retry budget.
+      throw new UncheckedIOException(new IOException("the connection closed before the response"));
+    }
     mayBeSent = true;
     return body.contentLength();
   }

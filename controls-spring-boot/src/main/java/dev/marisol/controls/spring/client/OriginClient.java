@@ -47,7 +47,7 @@ final class OriginClient implements Client<HttpCall, HttpReply> {
       listener.onReply(HttpReply.PROTOCOL.createRefusal(Outcome.SHED));
       return;
     }
-    HttpAttempt attempt = new HttpAttempt(call.request());
+    HttpAttempt attempt = new HttpAttempt(call.request(), client);
     CompletableFuture<HttpResponse<byte[]>> exchange =
         client.sendAsync(createAttempt(call, attempt), HttpResponse.BodyHandlers.ofByteArray());
     call.request().addExchange(exchange);

@@ -50,6 +50,7 @@ import org.springframework.web.client.RestClient;
 class FailoverRequestFactoryTest {
   private static final int SILENT = 0;
   private static final int ENDLESS_BODY = 1;
+  private static final int DISCONNECTING = 2;
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Server> servers = new ArrayList<>();
@@ -82,6 +83,8 @@ class FailoverRequestFactoryTest {
       if (status == ENDLESS_BODY) {
         exchange.sendResponseHeaders(200, 0);
         exchange.getResponseBody().flush();
+      } else if (status == DISCONNECTING) {
+        exchange.close();
       } else if (status != SILENT) {
         // A response in two writes would wait for a delayed ACK.
         exchange.getResponseHeaders().add("Echo", exchange.getRequestURI() + " " + body);
@@ -253,6 +256,19 @@ class FailoverRequestFactoryTest {
     sendRequests(createClient(first, second), "GET", 200);
 
     assertThat(first.requests.size() + second.requests.size()).isBetween(201, 220);
+  }
+
+  @Test
+  void everyResendAfterALostConnectionSpendsTheBudget() throws IOException {
+    Server server = new Server(DISCONNECTING);
+    RestClient client = createClient(server);
+
+    for (int index = 0; index < 20; index++) {
+      assertThatThrownBy(() -> sendRequests(client, "GET", 1))
+          .hasCauseInstanceOf(IOException.class);
+    }
+
+    assertThat(server.requests).hasSize(22);
   }
 
   @Test

@@ -1,0 +1,12 @@
+# A healthy slow route was shed
+
+Found by a model tester. A route that slept 400 ms, at 80% of Tomcat's 200 threads, lost 47% of its requests.
+
+**Cause.** At 180 busy threads, a request older than 350 ms counted as a stall, and the limit fell to a quarter without verification.
+
+**Fix.** A route loses the last tenth of the threads only if a request takes over twice its longest recent latency. Otherwise it loses the last 2%. The limit falls
+only if the route is over twice as slow as with idle threads, and is then verified. A refutation sets a new reference latency.
+
+**Test.** `SharedThreadsTest.doesNotShedASlowRouteWithoutABottleneck`.
+
+**Cost.** `AdmissionRequest` has `busyThreadShare` in place of `isServerFull`. A CPU-bound service gets its first limit slightly later.

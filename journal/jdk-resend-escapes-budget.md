@@ -1,0 +1,12 @@
+# A GET that lost its connection was resent outside the budget
+
+Found by a model tester. With `RetryBudget(0.05)` and a server that closed each connection, 1,000 requests made 2,100 attempts.
+
+**Cause.** The JDK's client repeats a GET or HEAD once by itself, and has no setting for one client that prevents it.
+
+**Fix.** `HttpAttempt` fails the exchange when the client asks for the body's length a second time. That relies on the JDK's implementation, so it applies only to
+HTTP/1.1 up to JDK 25, without redirects or an authenticator. The default client is such a client.
+
+**Test.** `FailoverRequestFactoryTest.everyResendAfterALostConnectionSpendsTheBudget`.
+
+**Cost.** A GET on a connection that the server has just closed as idle needs credit for its retry.
