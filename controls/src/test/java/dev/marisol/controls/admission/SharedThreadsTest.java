@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two routes share a server's threads, and one of them queries a pool of connections. */
@@ -49,6 +50,7 @@ class SharedThreadsTest {
   private final Pool threads = new Pool(THREAD_COUNT);
   private Pool connections = new Pool(10);
   private double queryNanos = 25e6;
+  private double routeRate = 280;
   private int pageCount;
   private int answeredPageCount;
 
@@ -67,21 +69,23 @@ class SharedThreadsTest {
 
   /** The queries need 80% of the threads. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void doesNotShedASlowRouteWithoutABottleneck(boolean wasFaster) {
+  @CsvSource({"300, false", "400, false", "400, true", "570, false", "570, true"})
+  void doesNotShedASlowRouteWithoutABottleneck(int queryMillis, boolean wasFaster) {
+    routeRate = 0.8 * THREAD_COUNT * 1000 / queryMillis;
     connections = new Pool(THREAD_COUNT);
     offerLoad(wasFaster ? 5 * SECOND : 0);
-    queryNanos = 570e6;
+    queryNanos = 1e6 * queryMillis;
     offerLoad(120 * SECOND);
 
     long shedCount = Stream.of(ShedReason.values()).mapToLong(gate::getShedCount).sum();
     assertThat(shedCount).isLessThan(pageCount / 200);
   }
 
-  /** Offers 280 requests/s to each route. */
+  /** Offers {@code routeRate} requests/s to each route. */
   private void offerLoad(long durationNanos) {
     for (long endNanos = clock.nanoTime() + durationNanos; clock.nanoTime() < endNanos; ) {
-      clock.advanceTo(clock.nanoTime() + (long) (SECOND * random.nextExponential() / 560));
+      clock.advanceTo(
+          clock.nanoTime() + (long) (SECOND * random.nextExponential() / (2 * routeRate)));
       boolean isPage = random.nextBoolean();
       long arrivalNanos = clock.nanoTime();
       pageCount += isPage ? 1 : 0;

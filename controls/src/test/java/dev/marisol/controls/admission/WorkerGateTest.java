@@ -173,6 +173,31 @@ class WorkerGateTest {
     }
   }
 
+  @Test
+  void racingTasksOfAHolderStayWithinTheLimitAndLeakNothing() throws Exception {
+    WorkerGate shared =
+        WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(2)).scheduler(clock).build();
+    AtomicInteger activeCount = new AtomicInteger();
+    try (Permit holder = shared.acquire(DEFAULT);
+        RequestContext.Scope unused = CurrentPermit.attach(holder)) {
+      var request = RequestContext.captureRequest();
+      Threads.runConcurrently(
+          8,
+          random -> {
+            for (int index = 0; index < 2000; index++) {
+              try (RequestContext.Scope unusedScope = request.get();
+                  Permit permit = shared.acquire(DEFAULT)) {
+                assertThat(permit.isGranted()).isTrue();
+                assertThat(activeCount.incrementAndGet()).isLessThanOrEqualTo(2);
+                activeCount.decrementAndGet();
+              }
+            }
+          });
+    }
+
+    assertThat(shared.getRunningCount() + shared.getWaitingCount()).isZero();
+  }
+
   private static CompletableFuture<Permit> acquireInTask(WorkerGate target) {
     try (RequestContext.Scope unused = RequestContext.captureRequest().get()) {
       return target
