@@ -21,6 +21,10 @@ record FutureCall<T>(
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The action handles both results.
   public void sendAttempt(CallAttempt<Runnable> attempt) {
+    if (future.isDone()) {
+      attempt.complete(() -> {}, AttemptStatus.REJECTED); // Cancelled during the backoff.
+      return;
+    }
     CompletableFuture.completedFuture(attempt.getContext())
         .thenCompose(sender)
         .whenComplete(

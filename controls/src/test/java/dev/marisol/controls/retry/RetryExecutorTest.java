@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RetryExecutorTest {
@@ -195,5 +196,27 @@ class RetryExecutorTest {
     reply.complete("1");
 
     assertThat(seenContext).isCompletedWithValue(callerContext);
+  }
+
+  @Test
+  void cancellationDuringTheBackoffPreventsTheRetry() {
+    RetryBudget fullBudget = new RetryBudget(1, Duration.ofSeconds(1), clock);
+    fullBudget.recordRequest();
+    AtomicInteger sentCount = new AtomicInteger();
+    CompletableFuture<String> result =
+        RetryExecutor.builder(fullBudget, clock)
+            .build()
+            .execute(
+                RequestContext.DEFAULT,
+                attemptContext -> {
+                  sentCount.incrementAndGet();
+                  return CompletableFuture.failedFuture(new IOException());
+                },
+                failure -> true);
+
+    result.cancel(false);
+    clock.advance(Duration.ofSeconds(1));
+
+    assertThat(sentCount).hasValue(1);
   }
 }
