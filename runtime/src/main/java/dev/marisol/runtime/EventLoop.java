@@ -27,6 +27,11 @@ public interface EventLoop extends Scheduler {
     return false;
   }
 
+  /** Returns how many times the latest poll read from a socket. */
+  default int getSocketReadCount() {
+    return 0;
+  }
+
   /** Returns the cumulative time that the loop has spent working instead of waiting. */
   long getBusyNanos();
 }

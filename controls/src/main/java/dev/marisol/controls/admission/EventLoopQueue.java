@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -26,6 +27,15 @@ public final class EventLoopQueue {
 
   /** Decoding a slice's requests and handling their replies takes several times as long. */
   private static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
+
+  /**
+   * The system calls for one socket cost about as much as this many tasks, and a refusal needs them
+   * too. With many connections they fill the iteration, and would leave a fixed slice no CPU.
+   */
+  private static final int MIN_TASKS_PER_READ = 16;
+
+  /** This many reads take about one slice. */
+  private static final int READS_PER_SLICE = 32;
 
   private static final int TASKS_PER_CLOCK_READING = 8;
 
@@ -52,6 +62,7 @@ public final class EventLoopQueue {
   private final Executor nextIteration;
   private final QueueDelayLimit limit;
   private final long maxOtherWaitNanos;
+  private final IntSupplier socketReadCount;
   private final Runnable iterationTask = this::endIteration;
   private final Queue<Runnable> criticalTasks = new ArrayDeque<>();
   private final Queue<Runnable> otherTasks = new ArrayDeque<>();
@@ -84,17 +95,22 @@ public final class EventLoopQueue {
       BooleanSupplier hasUnreadInput,
       Executor nextIteration,
       QueueDelayLimit limit) {
-    this(clock, lagNanos, hasUnreadInput, nextIteration, limit, Long.MAX_VALUE);
+    this(clock, lagNanos, hasUnreadInput, nextIteration, limit, Long.MAX_VALUE, () -> 0);
   }
 
-  /** The same, if a request that is not critical is of no use after {@code maxOtherWaitNanos}. */
+  /**
+   * The same, if a request that is not critical is of no use after {@code maxOtherWaitNanos}, and
+   * the latest poll has read {@code socketReadCount} sockets.
+   */
   public EventLoopQueue(
       NanoClock clock,
       LongSupplier lagNanos,
       BooleanSupplier hasUnreadInput,
       Executor nextIteration,
       QueueDelayLimit limit,
-      long maxOtherWaitNanos) {
+      long maxOtherWaitNanos,
+      IntSupplier socketReadCount) {
+    this.socketReadCount = socketReadCount;
     this.maxOtherWaitNanos = maxOtherWaitNanos;
     this.clock = clock;
     this.lagNanos = lagNanos;
@@ -182,11 +198,13 @@ public final class EventLoopQueue {
 
   private void runSlice(boolean isBehind) {
     long startNanos = clock.nanoTime();
+    int minTaskCount = MIN_TASKS_PER_READ * (socketReadCount.getAsInt() - READS_PER_SLICE);
     int taskCount = 0;
     while (hasTasks()) {
       (criticalTasks.isEmpty() ? otherTasks : criticalTasks).remove().run();
       if (++taskCount % TASKS_PER_CLOCK_READING == 0
-          && clock.nanoTime() - startNanos > SLICE_NANOS) {
+          && clock.nanoTime() - startNanos > SLICE_NANOS
+          && taskCount >= minTaskCount) {
         break;
       }
     }

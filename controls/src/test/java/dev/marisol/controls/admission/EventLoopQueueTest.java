@@ -52,6 +52,32 @@ class EventLoopQueueTest {
   }
 
   @Test
+  void servesWhatOnePollHasReadFromThousandsOfSockets() {
+    int socketCount = 2000;
+    var manySockets =
+        new EventLoopQueue(
+            () -> nowNanos,
+            () -> 100 * MILLISECOND,
+            () -> false,
+            tasksAfterPoll::add,
+            QueueDelayLimit.DEFAULT,
+            Long.MAX_VALUE,
+            () -> socketCount);
+    for (int index = 0; index < socketCount; index++) {
+      manySockets.tryEnqueue(
+          RequestContext.DEFAULT,
+          () -> {
+            nowNanos += ANSWER_NANOS;
+            answerCount++;
+          });
+    }
+
+    tasksAfterPoll.remove().run();
+
+    assertThat(answerCount).isEqualTo(socketCount);
+  }
+
+  @Test
   void servesTheBacklogOfAShortPauseInFull() {
     offerLoad(CAPACITY / 2, SECOND);
     nowNanos += 100 * MILLISECOND;

@@ -54,7 +54,8 @@ final class LoopAdmission implements RequestHandler {
             loop::hasUnreadInput,
             loop::executeAfterPoll,
             NodeAssembly.createQueueDelayLimit(settings),
-            (long) (STALENESS_SHARE * (double) settings.cache().maxStalenessNanos()));
+            (long) (STALENESS_SHARE * (double) settings.cache().maxStalenessNanos()),
+            loop::getSocketReadCount);
     isGateway = tier == Tier.GATEWAY;
     riderTimeoutNanos = settings.riderTimeoutNanos();
     this.bookingPriority = bookingPriority;
@@ -79,7 +80,7 @@ final class LoopAdmission implements RequestHandler {
             -deadline.getElapsedNanos(),
             Math.min(deadline.getTimeoutNanos(), riderTimeoutNanos));
     Priority priority =
-        isGateway && !(request instanceof RiderRequest.ReadAvailability)
+        isGateway && request instanceof RiderRequest.BookSeat
             ? bookingPriority
             : context.priority();
     if (!queue.tryEnqueue(

@@ -298,10 +298,8 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
 
   /** Stops reading from a client that pipelines ahead or does not read its responses. */
   private void updateAutoRead() {
-    channel
-        .config()
-        .setAutoRead(
-            !hasInputEnded && (isLingering || (exchanges.size() <= 1 && channel.isWritable())));
+    connection.setAcceptsInput(
+        !hasInputEnded && (isLingering || (exchanges.size() <= 1 && channel.isWritable())));
   }
 
   private void checkTimeout() {

@@ -179,6 +179,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     super.channelRead(context, message);
     PartialInput.trimBuffer(internalBuffer());
     headers.releaseValues();
+    connection.suspendIfSaturated();
     if (hasCompletedInput && hasIncompleteInput()) {
       incompleteSinceNanos = loop.nanoTime();
     }
@@ -448,7 +449,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   }
 
   private void closeIfSilent() {
-    if (hasInputSincePingCheck || connection.isExecuting()) {
+    if (hasInputSincePingCheck || connection.isBusy()) {
       schedulePingCheck();
     } else {
       close();

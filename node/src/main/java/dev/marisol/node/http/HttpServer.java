@@ -26,6 +26,7 @@ public final class HttpServer {
   private final HttpHandler handler;
   private final long requestTimeoutNanos;
   private final ConnectionTable connections;
+  private final ReadScheduler scheduler;
   private final PlainGetParser parser = new PlainGetParser();
   private final Http1ResponseWriter responseWriter = new Http1ResponseWriter();
   private final ConnectionAdmission admission;
@@ -62,6 +63,7 @@ public final class HttpServer {
     this.handler = handler;
     this.requestTimeoutNanos = requestTimeoutNanos;
     this.connections = connections;
+    this.scheduler = new ReadScheduler(loop);
     this.admission = new ConnectionAdmission(loop, handler::getMaxAcceptWaitNanos, socket);
   }
 
@@ -137,7 +139,7 @@ public final class HttpServer {
       return;
     }
     WriteBatcher batcher = WriteBatcher.install(loop, channel, HttpLimits.MAX_BUFFERED_BYTES);
-    var connection = new ServerConnection(loop, channel, batcher, connections);
+    var connection = new ServerConnection(loop, channel, batcher, connections, scheduler);
     if (!connections.tryAdd(connection)) {
       Sockets.close(channel);
       return;

@@ -92,9 +92,7 @@ final class RequestCodec {
     String train = path.substring(TRAINS_PREFIX.length(), trainEnd);
     int key =
         inventory.getKey(
-            isWarmingUp
-                ? parseShadowTrain(train, isAvailability)
-                : parseIndex("train", train, inventory.trains()),
+            isWarmingUp ? parseShadowTrain(train) : parseIndex("train", train, inventory.trains()),
             parseIndex("day", path.substring(dayStart, dayEnd), inventory.days()));
     if (isAvailability) {
       requireRead(request, "GET, HEAD");
@@ -178,13 +176,8 @@ final class RequestCodec {
     return new BookSeat(key, bookingId, rider, seat);
   }
 
-  private int parseShadowTrain(String text, boolean isAvailability) throws ProblemException {
-    long number = parseNumber("train", text);
-    if (isAvailability && number / inventory.trains() == 1) {
-      // The start-up of an interactive cluster reads these to learn that the chain serves.
-      return (int) number;
-    }
-    long index = number - shadowTrains.firstNumber();
+  private int parseShadowTrain(String text) throws ProblemException {
+    long index = parseNumber("train", text) - shadowTrains.firstNumber();
     if (index < 0 || index >= inventory.trains()) {
       throw new ProblemException(ResponseCodec.encodeProblem(Refusal.NOT_FORWARDED));
     }

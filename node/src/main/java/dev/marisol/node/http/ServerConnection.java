@@ -22,10 +22,18 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final WriteBatcher batcher;
   private final ConnectionTable table;
+  private final ReadScheduler scheduler;
   private final ArrivalEstimator arrivals;
   private @Nullable Session session;
   private boolean hasInput;
   private boolean isInputDiscarded;
+  private boolean acceptsInput = true;
+  private boolean isSuspended;
+
+  // The latest period in which the scheduler kept polls from seeing the socket.
+  private long suspendedNanos;
+  private long resumedNanos = Long.MIN_VALUE;
+
   private int executingCount;
   private long bufferedBytes;
 
@@ -41,11 +49,16 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   }
 
   ServerConnection(
-      NettyEventLoop loop, Channel channel, WriteBatcher batcher, ConnectionTable table) {
+      NettyEventLoop loop,
+      Channel channel,
+      WriteBatcher batcher,
+      ConnectionTable table,
+      ReadScheduler scheduler) {
     this.loop = loop;
     this.channel = channel;
     this.batcher = batcher;
     this.table = table;
+    this.scheduler = scheduler;
     arrivals = new ArrivalEstimator(loop.nanoTime());
     channel.closeFuture().addListener(closed -> table.remove(this));
   }
@@ -69,6 +82,22 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Sets whether the session has room for more input. */
+  void setAcceptsInput(boolean newAcceptsInput) {
+    acceptsInput = newAcceptsInput;
+    updateAutoRead();
+  }
+
+  /** Suspends reading until the connection's next turn, if the server has too many to read. */
+  void suspendIfSaturated() {
+    if (!isSuspended && scheduler.isSaturated()) {
+      isSuspended = true;
+      suspendedNanos = loop.nanoTime();
+      updateAutoRead();
+      scheduler.addResumption(this::resumeReading);
+    }
+  }
+
   /** Drops all further input before the decoders. */
   void discardInput() {
     isInputDiscarded = true;
@@ -81,8 +110,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  boolean isExecuting() {
-    return executingCount > 0;
+  /** Returns whether a request is executing, or input may be waiting for its turn. */
+  boolean isBusy() {
+    return executingCount > 0 || wasSuspended();
   }
 
   void recordRequest() {
@@ -122,9 +152,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
     long nowNanos = loop.nanoTime();
     loop.detectStall(nowNanos);
-    long lagNanos = loop.getLagNanos();
+    boolean wasSuspended = wasSuspended();
+    long previousPollNanos = wasSuspended ? suspendedNanos : loop.getPreviousPollNanos();
+    long lagNanos = wasSuspended ? nowNanos - suspendedNanos : loop.getLagNanos();
     InputState state =
-        arrivals.mayInputBeOld(nowNanos, lagNanos, loop.getPreviousPollNanos())
+        arrivals.mayInputBeOld(nowNanos, lagNanos, previousPollNanos)
             ? InputState.readFrom(channel)
             : InputState.FRESH;
     if (isAbandoned(state) || (!hasInput && !mayBeHttp(input))) {
@@ -132,7 +164,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
       Sockets.close(channel);
       return;
     }
-    arrivals.recordRead(nowNanos, lagNanos, loop.getPreviousPollNanos(), state.ageNanos());
+    arrivals.recordRead(nowNanos, lagNanos, previousPollNanos, state.ageNanos());
     boolean endsOverflow = arrivals.recordLength(input.readableBytes(), input.isWritable());
     hasInput = true;
     context.fireChannelRead(input);
@@ -145,6 +177,20 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   /** Executing the requests of clients that timed out during a pause would prolong the outage. */
   static boolean isAbandoned(InputState state) {
     return state.isRemoteClosed() && state.ageNanos() > ArrivalEstimator.MAX_NORMAL_LAG_NANOS;
+  }
+
+  private boolean wasSuspended() {
+    return isSuspended || resumedNanos >= loop.getPreviousPollNanos();
+  }
+
+  private void resumeReading() {
+    isSuspended = false;
+    resumedNanos = loop.nanoTime();
+    updateAutoRead();
+  }
+
+  private void updateAutoRead() {
+    channel.config().setAutoRead(acceptsInput && !isSuspended);
   }
 
   private void reportBufferedBytes() {

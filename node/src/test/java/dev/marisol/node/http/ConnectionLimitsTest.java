@@ -4,17 +4,25 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.services.protocol.Refusal;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -197,6 +205,81 @@ class ConnectionLimitsTest {
   }
 
   @Test
+  void readsManyBusyHttp2ConnectionsInTurns() throws Exception {
+    int connectionCount = 400;
+    BlockingQueue<Integer> readCounts = new LinkedBlockingQueue<>();
+    AtomicLong requestCount = new AtomicLong();
+    CompletableFuture<Boolean> refilled = new CompletableFuture<>();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> {
+              readCounts.add(gateway.loop.getSocketReadCount());
+              if (requestCount.incrementAndGet() == 2L * connectionCount) {
+                refilled.join();
+              }
+            },
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    for (int index = 0; index < connectionCount; index++) {
+      connect(address, BLOCKED_HTTP2_REQUEST).setTcpNoDelay(true);
+      readCounts.take();
+    }
+    pauseLoop();
+
+    int maxReadCount = 0;
+    for (int streamId : List.of(3, 5)) {
+      for (Socket socket : sockets) {
+        write(socket, decodeHex("0000030105%08x828684".formatted(streamId)));
+      }
+      (streamId == 3 ? resumed : refilled).complete(true);
+      maxReadCount = 0;
+      for (int index = 0; index < connectionCount; index++) {
+        maxReadCount = Math.max(maxReadCount, readCounts.take());
+      }
+    }
+
+    assertThat(maxReadCount).isLessThan(300);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void drainsAnInnerLinkInThePollAfterOneThatReadManyConnections() throws Exception {
+    int connectionCount = 100;
+    byte[] replies = new byte[80_000];
+    AtomicLong requestCount = new AtomicLong();
+    AtomicLong replyByteCount = new AtomicLong();
+    CompletableFuture<Long> countAfterPoll = new CompletableFuture<>();
+    CompletableFuture<Channel> remote = new CompletableFuture<>();
+    SocketAddress link = Sockets.getUnixAddress(UUID.randomUUID().toString());
+    Sockets.listen(gateway.loop, link, remote::complete).join();
+    var counter =
+        new SimpleChannelInboundHandler<ByteBuf>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+            replyByteCount.addAndGet(input.readableBytes());
+          }
+        };
+    gateway.loop.runAndWait(
+        () ->
+            Sockets.connect(
+                gateway.loop, link, channel -> channel.pipeline().addLast(counter), cause -> {}));
+    Channel sender = remote.join();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> {
+              if (requestCount.incrementAndGet() == 2L * connectionCount) {
+                var unused = sender.writeAndFlush(Unpooled.wrappedBuffer(replies));
+                gateway.loop.executeAfterPoll(() -> countAfterPoll.complete(replyByteCount.get()));
+              }
+              gateway.api.handle(request, startNanos, responder);
+            },
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    sendRequestsDuringPause(address, connectionCount);
+    resumed.complete(true);
+
+    assertThat(countAfterPoll.join()).isEqualTo(replies.length);
+  }
+
+  @Test
   void closesTheLongestIdleConnectionForANewOne() throws Exception {
     InetSocketAddress address = listen(gateway.api, 3, HttpLimits.MAX_BUFFERED_BYTES);
     Socket executing = connect(address, READ);
@@ -284,6 +367,18 @@ class ConnectionLimitsTest {
         handler,
         HttpLimits.REQUEST_TIMEOUT_NANOS,
         new ConnectionTable(maxConnections, maxBufferedBytes));
+  }
+
+  /** Leaves the loop paused, with the second request of each connection unread. */
+  private void sendRequestsDuringPause(InetSocketAddress address, int connectionCount)
+      throws IOException {
+    for (int index = 0; index < connectionCount; index++) {
+      readUntil(connect(address, HEALTH), "ok");
+    }
+    pauseLoop();
+    for (Socket socket : sockets) {
+      write(socket, HEALTH);
+    }
   }
 
   private void pauseLoop() {

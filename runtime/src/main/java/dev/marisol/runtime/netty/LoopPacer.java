@@ -36,6 +36,7 @@ public final class LoopPacer {
   private boolean isWaiting;
   private boolean isPollRequested;
   private boolean hasUnreadInput;
+  private int socketReadCount;
   private long carriedLagNanos;
   private long plannedWakeNanos;
   private long wakeNanos;
@@ -60,6 +61,7 @@ public final class LoopPacer {
     isWaiting = true;
     carriedLagNanos = hasUnreadInput ? lagNanos : 0;
     hasUnreadInput = false;
+    socketReadCount = 0;
     if (isPollRequested || hasWork) {
       isPollRequested = false;
       plannedWakeNanos = nowNanos;
@@ -120,6 +122,14 @@ public final class LoopPacer {
   /** Counts messages read and timers run. */
   public void recordEvents(int eventCount) {
     traffic.recordEvents(eventCount);
+  }
+
+  public void recordSocketRead() {
+    socketReadCount++;
+  }
+
+  public int getSocketReadCount() {
+    return socketReadCount;
   }
 
   /** Starts the next iteration without a wait. */

@@ -28,6 +28,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Keeps an iteration short when hundreds of connections have a backlog. */
   private static final int REQUEST_BYTES_PER_POLL = 256 << 10;
 
+  /**
+   * The replies for thousands of client sockets arrive on a few, which one read would not drain.
+   */
+  private static final int READS_PER_EXTRA_REPLY_READ = 32;
+
   /** A poll that takes longer may have been interrupted by a pause of the process. */
   private static final long MAX_TRUSTED_POLL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -35,9 +40,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final ManualIoEventLoop ioLoop;
   private final LoopPacer pacer;
   private final ReceiveBufferAllocator requestBuffers =
-      new ReceiveBufferAllocator(REQUEST_BYTES_PER_POLL, this::recordPartialRead);
+      new ReceiveBufferAllocator(REQUEST_BYTES_PER_POLL, this::recordRead);
   private final ReceiveBufferAllocator replyBuffers =
-      new ReceiveBufferAllocator(Long.MAX_VALUE, this::recordPartialRead);
+      new ReceiveBufferAllocator(Long.MAX_VALUE, this::recordRead);
   private final SendBufferPool sendBuffers = new SendBufferPool();
   private final TimerQueue timers = new TimerQueue();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -97,6 +102,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public boolean hasUnreadInput() {
     return pacer.hasUnreadInput();
+  }
+
+  @Override
+  public int getSocketReadCount() {
+    return pacer.getSocketReadCount();
   }
 
   @Override
@@ -177,8 +187,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     flushes.add(flush);
   }
 
-  private void recordPartialRead() {
-    pacer.recordUnreadInput();
+  private void recordRead(boolean isFull) {
+    pacer.recordSocketRead();
+    if (isFull) {
+      pacer.recordUnreadInput();
+    }
   }
 
   private void runIterations() {
@@ -212,6 +225,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private void pollSockets() {
     acceptCount = 0;
     requestBuffers.startPoll();
+    replyBuffers.maxMessagesPerRead(1 + pacer.getSocketReadCount() / READS_PER_EXTRA_REPLY_READ);
     while (!tasksAfterPoll.isEmpty()) {
       tasks.add(tasksAfterPoll.remove());
     }

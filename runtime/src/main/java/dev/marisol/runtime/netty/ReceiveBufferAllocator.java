@@ -16,20 +16,24 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
   private static final int MIN_READ_BYTES = 2048;
 
   private final long bytesPerPoll;
-  private final Runnable onFullRead;
+  private final ReadListener listener;
   private long readByteCount;
   private ByteBuf buffer = Unpooled.directBuffer(CAPACITY);
+
+  interface ReadListener {
+    /** A read that {@code isFull} may have left input in the socket. */
+    void onRead(boolean isFull);
+  }
 
   /**
    * Creates an allocator.
    *
    * @param bytesPerPoll past this total, each further connection gets only a small read
-   * @param onFullRead runs after a read that may have left input in the socket
    */
-  ReceiveBufferAllocator(long bytesPerPoll, Runnable onFullRead) {
+  ReceiveBufferAllocator(long bytesPerPoll, ReadListener listener) {
     super(1);
     this.bytesPerPoll = bytesPerPoll;
-    this.onFullRead = onFullRead;
+    this.listener = listener;
   }
 
   @Override
@@ -45,9 +49,7 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
       public void lastBytesRead(int byteCount) {
         super.lastBytesRead(byteCount);
         readByteCount += Math.max(0, byteCount);
-        if (byteCount == attemptedBytesRead()) {
-          onFullRead.run();
-        }
+        listener.onRead(byteCount == attemptedBytesRead());
       }
 
       @Override

@@ -93,6 +93,11 @@ final class PollingLoop extends SimulatedLoop {
   }
 
   @Override
+  public int getSocketReadCount() {
+    return pacer.getSocketReadCount();
+  }
+
+  @Override
   public long getBusyNanos() {
     return pacer.getBusyNanos(scheduler.nanoTime());
   }
@@ -219,6 +224,7 @@ final class PollingLoop extends SimulatedLoop {
 
   private void readSocket(Queue<Input> socketBuffer) {
     cpu.chargeOverhead(CpuModel.Overhead.SOCKET_CALL);
+    pacer.recordSocketRead();
     pacer.detectStall(scheduler.nanoTime());
     int maxCount =
         socketBuffer.element().opensConnection()

@@ -25,6 +25,7 @@ import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
 import dev.marisol.services.tier.StagedHandler;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The entry tier: gives a request its deadline and priority, and passes it to a booking node. */
@@ -44,10 +45,11 @@ public final class GatewayService implements Service, CacheHolder {
   private final BookingTierClient bookingTier;
   private final CapacityAdvertiser advertiser;
   private final RetryRanker retryRanker;
-  private final Destination filteredBookingTier;
   private final @Nullable GatewayNearCache nearCache;
 
+  private final RequestHandler forwarder;
   private final RequestHandler riderHandler;
+  private final SplittableRandom requestIds;
 
   public GatewayService(
       ChainSettings settings,
@@ -64,7 +66,15 @@ public final class GatewayService implements Service, CacheHolder {
     this.bookingTier = new BookingTierClient(settings, controls);
 
     this.advertiser = new CapacityAdvertiser(controls.caches(), environment);
-    this.filteredBookingTier = controls.calls().wrapBookingTier(bookingTier.getBalancer());
+    Destination filteredBookingTier = controls.calls().wrapBookingTier(bookingTier.getBalancer());
+    this.forwarder =
+        controls.calls().hasBudget()
+            ? new RepeatClassifier(
+                settings.topology().bookingNodes(), loop, filteredBookingTier::call)
+            : filteredBookingTier::call;
+    // The clock sets restarts apart. Drawing from the node's generator would shift its sequence.
+    this.requestIds =
+        new SplittableRandom(new SplittableRandom(loop.nanoTime()).nextLong() + nodeIndex);
     this.nearCache =
         controls.caches().countGatewayEntries() == 0
             ? null
@@ -108,9 +118,10 @@ public final class GatewayService implements Service, CacheHolder {
   private void executeRequest(Message request, RequestContext context, Responder responder) {
     if (nearCache != null && request instanceof RiderRequest.ReadAvailability) {
       nearCache.handle(request, context, responder);
-
+    } else if (request instanceof RiderRequest.BookSeat booking) {
+      forwarder.handle(booking.withRequestId(requestIds.nextLong()), context, responder);
     } else {
-      filteredBookingTier.call(request, context, responder);
+      forwarder.handle(request, context, responder);
     }
   }
 
@@ -140,7 +151,7 @@ public final class GatewayService implements Service, CacheHolder {
 
   /** With {@code priority}, bookings come first. */
   private Priority classifyRequest(RiderRequest request, boolean isRetry) {
-    if (!(request instanceof RiderRequest.ReadAvailability)) {
+    if (request instanceof RiderRequest.BookSeat) {
       return controls.bookingPriority();
     }
     return isRetry && controls.bookingPriority().isCritical()

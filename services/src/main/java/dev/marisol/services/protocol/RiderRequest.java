@@ -17,9 +17,21 @@ public sealed interface RiderRequest extends Message {
    * bookingId}; a repeat must have the same {@code rider} and {@code seat}.
    *
    * @param seat a seat number, or {@link #ANY_SEAT}
+   * @param requestId the same in all attempts that a gateway makes for one request, or {@link
+   *     #NO_REQUEST_ID}. It is not saved
    */
-  record BookSeat(int key, String bookingId, long rider, int seat) implements RiderRequest {
+  record BookSeat(int key, String bookingId, long rider, int seat, long requestId)
+      implements RiderRequest {
     public static final int ANY_SEAT = -1;
+    public static final long NO_REQUEST_ID = 0;
+
+    public BookSeat(int key, String bookingId, long rider, int seat) {
+      this(key, bookingId, rider, seat, NO_REQUEST_ID);
+    }
+
+    public BookSeat withRequestId(long newRequestId) {
+      return new BookSeat(key, bookingId, rider, seat, newRequestId);
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.up;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.testbed.scenario.Scenario;
@@ -43,7 +44,8 @@ final class GatewayClient {
    * isChainServing}, a fault or riders' load may prevent that for any time, so the wait is short
    * and cannot fail.
    */
-  void waitUntilServing(Scenario scenario, BooleanSupplier isChainServing)
+  void waitUntilServing(
+      Scenario scenario, ShadowTrains shadowTrains, BooleanSupplier isChainServing)
       throws IOException, InterruptedException {
     long joinEndNanos = System.nanoTime() + JOIN_TIMEOUT.toNanos();
     BooleanSupplier isCancelled =
@@ -59,7 +61,8 @@ final class GatewayClient {
       for (int key : keysByShard.values()) {
         waitForAnswer(
             "%s/v1/trains/%d/days/%d/availability"
-                .formatted(gatewayUrl, inventory.getTrain(key), inventory.getDay(key)),
+                .formatted(
+                    gatewayUrl, shadowTrains.getTrainNumber(inventory, key), inventory.getDay(key)),
             isCancelled);
       }
     }

@@ -2,6 +2,7 @@ package dev.marisol.testbed.up;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.node.http.HttpServer;
+import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.ClassArchive;
 import dev.marisol.node.process.PortLease;
 import dev.marisol.runtime.EventLoop;
@@ -141,7 +142,8 @@ public final class InteractiveCluster {
                 .filter(node -> node < gateways.size())
                 .map(gateways::get)
                 .toList())
-        .waitUntilServing(scenario, otherHosts::isChainServing);
+        .waitUntilServing(
+            scenario, ShadowTrains.deriveFrom(layout.token()), otherHosts::isChainServing);
     group.getDirectory().requireAtPath();
     mayHaveSavedBookings = true;
     data.recordLayout(scenario, layout.listLocalNodes());

@@ -1,0 +1,16 @@
+# On a quiet chain, repeating a 504 never gave the outcome
+
+**Symptom.** Found by a model tester. 15 of 15 repeats with `Retry-Attempt` got 503, although the booking was saved and every node was
+healthy.
+
+**Cause.** Only original requests earn retries at the store, and a booking node needs 12 in 10 s for one.
+
+**Fix.** `RepeatClassifier` forwards the repeat as an original if the gateway has forwarded under 16 originals per booking node in 10 s,
+none has failed for 2 s, and this booking first failed there at least 2 s ago. Each such HTTP request causes one query, so the bound holds
+from outside. Without the last condition, hedges passed through idle gateways to a stalled store, and `RetryAmplificationTest` failed.
+
+**Tests.** `BookingOutcomeTest.markedRepeatOnAQuietChainGetsTheOutcomeWithOneQuery`, and `markedRepeatStillNeedsCreditWhileRequestsFail` for
+the other side.
+
+**Cost.** Repeats in those first 2 s still get 503 with `Retry-After`. The checker does not count a cooperative rider's repeat as a request,
+so such a query raises its `amplification`; not measured.
