@@ -16,6 +16,7 @@ import dev.marisol.services.cache.CacheService;
 import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.services.call.FailoverTimes;
+import dev.marisol.services.call.RecentReplies;
 import dev.marisol.services.gateway.GatewayService;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
@@ -48,15 +49,18 @@ public final class NodeAssembly {
   private final DeadlinePolicy deadlines;
   private final Metrics metrics;
   private final StaticPool staticPool;
+  private final RecentReplies replies;
   private final ConcurrencyPool pool;
 
-  /** {@code metrics} and {@code staticPool} outlast a switch of controls, unlike an assembly. */
+  /** The last three parameters outlast a switch of controls, unlike an assembly. */
   NodeAssembly(
       ChainSettings settings,
       int nodeIndex,
       Environment environment,
       Metrics metrics,
-      StaticPool staticPool) {
+      StaticPool staticPool,
+      RecentReplies replies) {
+    this.replies = replies;
     this.metrics = metrics;
     this.staticPool = staticPool;
     this.settings = settings;
@@ -164,7 +168,7 @@ public final class NodeAssembly {
     return new CallStacks(
         tier,
         tier == Tier.GATEWAY ? settings.gatewayCalls() : settings.bookingCalls(),
-        new EndpointFactory(environment, limit, metrics, failover),
+        new EndpointFactory(environment, limit, metrics, failover, replies),
         controls.has(Control.RETRY_BUDGET),
         deadlines,
         // A shared lookup must not wait for a slot, since the reads that wait for it hold the

@@ -9,6 +9,8 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.PollBudget;
 import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.booking.BookingService;
+import dev.marisol.services.call.RecentReplies;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.StatusMessage.Ping;
@@ -32,6 +34,7 @@ public final class RunningNode implements RiderHandler {
   private final Environment environment;
   private final Metrics metrics = new Metrics();
   private final StaticPool staticPool;
+  private final RecentReplies replies;
   private final ControlledStage stage;
   private final LoadMeter loadMeter;
   private final InjectedRefusals refusals;
@@ -48,6 +51,7 @@ public final class RunningNode implements RiderHandler {
     this.environment = environment;
     tier = settings.topology().getTier(nodeIndex);
     staticPool = new StaticPool(settings.getStage(tier), environment.loop(), metrics);
+    replies = new RecentReplies(environment.loop(), settings.topology().countNodes());
     stage = ControlledStage.create(settings, tier, environment, metrics);
     if (stage instanceof CpuLimitedStage) {
       metrics.bind(Metric.BACKLOG_NANOS, this::getLoopBacklogNanos);
@@ -115,8 +119,13 @@ public final class RunningNode implements RiderHandler {
     }
     settings = newSettings;
     if (handler instanceof ReplaceableService previous) {
+      Service previousService = service;
       previous.retire();
       startService();
+      if (service instanceof BookingService booking
+          && previousService instanceof BookingService previousBooking) {
+        booking.inheritLeaders(previousBooking);
+      }
     } else {
       applyControls(createAssembly(environment));
       if (handler instanceof StoreService store) {
@@ -178,6 +187,6 @@ public final class RunningNode implements RiderHandler {
   }
 
   private NodeAssembly createAssembly(Environment serviceEnvironment) {
-    return new NodeAssembly(settings, nodeIndex, serviceEnvironment, metrics, staticPool);
+    return new NodeAssembly(settings, nodeIndex, serviceEnvironment, metrics, staticPool, replies);
   }
 }

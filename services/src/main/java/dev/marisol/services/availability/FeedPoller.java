@@ -11,6 +11,7 @@ import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.call.EndpointFactory;
+import dev.marisol.services.call.RecentReplies;
 import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
@@ -78,7 +79,12 @@ public final class FeedPoller {
         ShardClient.createAll(
             settings.topology(),
             settings.topology().getTier(nodeIndex),
-            new EndpointFactory(environment, QueueDelayLimit.DEFAULT, metrics, null)),
+            new EndpointFactory(
+                environment,
+                QueueDelayLimit.DEFAULT,
+                metrics,
+                null,
+                new RecentReplies(environment.loop(), settings.topology().countNodes()))),
         metrics);
   }
 

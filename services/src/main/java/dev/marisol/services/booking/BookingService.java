@@ -8,6 +8,7 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.FeedPoller;
 import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.call.ShardClient;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RiderRequest;
@@ -61,6 +62,15 @@ public final class BookingService implements Service, CacheHolder {
   public void start() {
     downstream.start();
     poller.start();
+  }
+
+  /**
+   * Takes over the known leaders of {@code previous}, so that no call waits for their discovery.
+   */
+  public void inheritLeaders(BookingService previous) {
+    for (ShardClient shard : downstream.getShardClients()) {
+      shard.inheritLeader(previous.downstream.getShardClients().get(shard.getShard()));
+    }
   }
 
   @Override

@@ -35,8 +35,13 @@ public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Lis
 
   private final ReportedBacklog backlog;
   private final RefillLimiter limiter;
+  private final RecentReplies replies;
+  private final int nodeIndex;
 
-  public Endpoint(Environment environment, int nodeIndex, QueueDelayLimit limit) {
+  public Endpoint(
+      Environment environment, int nodeIndex, QueueDelayLimit limit, RecentReplies replies) {
+    this.nodeIndex = nodeIndex;
+    this.replies = replies;
     this.loop = environment.loop();
 
     this.backlog = new ReportedBacklog(loop);
@@ -115,5 +120,6 @@ public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Lis
   @Override
   public void onReplyReceived(long backlogNanos) {
     backlog.recordBacklog(backlogNanos);
+    replies.recordReply(nodeIndex);
   }
 }

@@ -15,10 +15,11 @@ public record EndpointFactory(
     Environment environment,
     QueueDelayLimit limit,
     Metrics metrics,
-    @Nullable FailoverTimes failover) {
+    @Nullable FailoverTimes failover,
+    RecentReplies replies) {
   public Endpoint createEndpoint(int nodeIndex, Endpoint.Observer observer) {
     return failover == null
-        ? new Endpoint(environment, nodeIndex, limit)
+        ? new Endpoint(environment, nodeIndex, limit, replies)
         : new MonitoredEndpoint(this, failover, nodeIndex, observer);
   }
 }

@@ -27,10 +27,14 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
 
   MonitoredEndpoint(
       EndpointFactory factory, FailoverTimes times, int nodeIndex, Observer observer) {
-    super(factory.environment(), nodeIndex, factory.limit());
+    super(factory.environment(), nodeIndex, factory.limit(), factory.replies());
     this.metrics = factory.metrics();
     this.observer = observer;
     this.detector = times.createFailureDetector(loop, this);
+    if (factory.replies().hasRecentReply(nodeIndex)) {
+      // A node that was never heard would get no hold time.
+      detector.recordReply();
+    }
   }
 
   @Override

@@ -127,6 +127,15 @@ public final class ShardClient implements Destination {
     return shard;
   }
 
+  /** Starts from what {@code previous}, which this client replaces, knows of a healthy leader. */
+  public void inheritLeader(ShardClient previous) {
+    if (previous.findLeader() != null) {
+      leaderReplica = previous.leaderReplica;
+      leaderTerm = previous.leaderTerm;
+      confirmedNanos = Math.max(confirmedNanos, previous.confirmedNanos);
+    }
+  }
+
   /** Returns the leader if it is known and healthy. */
   public @Nullable Endpoint findLeader() {
     return leaderReplica != StoreMessage.NO_LEADER

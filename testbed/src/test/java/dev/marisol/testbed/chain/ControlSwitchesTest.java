@@ -3,6 +3,7 @@ package dev.marisol.testbed.chain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.simulation.SimulationHooks;
@@ -40,6 +41,33 @@ class ControlSwitchesTest {
     assertSwitchesChangeLoad(
         SCENARIO + "  - {at: 6s, type: restart, target: cache-1, duration: 1s}",
         EnumSet.of(Control.NEAR_CACHE));
+  }
+
+  /** The pauses stand for real processes that load the classes of the new controls. */
+  @Test
+  void switchOfHealthyChainLosesNoBooking() throws Exception {
+    String scenario =
+        """
+        duration: 1s
+        recovery_window: 1s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
+        inventory: {trains: 4, days: 2, seats: 600}
+        workload: {rate: 300, booking_share: 1}
+        rider: {retries: 0}
+        gateway: {retries: 0}
+        faults:
+          - {at: 2990ms, type: pause, target: booking, duration: 80ms}
+          - {at: 3990ms, type: pause, target: store, duration: 80ms}
+        actions:
+          - {at: 3s, type: set_controls, controls: on-without-near-cache}
+          - {at: 4s, type: set_controls, controls: 'on'}
+        """;
+
+    RunResult result =
+        CheckedSimulation.runAndCheck(scenario, "on", SimulationHooks.NONE, outputDirectory);
+
+    assertThat(result.loss().bookingCount()).isPositive();
+    assertThat(result.loss().lostBookings()).isZero();
   }
 
   private void assertSwitchesChangeLoad(String scenario, Set<Control> controls) throws Exception {
