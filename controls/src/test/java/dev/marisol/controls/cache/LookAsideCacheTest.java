@@ -460,6 +460,18 @@ class LookAsideCacheTest {
   }
 
   @Test
+  void invalidationThatTheStoreMissedOutlastsManyOthersAtTheDefaultLimit() {
+    store.put("a", createEntry("old", 5, TTL.toNanos()));
+    store.override = CompletableFuture::new;
+    getCache().invalidate("a");
+    store.override = null;
+
+    IntStream.range(0, 400_000).forEach(index -> getCache().invalidate("key" + index));
+
+    assertThat(readKey("a")).isNotDone();
+  }
+
+  @Test
   void sharedLoadLastsAsLongAsItsFirstCallerWaitsByDefault() {
     CompletableFuture<CacheEntry<String>> read =
         getCache()

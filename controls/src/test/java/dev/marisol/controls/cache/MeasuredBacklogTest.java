@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Poisson calls to a FIFO pool of workers, paced only by what the caller measures. */
 class MeasuredBacklogTest {
@@ -63,6 +64,18 @@ class MeasuredBacklogTest {
   void reportsAStallBeforeAnyOfItsCallsHasEnded() {
     IntStream.range(0, 4).forEach(index -> completeCall(Duration.ofMillis(250)));
     IntStream.range(0, 32).forEach(index -> backlog.recordStart());
+    clock.advance(Duration.ofSeconds(1));
+
+    assertThat(backlog.getBacklogNanos()).isEqualTo(MILLISECONDS.toNanos(500));
+  }
+
+  /**
+   * As in 0.2.0. Without a measured latency, a stall cannot be told from a slow, healthy server.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reportsAStallBeforeAnyCallHasEnded() {
+    IntStream.range(0, 10).forEach(index -> backlog.recordStart());
     clock.advance(Duration.ofSeconds(1));
 
     assertThat(backlog.getBacklogNanos()).isEqualTo(MILLISECONDS.toNanos(500));

@@ -40,7 +40,9 @@ class ConnectionAdmissionTest {
 
   @Test
   void resetsQueueWhoseWaitsGrowAndThenListensAgain() throws Exception {
-    assumeTrue(Sockets.supportsUnixSockets(), "the age of a connection needs epoll");
+    assumeTrue(
+        Sockets.supportsUnixSockets() || "true".equals(System.getenv("CI")),
+        "the age of a connection needs epoll");
     InetSocketAddress address = listen(MILLISECONDS.toNanos(STALL_MILLIS / 3));
     Socket established = connect(address);
     assertThat(isAnswered(sendRequest(established))).isTrue();

@@ -312,6 +312,7 @@ class ForeignDirectoryTest {
   private static List<Map<String, byte[]>> copyDisks(SimulatedShard shard, boolean isVersion1) {
     List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
     if (isVersion1) {
+      shard.invariants.recordConversionToVersion1();
       disks.replaceAll(Version1Files::convertFiles);
     }
     return disks;

@@ -62,6 +62,7 @@ final class RandomShardFaults {
   void migrateAfterFaults(int faultCount) {
     IntStream.range(0, faultCount).forEach(index -> applyFault(waitForNextTarget()));
     IntStream.range(0, shard.replicaCount).forEach(replica -> shard.getNode(replica).kill());
+    shard.invariants.recordConversionToVersion1();
     shard.restartAll(shard.copyDisks().stream().map(Version1Files::convertFiles).toList());
     backups.replaceAll(Version1Files::convertFiles);
     IntStream.range(0, faultCount).forEach(index -> applyFault(waitForNextTarget()));

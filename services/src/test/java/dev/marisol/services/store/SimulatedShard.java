@@ -290,6 +290,10 @@ final class SimulatedShard {
             request, context, timeoutNanos, ReplyHandler.of(onOutcome::accept, onOutcome::accept));
   }
 
+  long getClientNanos() {
+    return clientLoop.nanoTime();
+  }
+
   RequestContext createContext(long timeoutMillis) {
     return RequestContext.DEFAULT.withDeadline(
         Deadline.of(clientLoop, clientLoop.nanoTime(), MILLISECONDS.toNanos(timeoutMillis)));

@@ -1,6 +1,7 @@
 package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +94,41 @@ class StoreServiceTest {
     long startNanos = shard.world.nanoTime();
     assertThat(shard.call(leader, new ReadAvailability(0))).isInstanceOf(SeatSnapshot.class);
     assertThat(shard.world.nanoTime() - startNanos).isLessThan(MILLISECONDS.toNanos(21));
+  }
+
+  /** Another leader may have acknowledged bookings while the followers' replies were in transit. */
+  @Test
+  void datesReadNoLaterThanTheStartOfItsRound() {
+    shard.call(leader, new ReadLeader());
+    shard.getNode(follower).setDelay(MILLISECONDS.toNanos(80));
+    shard.getNode((leader + 2) % 3).setDelay(MILLISECONDS.toNanos(80));
+
+    assertThat(measureReadAgeMillis()).isBetween(80L, 85L);
+  }
+
+  @Test
+  void readStartsANewRoundIfTheSharedOneAgedDuringItsService() {
+    shard.call(leader, new ReadLeader());
+    shard.setServiceTimeMillis(400);
+    shard.send(leader, new ReadAvailability(0), SECONDS.toNanos(1), outcome -> {});
+    shard.runForMillis(350);
+
+    assertThat(measureReadAgeMillis()).isBetween(0L, 5L);
+  }
+
+  @Test
+  void readThatSharesARoundHasTheAgeOfThatRound() {
+    shard.call(leader, new ReadLeader());
+    shard.setServiceTimeMillis(400);
+    shard.send(leader, new ReadAvailability(0), SECONDS.toNanos(1), outcome -> {});
+    shard.runForMillis(60);
+
+    assertThat(measureReadAgeMillis()).isBetween(59L, 65L);
+  }
+
+  private long measureReadAgeMillis() {
+    SeatSnapshot snapshot = (SeatSnapshot) shard.call(leader, new ReadAvailability(0));
+    return NANOSECONDS.toMillis(shard.getClientNanos() - snapshot.currentAtNanos());
   }
 
   @Test

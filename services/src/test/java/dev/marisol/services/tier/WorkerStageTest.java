@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerStageTest {
   private static final long SECOND = SECONDS.toNanos(1);
@@ -87,6 +88,15 @@ class WorkerStageTest {
         .isCloseTo(20_000, withinPercentage(1));
     assertThat(maxLatencyNanos).isLessThan(SECOND / 7);
     assertThat(maxRefusalNanos).isZero();
+  }
+
+  /** The limit of 0.2.0. The longer queue for bursts, which loses fewer requests, takes 620 ms. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void answersWithinHalfOfTheTimeoutAtTheStartOfAnOverload() {
+    pollUnderOverload(createStage(5000, 1, createAdmission()), 350);
+
+    assertThat(maxLatencyNanos).isLessThan(SECOND / 2);
   }
 
   @Test
@@ -339,6 +349,28 @@ class WorkerStageTest {
     offerLoad(createStage(1000, 5, createAdmission()), 3000, 20 * SECOND, Priority.ofRank(1));
     world.runFor(20 * SECOND);
     assertThat(maxLatencyNanos).isLessThan(SECOND);
+  }
+
+  /** The burst queues for 1 s, which is half of {@code max_staleness}. */
+  @ParameterizedTest
+  @CsvSource({"GATEWAY, false", "BOOKING, false", "STORE, true"})
+  void onlyTiersAboveTheCacheQueueReadsForOverAThirdOfMaxStaleness(
+      Tier tier, boolean expectsSheds) {
+    timeoutNanos = 10 * SECOND;
+    QueueDelayLimit limit =
+        new QueueDelayLimit(Duration.ofNanos(timeoutNanos), 7, Duration.ofMillis(20));
+    WorkerStage stage =
+        createStage(
+            1000,
+            1,
+            new MeasuredAdmission(clock, limit, Mode.ENFORCE, tier, 2 * SECOND, queueTimeoutNanos));
+    offerLoad(stage, 500, 2 * SECOND, Priority.NORMAL);
+    world.runFor(2 * SECOND);
+
+    offerLoad(stage, 2000, SECOND, Priority.NORMAL);
+    world.runFor(3 * SECOND);
+
+    assertThat(refusedCounts.containsKey(Priority.NORMAL)).isEqualTo(expectsSheds);
   }
 
   @ParameterizedTest

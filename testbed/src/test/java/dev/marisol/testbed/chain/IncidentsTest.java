@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The shipped incidents, most at a fifth of their load. Each must keep all six promises and its
- * loss limits.
+ * loss limits. A limit is about 10% above the worst loss of seeds 1 to 3, or more for a small loss,
+ * which varies more.
  */
 class IncidentsTest {
   private static final double SCALE = 0.2;
@@ -25,22 +26,22 @@ class IncidentsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "machine-loss, 2500, 10",
-    "incidents/gateway-pause, 100, 0",
-    "incidents/gateway-cut-off, 500, 10",
-    "incidents/uniform-latency, 500, 5",
-    "incidents/store-latency, 5000, 1000",
-    "incidents/isolated-booking-node, 500, 10",
-    "incidents/unreachable-leader, 500, 100",
-    "incidents/brief-partition, 100, 0",
-    "incidents/feed-partition, 2000, 0",
-    "incidents/long-timeout, 275, 0",
-    "incidents/two-overloaded-tiers, 185000, 20",
-    "incidents/slow-refill, Infinity, 0",
+    "machine-loss, 200, 10",
+    "incidents/gateway-pause, 25, 0",
+    "incidents/gateway-cut-off, 25, 5",
+    "incidents/uniform-latency, 25, 5",
+    "incidents/store-latency, 200, 200",
+    "incidents/isolated-booking-node, 25, 5",
+    "incidents/unreachable-leader, 25, 25",
+    "incidents/brief-partition, 25, 0",
+    "incidents/feed-partition, 25, 0",
+    "incidents/long-timeout, 175, 0",
+    "incidents/two-overloaded-tiers, 72000, 5",
+    "incidents/slow-refill, 280000, 0",
     // These losses do not shrink with the load: a shard keeps one worker, and a train its seats.
-    "incidents/slow-leader, 800, 750",
-    "incidents/short-timeout, Infinity, 1000",
-    "incidents/sold-out-train, 10000, 7500"
+    "incidents/slow-leader, 150, 150",
+    "incidents/short-timeout, 23500, 1000",
+    "incidents/sold-out-train, 6500, 6500"
   })
   void losesAtMostItsScaledLimits(String name, double maxLostRequests, double maxLostBookings)
       throws Exception {
@@ -54,9 +55,9 @@ class IncidentsTest {
   /** The fault comes sooner and the run ends sooner, to save time. */
   @ParameterizedTest
   @CsvSource({
-    "incidents/slow-leader, 800, 150",
-    "incidents/short-timeout, Infinity, 100",
-    "incidents/sold-out-train, 2000, 1500"
+    "incidents/slow-leader, 50, 50",
+    "incidents/short-timeout, 16500, 75",
+    "incidents/sold-out-train, 500, 500"
   })
   void losesAtMostItsLimitsAtFullScale(String name, double maxLostRequests, double maxLostBookings)
       throws Exception {

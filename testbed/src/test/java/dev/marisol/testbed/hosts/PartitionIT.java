@@ -74,7 +74,8 @@ class PartitionIT {
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void resetsConnectionDuringPartitionAndReconnectsAfterIt() throws Exception {
     assumeTrue(
-        runShell("", "unshare -rn ip link add name first type veth peer name second") == 0,
+        "true".equals(System.getenv("CI"))
+            || runShell("", "unshare -rn ip link add name first type veth peer name second") == 0,
         "network namespaces, veth and ip are available");
     Process first = startProbe("unshare -rn", 0);
     Process second =

@@ -43,6 +43,16 @@ class IncidentGeneratorTest {
         .isEqualTo(scenario);
   }
 
+  @Property(seed = "1", tries = 60)
+  void drawsShardsUnderEightyPercentBusyWithoutABottleneck(@ForAll long seed) {
+    IncidentGenerator generator =
+        createGenerator("scale: 0.05", EnumSet.complementOf(EnumSet.of(Variation.BOTTLENECK)));
+
+    Scenario scenario = generator.createDocument(generator.drawIncident(seed)).resolve();
+
+    assertThat(Prediction.of(scenario).maxShardUtilization()).isLessThan(0.8);
+  }
+
   @Test
   void drawsEveryPossibleTypeOnTheSmallestChain() {
     IncidentGenerator generator =

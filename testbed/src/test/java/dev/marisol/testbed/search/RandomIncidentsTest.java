@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.events.FaultType;
+import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.Verdict;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulatedRunner;
@@ -12,40 +14,106 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The first incidents of a search with independent faults, on chains up to 75% busy. */
+/** The first incidents of a search, with controls on. */
 class RandomIncidentsTest {
-  private static final int INCIDENT_COUNT = 30;
+  /** Drawn with every variation, fault type and pattern. */
+  private static List<IncidentResult> results = List.of();
+
+  @BeforeAll
+  static void searchEveryVariation(@TempDir Path directory) throws Exception {
+    results =
+        runSearch(
+            40,
+            EnumSet.allOf(Variation.class),
+            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL)),
+            EnumSet.allOf(FaultPattern.class),
+            directory);
+  }
 
   @Test
+  void everyIncidentRecoversAndKeepsEveryPromiseButShedLatency() {
+    assertThat(results)
+        .allSatisfy(
+            result -> {
+              assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+              assertThat(result.problems())
+                  .allMatch(problem -> problem.startsWith("shed_latency:"));
+            });
+  }
+
+  /** Bounds the two known issues below, whose tests cannot notice that they get worse. */
+  @Test
+  void fewIncidentsBreakShedLatencyOrLoseMoreThanWithoutControls() {
+    assertThat(results)
+        .filteredOn(RandomIncidentsTest::breaksShedLatency)
+        .hasSizeLessThanOrEqualTo(10);
+    assertThat(results)
+        .filteredOn(RandomIncidentsTest::exceedsBaselineLoss)
+        .hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void noIncidentBreaksShedLatency() {
+    assertThat(results).noneMatch(RandomIncidentsTest::breaksShedLatency);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void noIncidentLosesMoreThanWithoutControls() {
+    assertThat(results).noneMatch(RandomIncidentsTest::exceedsBaselineLoss);
+  }
+
+  /** Independent faults without CPU limits, on chains up to 75% busy. */
+  @Test
   void controlsKeepTheirPromisesAndDoNoWorseThanNone(@TempDir Path directory) throws Exception {
+    assertThat(
+            runSearch(
+                30,
+                EnumSet.range(Variation.RATE, Variation.CAPACITIES),
+                EnumSet.complementOf(
+                    EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL, FaultType.CPU_LIMIT)),
+                EnumSet.of(FaultPattern.INDEPENDENT),
+                directory))
+        .allSatisfy(result -> assertThat(result.problems()).isEmpty())
+        .noneMatch(RandomIncidentsTest::exceedsBaselineLoss);
+  }
+
+  private static boolean breaksShedLatency(IncidentResult result) {
+    return result.brokenPromises().contains(Promise.SHED_LATENCY);
+  }
+
+  private static boolean exceedsBaselineLoss(IncidentResult result) {
+    return result.counts().lostRequests()
+        > 1.1 * requireNonNull(result.minBaselineLostRequests()) + 50;
+  }
+
+  private static List<IncidentResult> runSearch(
+      int incidentCount,
+      Set<Variation> variations,
+      Set<FaultType> types,
+      Set<FaultPattern> patterns,
+      Path directory)
+      throws Exception {
     IncidentGenerator generator =
         new IncidentGenerator(
-            ScenarioDocument.parse("scale: 0.02", "slice").resolve(),
-            EnumSet.range(Variation.RATE, Variation.CAPACITIES),
-            EnumSet.complementOf(
-                EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL, FaultType.CPU_LIMIT)),
-            EnumSet.of(FaultPattern.INDEPENDENT));
+            ScenarioDocument.parse("scale: 0.02", "slice").resolve(), variations, types, patterns);
     IncidentRunner runner =
         new IncidentRunner(
             generator, new SimulatedRunner(), ControlSet.ON, ControlSet.OFF, directory);
-
-    List<IncidentResult> results =
+    List<IncidentResult> searchResults =
         new Search(
                 runner,
-                new Search.Options(1, INCIDENT_COUNT, 0, 0, 2),
+                new Search.Options(1, incidentCount, 0, 0, 2),
                 new PrintWriter(new StringWriter()))
             .run(directory, List.of());
-
-    assertThat(results)
-        .hasSize(INCIDENT_COUNT)
-        .allSatisfy(
-            result -> {
-              assertThat(result.problems()).isEmpty();
-              assertThat((double) result.counts().lostRequests())
-                  .isLessThanOrEqualTo(1.1 * requireNonNull(result.minBaselineLostRequests()) + 50);
-            });
+    assertThat(searchResults).hasSize(incidentCount);
+    return searchResults;
   }
 }

@@ -51,6 +51,7 @@ public final class RaftInvariants {
   private final NavigableMap<Integer, LogPosition> commitsByTerm = new TreeMap<>();
 
   private LogPosition lastCommit = LogPosition.EMPTY;
+  private int lastConvertedTerm;
   private int transitionCount;
 
   /** {@code runningReplicas} returns null for a replica that has no process. */
@@ -112,7 +113,7 @@ public final class RaftInvariants {
         BaseLogEntry entry = log.getLogEntry(index);
         BaseLogEntry first = committedEntries.computeIfAbsent(index, unused -> entry);
         requireInvariant(
-            first.getTerm() == entry.getTerm() && hasSameEffect(first, entry),
+            first.getTerm() == entry.getTerm() && hasSameOperation(first, entry),
             "two entries are committed at one index");
       }
     }
@@ -155,10 +156,16 @@ public final class RaftInvariants {
         "a majority has recovered without a committed entry");
   }
 
-  /** A term's first entry loses its id in a conversion to format version 1. */
-  private static boolean hasSameEffect(BaseLogEntry first, BaseLogEntry later) {
+  /** Records a conversion to format version 1, which removes the id of each term so far. */
+  public void recordConversionToVersion1() {
+    lastConvertedTerm = leadersByTerm.keySet().stream().reduce(0, Math::max);
+  }
+
+  private boolean hasSameOperation(BaseLogEntry first, BaseLogEntry later) {
     return first.getOperation().equals(later.getOperation())
-        || (first.getOperation() instanceof NewTerm && later.getOperation() == Marker.EMPTY);
+        || (first.getTerm() <= lastConvertedTerm
+            && first.getOperation() instanceof NewTerm
+            && later.getOperation() == Marker.EMPTY);
   }
 
   private static void requireInvariant(boolean holds, String violation) {
