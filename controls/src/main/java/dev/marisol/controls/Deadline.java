@@ -23,7 +23,7 @@ public final class Deadline {
 
   /** Returns a deadline that expires {@code timeout} from now on the system clock. */
   public static Deadline after(Duration timeout) {
-    return of(NanoClock.SYSTEM, System.nanoTime(), TimeUnit.NANOSECONDS.convert(timeout));
+    return of(NanoClock.SYSTEM, NanoClock.SYSTEM.nanoTime(), TimeUnit.NANOSECONDS.convert(timeout));
   }
 
   /**

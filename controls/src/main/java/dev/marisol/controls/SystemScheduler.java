@@ -15,7 +15,7 @@ final class SystemScheduler implements Scheduler {
 
   @Override
   public long nanoTime() {
-    return System.nanoTime();
+    return NanoClock.SYSTEM.nanoTime();
   }
 
   @Override

@@ -172,7 +172,7 @@ final class NodeProcess implements NodeCommand.Handler {
 
   private NodeEvent.MetricsRead takeSample() {
     return new NodeEvent.MetricsRead(
-        loop.nanoTime(), Arrays.stream(node.getMetrics().takeSnapshot()).boxed().toList());
+        System.nanoTime(), Arrays.stream(node.getMetrics().takeSnapshot()).boxed().toList());
   }
 
   private void publishEvent(NodeEvent event) {

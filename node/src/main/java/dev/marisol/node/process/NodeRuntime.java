@@ -1,5 +1,6 @@
 package dev.marisol.node.process;
 
+import dev.marisol.controls.NanoClock;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.MessageCodec;
@@ -38,7 +39,8 @@ final class NodeRuntime {
     requests =
         createNetworkLoop(
             launch,
-            NettyEventLoop.start("requests", PollSchedules.readEnvironment().getSchedule(tier)),
+            NettyEventLoop.start(
+                "requests", PollSchedules.readEnvironment().getSchedule(tier), NanoClock.SYSTEM),
             new ProtocolCodec(),
             NodeAddress::rpcPort);
     networkLoops.add(requests);
@@ -53,7 +55,7 @@ final class NodeRuntime {
       NetworkLoop raft =
           createNetworkLoop(
               launch,
-              NettyEventLoop.start("replication", PollSchedule.IMMEDIATE),
+              NettyEventLoop.start("replication", PollSchedule.IMMEDIATE, NanoClock.SYSTEM),
               new ReplicationCodec(),
               NodeAddress::tierPort);
       networkLoops.add(raft);

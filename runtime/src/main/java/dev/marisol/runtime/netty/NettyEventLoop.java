@@ -3,6 +3,7 @@ package dev.marisol.runtime.netty;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Timer;
 import dev.marisol.runtime.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -36,6 +37,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** A poll that takes longer may have been interrupted by a pause of the process. */
   private static final long MAX_TRUSTED_POLL_NANOS = MILLISECONDS.toNanos(50);
 
+  private final NanoClock clock;
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private final LoopPacer pacer;
@@ -55,22 +57,28 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private @Nullable Throwable failure;
   private int acceptCount;
 
-  private NettyEventLoop(String threadName, PollSchedule schedule) {
+  private NettyEventLoop(String threadName, PollSchedule schedule, NanoClock clock) {
+    this.clock = clock;
     thread = new FastThreadLocalThread(this::runIterations, threadName);
     ioLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
-    pacer = new LoopPacer(schedule, PollSchedule.WALL_CLOCK_OFFSET_NANOS, System.nanoTime());
+    pacer = new LoopPacer(schedule, PollSchedule.WALL_CLOCK_OFFSET_NANOS, clock.nanoTime());
   }
 
   /** Starts a loop that follows {@code schedule} under steady traffic. */
   public static NettyEventLoop start(String threadName, PollSchedule schedule) {
-    NettyEventLoop loop = new NettyEventLoop(threadName, schedule);
+    return start(threadName, schedule, System::nanoTime);
+  }
+
+  /** The same on {@code clock}, whose readings other processes of the host may not share. */
+  public static NettyEventLoop start(String threadName, PollSchedule schedule, NanoClock clock) {
+    NettyEventLoop loop = new NettyEventLoop(threadName, schedule, clock);
     loop.thread.start();
     return loop;
   }
 
   @Override
   public long nanoTime() {
-    return System.nanoTime();
+    return clock.nanoTime();
   }
 
   @Override

@@ -43,7 +43,8 @@ public final class ChangeFeeds {
   RelayedChanges answerPoll(PollRelay poll) {
     List<ShardChanges> shards = new ArrayList<>(feeds.length);
     int saleCount = 0;
-    for (int shard = 0; shard < feeds.length && saleCount < Changes.MAX_SALES; shard++) {
+    int shardCount = Math.min(feeds.length, poll.versions().size());
+    for (int shard = 0; shard < shardCount && saleCount < Changes.MAX_SALES; shard++) {
       Changes changes = feeds[shard].findChanges(poll.versions().get(shard));
       if (changes != null) {
         shards.add(new ShardChanges(shard, feeds[shard].getCurrentAtNanos(), changes));
@@ -55,7 +56,9 @@ public final class ChangeFeeds {
 
   void applyReply(RelayedChanges reply) {
     for (ShardChanges relayed : reply.shards()) {
-      feeds[relayed.shard()].applyChanges(relayed.changes(), relayed.currentAtNanos());
+      if (relayed.shard() < feeds.length) {
+        feeds[relayed.shard()].applyChanges(relayed.changes(), relayed.currentAtNanos());
+      }
     }
   }
 

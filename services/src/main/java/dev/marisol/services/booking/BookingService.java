@@ -1,6 +1,7 @@
 package dev.marisol.services.booking;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
@@ -15,6 +16,7 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.ServiceStage;
@@ -28,6 +30,9 @@ public final class BookingService implements Service, CacheHolder {
   private final AvailabilityReader reader;
   private final SoldOutTrains soldOutTrains;
   private final RequestHandler riderHandler;
+  private final StagedHandler stagedHandler;
+  private final Metrics metrics;
+  private final boolean hasFailover;
 
   public BookingService(
       ChainSettings settings,
@@ -52,10 +57,10 @@ public final class BookingService implements Service, CacheHolder {
     this.soldOutTrains =
         new SoldOutTrains(
             this::callShard, key -> downstream.getShardClient(key).findLeaderConnection(), metrics);
-    this.riderHandler =
-        controls
-            .calls()
-            .wrapHandler(controls.pool().wrap(new StagedHandler(stage, this::executeRequest)));
+    this.stagedHandler = new StagedHandler(stage, this::executeRequest);
+    this.metrics = metrics;
+    this.hasFailover = controls.calls().getEndpoints().failover() != null;
+    this.riderHandler = controls.calls().wrapHandler(controls.pool().wrap(this::submitRequest));
   }
 
   @Override
@@ -88,6 +93,18 @@ public final class BookingService implements Service, CacheHolder {
       responder.reply(reader.getLocalCaches().reportPopularity());
     } else {
       responder.reply(Refusal.UNAVAILABLE);
+    }
+  }
+
+  /** A booking whose shard is down would wait in the queue only to be refused late. */
+  private void submitRequest(Message request, RequestContext context, Responder responder) {
+    if (hasFailover
+        && !(request instanceof ReadAvailability)
+        && metrics.getValue(Metric.QUEUE_LENGTH) > 0
+        && downstream.getShardClient(((RiderRequest) request).key()).getHealth() == Health.DOWN) {
+      stagedHandler.shedRequest(request, context, reply -> responder.reply(Refusal.NOT_FORWARDED));
+    } else {
+      stagedHandler.handle(request, context, responder);
     }
   }
 

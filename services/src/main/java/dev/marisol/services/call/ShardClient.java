@@ -292,7 +292,9 @@ public final class ShardClient implements Destination {
         PROBE_TIMEOUT_NANOS + replicas[replica].getRoundTripNanos(),
         ReplyHandler.of(
             reply -> {
-              if (reply instanceof LeaderStatus status) {
+              if (reply instanceof LeaderStatus status
+                  && status.leaderReplica() >= StoreMessage.NO_LEADER
+                  && status.leaderReplica() < replicas.length) {
                 applyStatus(replica, status, loop.nanoTime() - sentNanos);
               } else {
                 forgetLeader(replica);

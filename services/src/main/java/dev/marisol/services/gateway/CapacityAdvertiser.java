@@ -11,6 +11,7 @@ import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,13 +37,15 @@ final class CapacityAdvertiser {
   private final RefillBound refillBound;
   private final long intervalNanos;
   private final RpcClient[] clients;
+
+  /** By shard, how many of the last {@link #sampleCount} requests no cache can answer. */
+  private final double[] bookingCounts;
+
   private final List<Responder> waiters = new ArrayList<>();
   private long advertisedCapacity;
   private double unsaturatedCapacity;
   private long surveyedNanos;
-  private double answeredShare = 1;
-  private double bookingShare;
-  private int bookingSampleCount;
+  private int sampleCount;
 
   CapacityAdvertiser(CacheLayout caches, Environment environment) {
     ChainSettings settings = caches.settings();
@@ -52,18 +55,19 @@ final class CapacityAdvertiser {
     this.intervalNanos =
         Math.max(MIN_INTERVAL_NANOS, INTERVAL_NANOS_PER_NODE * topology.countNodes());
     this.clients = new RpcClient[topology.countNodes()];
+    this.bookingCounts = new double[topology.storeShards()];
     this.surveyedNanos = loop.nanoTime() - intervalNanos;
     Arrays.setAll(clients, nodeIndex -> new RpcClient(environment, nodeIndex));
   }
 
-  /**
-   * Notes whether a request was answered. A shed one never reached the bottleneck to be measured.
-   */
-  void recordOutcome(RiderRequest request, boolean isAnswered) {
-    answeredShare += ((isAnswered ? 1 : 0) - answeredShare) / 256;
-    bookingSampleCount = Math.min(bookingSampleCount + 1, MAX_BOOKING_SAMPLE_COUNT);
-    bookingShare +=
-        ((request instanceof ReadAvailability ? 0 : 1) - bookingShare) / bookingSampleCount;
+  void recordRequest(RiderRequest request) {
+    if (!(request instanceof ReadAvailability)) {
+      bookingCounts[Placement.getShard(request.key(), topology)]++;
+    }
+    if (++sampleCount == MAX_BOOKING_SAMPLE_COUNT) {
+      sampleCount /= 2;
+      Arrays.setAll(bookingCounts, shard -> bookingCounts[shard] / 2);
+    }
   }
 
   void readCapacity(Responder responder) {
@@ -79,13 +83,18 @@ final class CapacityAdvertiser {
 
   private void finishSurvey(LoadSurvey survey) {
     double utilization = survey.getUtilization();
-    if (survey.getRequestRate() > 0 && utilization > 0) {
-      double capacity = answeredShare * survey.getRequestRate() / Math.min(1, utilization);
+    if (utilization > 0) {
+      double capacity = survey.getAnswerRate() / Math.min(1, utilization);
       // Recovery is promised from the end of a trigger, so a slowed store must not set the bound.
       if (utilization < SATURATED_UTILIZATION || unsaturatedCapacity == 0) {
         unsaturatedCapacity =
             refillBound.limitCapacity(
-                capacity, survey.getStoreCapacity(), bookingShare, survey.listPopularityReports());
+                capacity,
+                survey.getStoreCapacity(),
+                Arrays.stream(bookingCounts)
+                    .map(count -> count / Math.max(1, sampleCount))
+                    .summaryStatistics(),
+                survey.listPopularityReports());
       }
       advertisedCapacity = Math.round(Math.min(capacity, unsaturatedCapacity));
     }

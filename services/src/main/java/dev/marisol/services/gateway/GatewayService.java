@@ -142,7 +142,7 @@ public final class GatewayService implements Service, CacheHolder {
         reply -> {
           Message checked =
               reply instanceof SeatSnapshot snapshot ? toRiderReply(snapshot, startNanos) : reply;
-          advertiser.recordOutcome(request, !(checked instanceof Refusal));
+          advertiser.recordRequest(request);
           retryRanker.recordReply(context.priority(), checked);
           countReply(checked, startNanos);
           responder.reply(checked);

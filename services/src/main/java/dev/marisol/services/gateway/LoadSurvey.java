@@ -37,7 +37,7 @@ final class LoadSurvey {
     this.topology = topology;
     this.onDone = onDone;
     this.loads = new LoadReport[topology.countNodes()];
-    Arrays.fill(loads, new LoadReport(0, 0));
+    Arrays.fill(loads, new LoadReport(0, 0, 0));
   }
 
   /** Asks {@code clients}, which are indexed by node. */
@@ -50,8 +50,8 @@ final class LoadSurvey {
         .forEach(nodeIndex -> askNode(clients, nodeIndex, new ReadPopularity()));
   }
 
-  double getRequestRate() {
-    return sumTier(Tier.GATEWAY).arrivalRate();
+  double getAnswerRate() {
+    return sumTier(Tier.GATEWAY).answerRate();
   }
 
   /** Returns that of the busiest tier or shard. It exceeds 1 if more arrives than can be served. */
@@ -66,14 +66,17 @@ final class LoadSurvey {
         .orElse(0);
   }
 
-  /** Returns the queries per second of all shards together, or 0 if no replica is serving. */
+  /**
+   * Returns the queries per second of all shards if each were the slowest, or 0 if no replica is
+   * serving.
+   */
   double getStoreCapacity() {
     return topology.storeShards()
         * listNodes(Tier.STORE)
             .mapToObj(nodeIndex -> loads[nodeIndex])
-            .filter(load -> load.arrivalRate() > 0)
+            .filter(load -> load.arrivalRate() > 0 && load.capacity() > 0)
             .mapToDouble(LoadReport::capacity)
-            .average()
+            .min()
             .orElse(0);
   }
 
@@ -88,7 +91,8 @@ final class LoadSurvey {
   private LoadReport sumTier(Tier tier) {
     return new LoadReport(
         listNodes(tier).mapToDouble(nodeIndex -> loads[nodeIndex].arrivalRate()).sum(),
-        listNodes(tier).mapToDouble(nodeIndex -> loads[nodeIndex].capacity()).sum());
+        listNodes(tier).mapToDouble(nodeIndex -> loads[nodeIndex].capacity()).sum(),
+        listNodes(tier).mapToDouble(nodeIndex -> loads[nodeIndex].answerRate()).sum());
   }
 
   private IntStream listNodes(Tier tier) {

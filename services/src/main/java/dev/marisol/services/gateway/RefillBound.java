@@ -7,6 +7,7 @@ import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.settings.ChainSettings;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 
 /** Lowers a capacity until 80% of it recovers from an empty cache, as the recovery promise says. */
@@ -29,10 +30,14 @@ record RefillBound(CacheLayout caches) {
   /**
    * Returns {@code capacity} or less.
    *
+   * @param bookingShares over the shards, the share of all requests that are its bookings
    * @param reports from a sample of the booking nodes
    */
   double limitCapacity(
-      double capacity, double storeCapacity, double bookingShare, List<RatedReport> reports) {
+      double capacity,
+      double storeCapacity,
+      DoubleSummaryStatistics bookingShares,
+      List<RatedReport> reports) {
     double totalRate = reports.stream().mapToDouble(RatedReport::requestRate).sum();
     if (totalRate == 0 || storeCapacity == 0) {
       return capacity;
@@ -49,6 +54,10 @@ record RefillBound(CacheLayout caches) {
                 group.readShare() * rated.requestRate() / totalRate));
       }
     }
+    // One shard cannot use another's spare capacity, so each is modelled as the busiest.
+    double busiestShare = bookingShares.getMax() * (double) bookingShares.getCount();
+    double rateFactor = 1 - bookingShares.getSum() + busiestShare;
+    double bookingShare = busiestShare / rateFactor;
     RefillModel model =
         new RefillModel(
             groups,
@@ -57,17 +66,18 @@ record RefillBound(CacheLayout caches) {
             (double) caches.getTierCapacity(),
             getLifetimeSeconds());
     double windowSeconds = caches.settings().cache().recoveryWindowNanos() / 1e9;
-    double rate = PROMISED_LOAD_SHARE * capacity / MODEL_MARGIN;
-    double goodput =
+    double rate = rateFactor * PROMISED_LOAD_SHARE * capacity / MODEL_MARGIN;
+    double readGoodput =
         Math.min(
             0.97,
             PROMISED_GOODPUT
                 + GOODPUT_SIGMAS * Math.sqrt(PROMISED_GOODPUT * (1 - PROMISED_GOODPUT) / rate));
+    double goodput = bookingShare + (1 - bookingShare) * readGoodput;
     rate = model.findMaxRate(new RefillModel.Goal(goodput, windowSeconds, nearEntryCount), rate);
     rate =
         model.findMaxRate(
             new RefillModel.Goal(goodput, Math.max(windowSeconds, COLD_START_SECONDS), 0), rate);
-    return MODEL_MARGIN * rate / PROMISED_LOAD_SHARE;
+    return MODEL_MARGIN * rate / PROMISED_LOAD_SHARE / rateFactor;
   }
 
   private double getLifetimeSeconds() {

@@ -205,8 +205,11 @@ public final class ProtocolCodec implements MessageCodec {
     new Format<>(
         LoadReport.class,
         (message, output) ->
-            output.writeDouble(message.arrivalRate()).writeDouble(message.capacity()),
-        input -> new LoadReport(input.readDouble(), input.readDouble())),
+            output
+                .writeDouble(message.arrivalRate())
+                .writeDouble(message.capacity())
+                .writeDouble(message.answerRate()),
+        input -> new LoadReport(input.readDouble(), input.readDouble(), input.readDouble())),
     new Format<>(ReadPopularity.class, (message, output) -> {}, input -> new ReadPopularity()),
     new Format<>(
         PopularityReport.class,

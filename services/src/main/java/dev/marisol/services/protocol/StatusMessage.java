@@ -23,8 +23,10 @@ public sealed interface StatusMessage extends Message {
    *
    * @param arrivalRate requests per second offered to it
    * @param capacity requests per second that it measures it could serve, or 0 before any work
+   * @param answerRate riders' requests per second that it answers, if it is a gateway
    */
-  record LoadReport(double arrivalRate, double capacity) implements StatusMessage {}
+  record LoadReport(double arrivalRate, double capacity, double answerRate)
+      implements StatusMessage {}
 
   /** Answered by a booking node, with {@link PopularityReport}. */
   record ReadPopularity() implements StatusMessage {}

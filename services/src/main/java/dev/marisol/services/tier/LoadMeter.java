@@ -14,29 +14,47 @@ public final class LoadMeter {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(250);
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(1400);
 
-  private record Totals(long timeNanos, long requestCount, long servedCount, long busyNanos) {}
+  private record Totals(
+      long timeNanos,
+      long requestCount,
+      long servedCount,
+      long busyNanos,
+      long loopBusyNanos,
+      long answerCount) {}
 
   private final EventLoop loop;
   private final Metrics metrics;
   private final ArrayDeque<Totals> samples = new ArrayDeque<>();
   private double arrivalRate;
   private double capacity;
+  private double cpuCapacity = Double.POSITIVE_INFINITY;
+  private double answerRate;
 
   public LoadMeter(EventLoop loop, Metrics metrics) {
     this.loop = loop;
     this.metrics = metrics;
-    metrics.bind(Metric.MEASURED_CAPACITY, () -> Math.round(getReport().capacity()));
+    metrics.bind(
+        Metric.MEASURED_CAPACITY,
+        () -> {
+          takeSampleIfDue();
+          return Math.round(capacity);
+        });
   }
 
   public void start() {
     takeSample();
   }
 
+  /** Reports the lesser of the capacities of the node's stage and of its event loop. */
   public LoadReport getReport() {
+    takeSampleIfDue();
+    return new LoadReport(arrivalRate, Math.min(capacity, cpuCapacity), answerRate);
+  }
+
+  private void takeSampleIfDue() {
     if (loop.nanoTime() - samples.getLast().timeNanos() >= SAMPLE_NANOS) {
       takeSample();
     }
-    return new LoadReport(arrivalRate, capacity);
   }
 
   private void takeSample() {
@@ -45,7 +63,9 @@ public final class LoadMeter {
             loop.nanoTime(),
             metrics.getValue(Metric.REQUESTS),
             metrics.getValue(Metric.SERVED),
-            metrics.getValue(Metric.BUSY_NANOS));
+            metrics.getValue(Metric.BUSY_NANOS),
+            loop.getBusyNanos(),
+            metrics.getValue(Metric.RIDER_ANSWERS));
     if (!samples.isEmpty()) {
       Totals oldest = samples.remove();
       while (!samples.isEmpty()
@@ -53,15 +73,14 @@ public final class LoadMeter {
         oldest = samples.remove();
       }
       samples.addFirst(oldest);
-      arrivalRate =
-          1e9
-              * (newest.requestCount() - oldest.requestCount())
-              / (newest.timeNanos() - oldest.timeNanos());
-      if (newest.servedCount() > oldest.servedCount() && newest.busyNanos() > oldest.busyNanos()) {
-        capacity =
-            1e9
-                * (newest.servedCount() - oldest.servedCount())
-                / (newest.busyNanos() - oldest.busyNanos());
+      long spanNanos = newest.timeNanos() - oldest.timeNanos();
+      arrivalRate = 1e9 * (newest.requestCount() - oldest.requestCount()) / spanNanos;
+      answerRate = 1e9 * (newest.answerCount() - oldest.answerCount()) / spanNanos;
+      long servedCount = newest.servedCount() - oldest.servedCount();
+      if (servedCount > 0 && newest.busyNanos() > oldest.busyNanos()) {
+        capacity = 1e9 * servedCount / (newest.busyNanos() - oldest.busyNanos());
+        cpuCapacity =
+            1e9 * servedCount / Math.max(0, newest.loopBusyNanos() - oldest.loopBusyNanos());
       }
     }
     samples.add(newest);

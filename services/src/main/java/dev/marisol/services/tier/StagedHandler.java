@@ -18,19 +18,26 @@ public final class StagedHandler implements RequestHandler {
 
   @Override
   public void handle(Message request, RequestContext context, Responder responder) {
-    stage.submit(
-        request,
-        context,
-        new ServiceStage.Work() {
-          @Override
-          public void onServed() {
-            handler.handle(request, context, stage.trackDownstream(context.deadline(), responder));
-          }
+    stage.submit(request, context, createWork(request, context, responder));
+  }
 
-          @Override
-          public void onRefused(Refusal refusal) {
-            responder.reply(refusal);
-          }
-        });
+  /** Refuses {@code request} without a wait; see {@link ServiceStage#shedWork}. */
+  public void shedRequest(Message request, RequestContext context, Responder responder) {
+    stage.shedWork(context, createWork(request, context, responder));
+  }
+
+  private ServiceStage.Work createWork(
+      Message request, RequestContext context, Responder responder) {
+    return new ServiceStage.Work() {
+      @Override
+      public void onServed() {
+        handler.handle(request, context, stage.trackDownstream(context.deadline(), responder));
+      }
+
+      @Override
+      public void onRefused(Refusal refusal) {
+        responder.reply(refusal);
+      }
+    };
   }
 }

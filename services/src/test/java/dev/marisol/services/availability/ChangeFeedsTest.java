@@ -72,6 +72,16 @@ class ChangeFeedsTest {
         .containsExactly(new ShardChanges(0, 0, new Changes(100, List.of(), 7)));
   }
 
+  @Test
+  void ignoresShardsThatTheOtherSideDoesNotHave() {
+    ChangeFeeds relay = new ChangeFeeds(1, true, () -> clockNanos);
+    relay.applyReply(
+        new RelayedChanges(List.of(new ShardChanges(9, 0, new Changes(5, List.of(), 7)))));
+
+    assertThat(relay.getFeed(0).getVersion()).isEqualTo(PollChanges.LATEST);
+    assertThat(relay.answerPoll(new PollRelay(List.of())).shards()).isEmpty();
+  }
+
   private ChangeFeeds createCheckedFeeds(List<Sale> ledger) {
     ChangeFeeds feeds = new ChangeFeeds(1, true, () -> clockNanos);
     feeds.addListener(

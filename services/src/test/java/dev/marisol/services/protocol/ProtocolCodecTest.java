@@ -86,7 +86,7 @@ class ProtocolCodecTest {
           new Ping(),
           new Pong(7),
           new ReadLoad(),
-          new LoadReport(1.5, 2.5),
+          new LoadReport(7.5, 1.5, 2.5),
           new ReadPopularity(),
           new PopularityReport(1, List.of(new KeyGroup(2.5, 0.5))),
           new ReadCapacity(),

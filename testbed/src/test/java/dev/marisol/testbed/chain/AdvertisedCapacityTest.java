@@ -44,6 +44,28 @@ class AdvertisedCapacityTest {
             during.get(Figure.REQUEST_RATE) * during.get(Figure.GOODPUT), withinPercentage(10));
   }
 
+  @Test
+  void isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu() throws Exception {
+    Figures second =
+        simulateChain(
+                """
+        recovery_window: 1s
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 20000}
+        gateway: {capacity: 500000}
+        faults:
+          - {at: 3s, type: cpu_limit, target: gateway, cpu: 0.12, duration: 8s}
+          - {at: 3s, type: surge, factor: 4, duration: 8s}
+        """)
+            .timeline()
+            .get(9);
+
+    assertThat(second.get(Figure.GOODPUT)).isLessThan(0.9);
+    double answeredRate = second.get(Figure.REQUEST_RATE) * second.get(Figure.GOODPUT);
+    assertThat(second.get(Figure.ADVERTISED_CAPACITY))
+        .isBetween(0.7 * answeredRate, 1.1 * answeredRate);
+  }
+
   private RunResult simulateSlowRefill(double unscaledRate) throws Exception {
     return simulateChain(
         """

@@ -2,6 +2,7 @@ package dev.marisol.testbed.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.simulation.SimulationHooks;
@@ -76,6 +77,31 @@ class OverloadPatternsTest {
             outputDirectory);
 
     assertThat(result.amplification().perRequest()).isBetween(1.0, 1.1);
+  }
+
+  @Test
+  void bookingsOfAShardThatIsDownAreRefusedBeforeTheQueue() throws Exception {
+    RunResult result =
+        CheckedSimulation.runAndCheck(
+            """
+            scale: 1
+            duration: 1s
+            recovery_window: 3s
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 2, replicas: 1}
+            inventory: {trains: 50, days: 20}
+            workload: {rate: 700, booking_share: 0.2}
+            rider: {cooperative: false}
+            booking: {capacity: 1000}
+            store: {capacity: 2000}
+            faults:
+              - {at: 5s, type: pause, target: store-0, duration: 5s}
+              - {at: 5s, type: surge, factor: 3, duration: 5s}
+            """,
+            "on",
+            SimulationHooks.NONE,
+            outputDirectory);
+
+    assertThat(result.getPromise(Promise.SHED_LATENCY).status()).isEqualTo(PromiseStatus.PASS);
   }
 
   @Test

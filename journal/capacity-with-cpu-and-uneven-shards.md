@@ -1,0 +1,14 @@
+# An advertised capacity that did not recover
+
+Found by model testers, in two ways.
+
+| symptom | cause | fix |
+|---|---|---|
+| A gateway with a `capacity` and too little CPU advertised 50,000 while it answered half of 35,000 | Only the workers' busy time counted, and the event loop's sheds bypassed the answered share | A node reports the lesser of its two capacities, and a gateway its answered rate |
+| 72% of it did not recover from a cache restart if one shard had most of the bookings | The refill model pooled the spare capacity of all shards | Each shard is modelled as the slowest and busiest. The goal now applies to reads alone, as the verdict does |
+
+`AdvertisedCapacityTest` had 15,273 advertised against 6,618 answered, and now has 5,219. `RefillBoundTest` covers the uneven shards.
+
+A CPU quota that has not throttled a node yet cannot be measured, and no control may read the configuration. So below the quota the capacity can still be too high.
+
+Cost: a lower figure where shards differ, and 8 more bytes in a load report.

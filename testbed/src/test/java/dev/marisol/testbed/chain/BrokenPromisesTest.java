@@ -1,0 +1,183 @@
+package dev.marisol.testbed.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.PromiseResult;
+import dev.marisol.checker.result.PromiseStatus;
+import dev.marisol.testbed.simulation.SimulationHooks;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The README's known issues in which controls on break a promise. */
+class BrokenPromisesTest {
+  @TempDir Path outputDirectory;
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void readsOfAShardThatIsDownAreRefusedInTimeBehindABusyCache() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 2, cache_nodes: 1, store_shards: 2, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 1500}
+        cache: {capacity: 2500}
+        store: {capacity: 1000}
+        faults:
+          - {at: 5s, type: pause, target: store-0, duration: 5s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void slowLinkOfOneGatewayCausesNoTimeout() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 500}
+        rider: {timeout: 220ms, cooperative: false}
+        store: {capacity: 1000}
+        faults:
+          - {at: 5s, type: delay, target: gateway-1, latency: 120ms, duration: 5s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void http1GatewayOutOfCpuRepliesToEveryRequest() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 5s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 1500}
+        rider: {protocol: http1}
+        store: {capacity: 1000}
+        faults:
+          - {at: 5s, type: cpu_limit, target: gateway, cpu: 0.04, duration: 5s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void throttledStoreCausesNoLateFailure() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 300, booking_share: 0.05}
+        store: {capacity: 1000}
+        faults:
+          - {at: 5s, type: cpu_limit, target: store-0, cpu: 0.012, duration: 5s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void errorsBehindABurstQueueAreRefusedInTime() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 800}
+        rider: {timeout: 10s}
+        gateway: {capacity: 2000}
+        store: {capacity: 1000}
+        faults:
+          - {at: 5s, type: surge, factor: 3.5, duration: 4s}
+          - {at: 8s, type: error, target: booking, duration: 1s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void readsThatASlowStoreLinkMakesStaleAreRefusedInTime() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 5s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 2}
+        workload: {rate: 1500, booking_share: 0.05}
+        rider: {timeout: 3s}
+        faults: [{at: 5s, type: delay, target: store, latency: 707ms, duration: 8s}]
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void bookingsThatWaitedInAPausedGatewayKeepTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        """
+        duration: 30s
+        recovery_window: 5s
+        topology: {gateways: 2, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        workload: {rate: 300, booking_share: 1}
+        rider: {timeout: 5s}
+        store: {capacity: 2000}
+        faults:
+          - {at: 12s, type: pause, target: gateway-0, duration: 3s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void bookingsThatStayQueuedAfterASurgeKeepTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        """
+        duration: 1s
+        recovery_window: 5s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 2}
+        workload: {rate: 50, booking_share: 1}
+        rider: {timeout: 10s}
+        booking: {capacity: 600}
+        faults: [{at: 5s, type: surge, factor: 60, duration: 2s}]
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void shardServesAfterOneReplicaIsKilledAndAnotherRestarts() throws Exception {
+    assertPromiseHolds(
+        Promise.RECOVERY,
+        """
+        duration: 1s
+        recovery_window: 5s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 2}
+        workload: {rate: 500}
+        faults:
+          - {at: 5s, type: kill, target: store-0-0}
+          - {at: 8s, type: restart, target: store-0-1, duration: 1s}
+        """);
+  }
+
+  private void assertPromiseHolds(Promise promise, String yaml) throws Exception {
+    PromiseResult result =
+        CheckedSimulation.runAndCheck(
+                "scale: 1\n" + yaml, "on", SimulationHooks.NONE, outputDirectory)
+            .getPromise(promise);
+    if (result.status() != PromiseStatus.PASS && result.status() != PromiseStatus.FAIL) {
+      throw new IllegalStateException(promise + " is undecided: " + result);
+    }
+    assertThat(result.status()).as(result.summary()).isEqualTo(PromiseStatus.PASS);
+  }
+}
