@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Function;
 
@@ -91,7 +92,7 @@ final class HeldLinks {
 
     @Override
     public void onFrame(Frame frame) {
-      sender = sendersByFrame.remove(frame);
+      sender = Objects.requireNonNullElse(sendersByFrame.remove(frame), UNKNOWN_SENDER);
       receiveInput(() -> handler.onFrame(frame));
     }
 

@@ -1,6 +1,7 @@
 package dev.marisol.services.store.replication;
 
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.store.replication.ReplicationMessage.Request;
 import dev.marisol.services.store.replication.ReplicationMessage.Response;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
 import io.microraft.impl.RaftNodeImpl;
@@ -23,6 +24,7 @@ final class RaftCalls {
 
   private final RaftNodeImpl node;
   private final Members members;
+  private final long incarnation;
   private final RestartDetector restarts;
   private final RaftStoreAdapter store;
   private final Map<Member, Long> syncNanosByMember = new HashMap<>();
@@ -32,12 +34,14 @@ final class RaftCalls {
   RaftCalls(
       RaftNodeImpl node,
       Members members,
+      long incarnation,
       RestartDetector restarts,
       RaftStoreAdapter store,
       Executor sessionExecutor) {
     this.store = store;
     this.node = node;
     this.members = members;
+    this.incarnation = incarnation;
     this.restarts = restarts;
     this.sessionExecutor = sessionExecutor;
   }
@@ -47,7 +51,7 @@ final class RaftCalls {
     long epoch = restarts.getEpoch();
     members.call(
         member,
-        request,
+        new Request(Member.getReplica(node.getLocalEndpoint()), incarnation, request),
         Response.class,
         response ->
             sessionExecutor.execute(

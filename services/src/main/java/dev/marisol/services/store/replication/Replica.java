@@ -13,6 +13,7 @@ import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
+import dev.marisol.services.store.replication.ReplicationMessage.Request;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -166,7 +167,9 @@ public final class Replica {
       lastHealthyNanos = nowNanos;
     }
     if (session == null || !session.hasLeader() || !session.isRecovered()) {
-      currentGate.probeMembers();
+      currentGate.probeMembers(context.members().getOthers());
+    } else {
+      currentGate.probeUnverifiedMembers();
     }
     awaitedReplicas.setMask(
         nowNanos - lastHealthyNanos < MIN_REPORTED_WAIT_NANOS
@@ -180,6 +183,12 @@ public final class Replica {
     } else if (message instanceof LogSuffix suffix) {
       if (session != null && session.tryAppendAndStop(suffix)) {
         retryDelayTicks = 0;
+      }
+    } else if (message instanceof Request request) {
+      if (session != null
+          && gate != null
+          && gate.verifySender(new Member(request.sender()), request.incarnation())) {
+        session.receiveRequest(request.body(), responder);
       }
     } else if (session != null) {
       session.receiveRequest(message, responder);

@@ -13,6 +13,7 @@ import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
+import dev.marisol.services.store.replication.ReplicationMessage.Request;
 import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
 import dev.marisol.services.store.replication.ReplicationMessage.Response;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
@@ -46,6 +47,7 @@ public final class ReplicationCodec implements MessageCodec {
   private static final byte PROBE = 7;
   private static final byte PROBE_REPLY = 2;
   private static final byte LOG_SUFFIX = 8;
+  private static final byte REQUEST = 9;
 
   private static final byte VOTE = 0;
   private static final byte APPEND_SUCCESS = 1;
@@ -54,7 +56,11 @@ public final class ReplicationCodec implements MessageCodec {
 
   @Override
   public void encode(Message message, ByteBuf output) {
-    if (message instanceof Append append) {
+    if (message instanceof Request request) {
+      encode(
+          request.body(),
+          output.writeByte(REQUEST).writeByte(request.sender()).writeLong(request.incarnation()));
+    } else if (message instanceof Append append) {
       RaftMessageFormat.writeMessage(append.request(), output.writeByte(APPEND));
       output.writeBoolean(append.hasQuorum());
     } else if (message instanceof Response response) {
@@ -95,6 +101,12 @@ public final class ReplicationCodec implements MessageCodec {
   @Override
   public Message decode(ByteBuf input) {
     byte tag = input.readByte();
+    return tag == REQUEST
+        ? new Request(input.readByte(), input.readLong(), readBody(input.readByte(), input))
+        : readBody(tag, input);
+  }
+
+  private static ReplicationMessage readBody(byte tag, ByteBuf input) {
     return switch (tag) {
       case APPEND ->
           new Append(readMessage(AppendEntriesRequest.class, input), input.readBoolean());

@@ -18,6 +18,14 @@ import java.util.List;
  * Response}.
  */
 sealed interface ReplicationMessage extends Message {
+  /**
+   * An {@link Append}, {@link SnapshotOffer} or {@link RequestVote} with its origin.
+   *
+   * @param incarnation as in the sender's {@link Probe}
+   */
+  record Request(int sender, long incarnation, ReplicationMessage body)
+      implements ReplicationMessage {}
+
   /** Entries or a heartbeat. Without {@code hasQuorum}, the follower may campaign all the same. */
   record Append(AppendEntriesRequest request, boolean hasQuorum) implements ReplicationMessage {}
 

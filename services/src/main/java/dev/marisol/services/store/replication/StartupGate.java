@@ -61,6 +61,10 @@ final class StartupGate {
   private final long incarnation;
   private final Map<Member, ReceivedReply> latestReplies = new HashMap<>();
   private final Map<Member, Prober> probers = new HashMap<>();
+
+  /** For each member with an unverified sender, the first round whose reply decides on it. */
+  private final Map<Member, Long> verifyingRounds = new HashMap<>();
+
   private long nextRound;
 
   /** The first round that began after every member's incarnation was known. */
@@ -97,14 +101,21 @@ final class StartupGate {
         /* coldStartTerm= */ -1);
   }
 
-  void probeMembers() {
+  /** Probes the members for which {@link #verifySender} has failed, until they reply. */
+  void probeUnverifiedMembers() {
+    if (!verifyingRounds.isEmpty()) {
+      probeMembers(List.copyOf(verifyingRounds.keySet()));
+    }
+  }
+
+  void probeMembers(Collection<Member> members) {
     long round = nextRound++;
     Set<Long> checkpoints = listCheckpointsOfOthers();
     checkpoints.addAll(directory.readHistory(Set.of()).listCheckpoints());
     Probe probe =
         new Probe(
             context.identity().replica(), incarnation, requiredTerm, List.copyOf(checkpoints));
-    for (Member member : context.members().getOthers()) {
+    for (Member member : members) {
       context
           .members()
           .call(member, probe, ProbeReply.class, reply -> recordReply(member, reply, round));
@@ -120,6 +131,21 @@ final class StartupGate {
       latestReplies.computeIfPresent(
           member, (unused, received) -> isOutdated(member, received) ? null : received);
     }
+    verifySender(member, probe.incarnation());
+  }
+
+  /**
+   * Returns whether {@code senderIncarnation} is the one that last replied at the address of {@code
+   * member}. Any other may be a second process with that index, as on a replaced machine that has
+   * returned.
+   */
+  boolean verifySender(Member member, long senderIncarnation) {
+    ReceivedReply received = latestReplies.get(member);
+    boolean isVerified = received != null && received.reply().incarnation() == senderIncarnation;
+    if (!isVerified && context.members().getOthers().contains(member)) {
+      verifyingRounds.put(member, nextRound);
+    }
+    return isVerified;
   }
 
   /** Returns the bounds with which the replica may run Raft, or null if it must wait. */
@@ -207,6 +233,7 @@ final class StartupGate {
     if (isOutdated(member, received)) {
       return;
     }
+    verifyingRounds.computeIfPresent(member, (unused, first) -> round < first ? first : null);
     ReceivedReply previous = latestReplies.put(member, received);
     if (previous == null || previous.reply().incarnation() != reply.incarnation()) {
       firstStableRound = nextRound;

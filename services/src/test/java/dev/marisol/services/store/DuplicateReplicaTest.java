@@ -1,0 +1,49 @@
+package dev.marisol.services.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.runtime.Environment;
+import dev.marisol.runtime.simulated.SimulatedNode;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.replication.Replica;
+import dev.marisol.services.store.replication.ReplicaStatus;
+import dev.marisol.services.store.replication.ReplicaTiming;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class DuplicateReplicaTest {
+  @Test
+  void processAtAnotherAddressNeverLeads() throws IOException {
+    Topology topology = new Topology(2, 0, 0, 1, 3);
+    SimulatedShard shard = new SimulatedShard(1, topology, 0, SimulatedShard.SNAPSHOT_INTERVAL);
+    assertThat(shard.waitForLeader()).isZero();
+    SimulatedNode oldMachine = shard.world.getNode(1);
+    oldMachine.getDisk().restoreFiles(shard.getDisk(1).copyFiles());
+    Environment.Replication environment = oldMachine.startWithReplication().replication();
+    List<ReplicaStatus> statuses = new ArrayList<>();
+    Replica duplicate =
+        new Replica(
+            ReplicaIdentity.of(topology, SimulatedShard.INVENTORY, topology.getStoreIndex(0, 1)),
+            topology,
+            environment,
+            new SplittableRandom(1),
+            SimulatedShard.SNAPSHOT_INTERVAL,
+            () -> new ReplicaTiming(0),
+            statuses::add);
+    environment.loop().execute(duplicate::start);
+    shard.runForMillis(2000);
+    assertThat(duplicate.isRecovered()).isTrue();
+
+    shard.getNode(1).pause();
+    shard.getNode(0).kill();
+    shard.runForMillis(3000);
+    assertThat(statuses).allMatch(status -> status.leader() == null);
+    shard.getNode(1).resume();
+    shard.bookSeats(shard.waitForLeader(), 0, 1);
+    assertThat(statuses).allMatch(status -> status.leader() == null);
+  }
+}
