@@ -42,7 +42,8 @@ final class NodeRuntime {
             NettyEventLoop.start(
                 "requests", PollSchedules.readEnvironment().getSchedule(tier), NanoClock.SYSTEM),
             new ProtocolCodec(),
-            NodeAddress::rpcPort);
+            NodeAddress::rpcPort,
+            /* isFailStop= */ false);
     networkLoops.add(requests);
     Environment.Replication replication = null;
     if (tier == Tier.STORE) {
@@ -57,7 +58,8 @@ final class NodeRuntime {
               launch,
               NettyEventLoop.start("replication", PollSchedule.IMMEDIATE, NanoClock.SYSTEM),
               new ReplicationCodec(),
-              NodeAddress::tierPort);
+              NodeAddress::tierPort,
+              /* isFailStop= */ true);
       networkLoops.add(raft);
       replication = new Environment.Replication(raft.loop(), raft.transport(), storage);
     }
@@ -100,7 +102,11 @@ final class NodeRuntime {
   }
 
   private static NetworkLoop createNetworkLoop(
-      NodeLaunch launch, NettyEventLoop loop, MessageCodec codec, ToIntFunction<NodeAddress> port) {
+      NodeLaunch launch,
+      NettyEventLoop loop,
+      MessageCodec codec,
+      ToIntFunction<NodeAddress> port,
+      boolean isFailStop) {
     NodeAddress local = launch.addresses().get(launch.nodeIndex());
     List<NodeAddress> addresses = launch.addresses();
     BiFunction<String, Integer, SocketAddress> resolver = createResolver(launch);
@@ -115,7 +121,8 @@ final class NodeRuntime {
                 ::get,
             launch.token());
     NetworkFaults faults = new NetworkFaults(loop);
-    return new NetworkLoop(loop, faults, new NettyTransport(loop, codec, faults, settings));
+    return new NetworkLoop(
+        loop, faults, new NettyTransport(loop, codec, faults, settings, isFailStop));
   }
 
   /** Nodes that are all on loopback use Unix sockets, whose system calls cost less than TCP's. */

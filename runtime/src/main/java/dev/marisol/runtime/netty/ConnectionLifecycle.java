@@ -61,10 +61,15 @@ public final class ConnectionLifecycle {
 
   public void deliver(Frame frame) {
     try {
-      requireNonNull(handler).onFrame(frame);
+      deliverUnguarded(frame);
     } catch (RuntimeException | Error failure) {
       loop.fail(failure);
     }
+  }
+
+  /** Delivers {@code frame}, and leaves an exception of the handler to the caller. */
+  void deliverUnguarded(Frame frame) {
+    requireNonNull(handler).onFrame(frame);
   }
 
   private void closeUnlessOpen(Channel channel, long timeoutNanos) {

@@ -22,7 +22,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   /** What the connections of one transport share. */
   record Endpoint(
-      NettyEventLoop loop, Handshake handshake, FrameCodec codec, NetworkFaults faults) {}
+      NettyEventLoop loop,
+      Handshake handshake,
+      FrameCodec codec,
+      NetworkFaults faults,
+      boolean isFailStop) {}
 
   private final Endpoint endpoint;
   private final Channel channel;
@@ -91,12 +95,20 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     input.writerIndex(packetEnd);
     try {
       if (lifecycle.isOpen()) {
-        lifecycle.deliver(endpoint.codec().decode(input));
+        deliverFrame(endpoint.codec().decode(input));
       } else {
         readHandshake(input);
       }
     } finally {
       input.setIndex(packetEnd, inputEnd);
+    }
+  }
+
+  private void deliverFrame(Frame frame) {
+    if (frame instanceof Frame.Request && !endpoint.isFailStop()) {
+      lifecycle.deliverUnguarded(frame);
+    } else {
+      lifecycle.deliver(frame);
     }
   }
 

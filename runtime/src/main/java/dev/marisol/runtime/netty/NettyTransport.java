@@ -44,12 +44,24 @@ public final class NettyTransport implements Transport {
       IntFunction<SocketAddress> addressOfNode,
       String token) {}
 
+  /** Creates a transport on which an exception of a request's handler ends the loop. */
   public NettyTransport(
       NettyEventLoop loop, MessageCodec codec, NetworkFaults faults, Settings settings) {
+    this(loop, codec, faults, settings, /* isFailStop= */ true);
+  }
+
+  /** Unless {@code isFailStop}, such an exception only closes the request's connection. */
+  public NettyTransport(
+      NettyEventLoop loop,
+      MessageCodec codec,
+      NetworkFaults faults,
+      Settings settings,
+      boolean isFailStop) {
     this.settings = settings;
     Handshake handshake =
         new Handshake(settings.localIndex(), settings.nodeCount(), settings.token());
-    endpoint = new NettyConnection.Endpoint(loop, handshake, new FrameCodec(codec), faults);
+    endpoint =
+        new NettyConnection.Endpoint(loop, handshake, new FrameCodec(codec), faults, isFailStop);
   }
 
   @Override

@@ -33,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class NettyTransportTest {
   private static final String TOKEN = "token";
+  private static final String INVALID_TEXT = "invalid";
   private static final long LONG_NANOS = HOURS.toNanos(1);
   private static final long SHORT_NANOS = MILLISECONDS.toNanos(50);
 
@@ -59,7 +60,11 @@ class NettyTransportTest {
 
     @Override
     public void onFrame(Frame frame) {
-      events.add(((TextMessage) frame.message()).text());
+      String text = ((TextMessage) frame.message()).text();
+      if (text.equals(INVALID_TEXT)) {
+        throw new IllegalArgumentException("text must not be " + INVALID_TEXT);
+      }
+      events.add(text);
     }
 
     @Override
@@ -116,6 +121,21 @@ class NettyTransportTest {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void closesOnlyTheConnectionWhoseRequestThrows() throws Exception {
+    openConnection();
+
+    loop.runAndWait(
+        () ->
+            client.connection.send(
+                new Frame.Request(
+                    1, 0, 0, Frame.NO_TIMEOUT, 0, false, new TextMessage(INVALID_TEXT))));
+
+    client.expectEvents("closed");
+    server.expectEvents("closed");
+    openConnection();
   }
 
   @Test
@@ -227,6 +247,6 @@ class NettyTransportTest {
 
   private NettyTransport createTransport(int nodeIndex, String token, NetworkFaults faults) {
     var settings = new NettyTransport.Settings(nodeIndex, 3, address, remote -> address, token);
-    return new NettyTransport(loop, TextMessage.CODEC, faults, settings);
+    return new NettyTransport(loop, TextMessage.CODEC, faults, settings, /* isFailStop= */ false);
   }
 }

@@ -106,8 +106,15 @@ public final class ProtocolCodec implements MessageCodec {
         (message, output) ->
             writeId(message.bookingId(), output.writeInt(message.key()))
                 .writeLong(message.rider())
-                .writeInt(message.seat()),
-        input -> new BookSeat(input.readInt(), readId(input), input.readLong(), input.readInt())),
+                .writeInt(message.seat())
+                .writeLong(message.requestId()),
+        input ->
+            new BookSeat(
+                input.readInt(),
+                readId(input),
+                input.readLong(),
+                input.readInt(),
+                input.readLong())),
     new Format<>(
         BookingResult.class,
         (message, output) ->

@@ -61,7 +61,7 @@ class ProtocolCodecTest {
           new Miss(TOKEN, SNAPSHOT, false, 9, -7),
           new Fill(3, TOKEN, SOLD, 4, -9, 5),
           Refusal.OUTCOME_UNKNOWN,
-          new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT),
+          new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT, -6),
           new BookingResult(BookingResult.Status.EXISTING, 6, 7),
           new ReadBooking(5, "b_2"),
           new ReadEntryCount(),
