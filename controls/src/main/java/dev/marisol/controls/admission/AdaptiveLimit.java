@@ -44,6 +44,7 @@ final class AdaptiveLimit {
   private final ConcurrencyLimit bounds;
   private final ContentionDetector detector = new ContentionDetector();
   private final BacklogDetector backlogDetector = new BacklogDetector();
+  private final SurgeDetector surgeDetector = new SurgeDetector();
   private final LimitVerifier verifier = new LimitVerifier();
   private final List<LatencySample> baseline = new ArrayList<>();
   private final List<LatencySample> trial = new ArrayList<>();
@@ -86,6 +87,7 @@ final class AdaptiveLimit {
 
   void recordCompletion(LatencySample sample, int runningCount, long nowNanos) {
     sample.partition.kneeEstimator.scorePair(sample, nowNanos);
+    verifier.recordCompletion(nowNanos);
     verifyLimit(nowNanos);
     recordContention(detector.findContention(runningCount, nowNanos), nowNanos);
     startVerificationIfDue(sample.partition, runningCount, nowNanos);
@@ -101,6 +103,7 @@ final class AdaptiveLimit {
     recordContention(detector.findContention(sample.concurrency, nowNanos), nowNanos);
     recordContention(sample.partition.slowdownDetector.findContention(nowNanos), nowNanos);
     recordContention(backlogDetector.recordStart(sample), nowNanos);
+    recordContention(surgeDetector.recordStart(sample), nowNanos);
     verifier.recordStart(sample);
     startVerificationIfDue(sample.partition, sample.concurrency, nowNanos);
     // A raised limit that ends the queue may only have moved it into the service, so it is judged
@@ -126,8 +129,14 @@ final class AdaptiveLimit {
     }
   }
 
+  /** An experiment must end even if no request completes. */
+  void recordExpiredWaiter(long nowNanos) {
+    verifier.recordExpiredWaiter();
+    verifyLimit(nowNanos);
+  }
+
   /** Confirms or withdraws a provisional limit, if the verifier has a result. */
-  void verifyLimit(long nowNanos) {
+  private void verifyLimit(long nowNanos) {
     LimitVerifier.Result result = verifier.evaluateExperiment(nowNanos);
     if (result == LimitVerifier.Result.REFUTED) {
       restartBaseline(fallbackLimit, 1);

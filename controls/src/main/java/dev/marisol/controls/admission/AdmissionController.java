@@ -238,6 +238,10 @@ public final class AdmissionController implements AdmissionStatistics {
     policy.recordFullQueue(priority, deadline);
   }
 
+  synchronized boolean isOverloadedAbove(Priority priority, Deadline deadline) {
+    return policy.isOverloadedAbove(priority, deadline);
+  }
+
   @Override
   public synchronized long getQueueDelayNanos() {
     return (long) queue.predictDelayNanos();

@@ -103,6 +103,10 @@ final class GateQueue {
     if (partition.slowdownDetector.isStalled(context.deadline().getTimeoutNanos(), nowNanos)) {
       return refuseRequest(ShedReason.DEADLINE_UNREACHABLE);
     }
+    if (!limit.isProvisional()
+        && partitions.displacesHigherPriority(partition, context, nowNanos)) {
+      return refuseRequest(ShedReason.QUEUE_DELAY);
+    }
     boolean canStart =
         partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, limit.getLimit());
     if (!canStart) {
@@ -242,6 +246,10 @@ final class GateQueue {
     return bounds.isFixed();
   }
 
+  int getMaxLimit() {
+    return bounds.max();
+  }
+
   int getLimit() {
     return lock.callLocked(limit::getLimit);
   }
@@ -361,8 +369,7 @@ final class GateQueue {
   }
 
   private void expirePermit(GatePermit permit) {
-    // An experiment must end even if no request completes.
-    updateState(() -> limit.verifyLimit(scheduler.nanoTime()));
+    updateState(() -> limit.recordExpiredWaiter(scheduler.nanoTime()));
     ShedReason reason =
         permit.deadline.isExpired() ? ShedReason.DEADLINE_EXPIRED : ShedReason.QUEUE_DELAY;
     Optional<Permit> refusal =

@@ -32,6 +32,15 @@ final class LimitVerifier {
           1 + low.computeRise(high, CONFIRMING_ELASTICITY),
           1 + low.computeRise(high, REFUTING_ELASTICITY));
     }
+
+    /** Returns the latency of {@code low} below which the pair supports the limit. */
+    double getTargetNanos(long nowNanos) {
+      return high.getMinLatencyNanos(nowNanos) / confirmingRatio;
+    }
+
+    boolean isCensored(long nowNanos) {
+      return nowNanos - low.startNanos < getTargetNanos(nowNanos);
+    }
   }
 
   private static final int MIN_RECENT_COUNT = 48;
@@ -48,6 +57,9 @@ final class LimitVerifier {
 
   /** In standard deviations of a sign test. */
   private static final double DECISIVE_SCORE = 3;
+
+  /** In standard deviations: the least evidence that confirms a limit when the experiment ends. */
+  private static final double MIN_SCORE = 2;
 
   /** A round is as many starts as the experiment's limit, and at least this many. */
   private static final int MIN_ROUND_SIZE = 24;
@@ -73,6 +85,8 @@ final class LimitVerifier {
   private int remainingStartCount;
   private int untestedCount;
   private long startNanos;
+  private long completionNanos;
+  private boolean hasExpiredWaiter;
 
   /** Returns the experiment's concurrency limit, or {@code Integer.MAX_VALUE} if none runs. */
   int getLimit() {
@@ -94,6 +108,17 @@ final class LimitVerifier {
     unpairedSamples = LatencySample.groupByPartition(highSamples);
     remainingStartCount = MAX_ROUNDS * Math.max(MIN_ROUND_SIZE, limit);
     startNanos = nowNanos;
+    hasExpiredWaiter = false;
+  }
+
+  void recordCompletion(long nowNanos) {
+    completionNanos = nowNanos;
+  }
+
+  /** An experiment that loses requests ends after one round, unless latency has fallen. */
+  void recordExpiredWaiter() {
+    hasExpiredWaiter = true;
+    untestedCount = pairs.size();
   }
 
   void endExperiment() {
@@ -109,7 +134,7 @@ final class LimitVerifier {
       recentSamples.remove();
     }
     // A route below its share also starts requests above the limit.
-    if (isRunning() && sample.concurrency <= limit) {
+    if (isRunning() && sample.concurrency <= limit && remainingStartCount > 0) {
       remainingStartCount--;
       List<LatencySample> group = unpairedSamples.getOrDefault(sample.partition, List.of());
       if (!group.isEmpty()) {
@@ -130,18 +155,25 @@ final class LimitVerifier {
     }
     untestedCount = 0;
     pairs.removeIf(pair -> pair.low.isIgnored || pair.high.isIgnored);
-    if (computeScore(Pair::confirmingRatio, nowNanos) >= DECISIVE_SCORE) {
+    double score = computeScore(Pair::confirmingRatio, nowNanos);
+    if (score >= DECISIVE_SCORE || (isTimedOut && isBacklogged(nowNanos))) {
       return Result.CONFIRMED;
     }
-    if (isTimedOut && isTooSlowToVerify(nowNanos)) {
-      return Result.REFUTED;
-    }
+    boolean hasEvidence =
+        Math.max(score, computeMeanScore(/* isCensored= */ true, nowNanos)) >= MIN_SCORE;
     boolean isOver = isTimedOut || remainingStartCount <= 0;
-    if ((isOver || computeScore(Pair::refutingRatio, nowNanos) <= -DECISIVE_SCORE)
-        && isMeanLatencyUnimproved(nowNanos)) {
+    if (hasEvidence) {
+      return isOver ? Result.CONFIRMED : Result.PENDING;
+    }
+    if (isTimedOut || (hasExpiredWaiter && isFutile(nowNanos))) {
       return Result.REFUTED;
     }
-    return isOver ? Result.CONFIRMED : Result.PENDING;
+    // A lower mean may become evidence once the latencies are no longer censored.
+    boolean isRefuted =
+        isMeanLatencyUnimproved(nowNanos)
+            ? isOver || computeScore(Pair::refutingRatio, nowNanos) <= -DECISIVE_SCORE
+            : isOver && pairs.stream().noneMatch(pair -> pair.isCensored(nowNanos));
+    return isRefuted ? Result.REFUTED : Result.PENDING;
   }
 
   /** Returns by how many standard deviations the pairs above a ratio outnumber those below. */
@@ -156,14 +188,51 @@ final class LimitVerifier {
     return (fallingCount - otherCount) / Math.sqrt(Math.max(1, fallingCount + otherCount));
   }
 
-  /** Returns whether long service times, and not a backlog, explain the experiment's timeout. */
-  private boolean isTooSlowToVerify(long nowNanos) {
-    boolean isLate =
-        LatencySample.computeLateShare(highSamples, nowNanos) > AdaptiveLimit.MAX_LATE_SHARE;
-    return !isLate
-        && highSamples.stream()
-            .mapToLong(sample -> sample.expectedNanos)
-            .anyMatch(nanos -> nanos == 0 || nanos > TIMEOUT_NANOS / MAX_SERVICE_TIMES);
+  /**
+   * Returns whether a full round has started, and even its running requests promise no evidence.
+   */
+  private boolean isFutile(long nowNanos) {
+    return pairs.size() >= MIN_ROUND_SIZE
+        && computeMeanScore(/* isCensored= */ false, nowNanos) < DECISIVE_SCORE
+        && !isBacklogged(nowNanos);
+  }
+
+  /**
+   * Returns by how many standard deviations the mean latency fell. No single pair adds more than 1,
+   * however heavy the tail.
+   *
+   * @param isCensored whether both latencies of a pair are cut off at the time since the later
+   *     start. Otherwise the score is too high, since running requests count as if they ended now
+   */
+  private double computeMeanScore(boolean isCensored, long nowNanos) {
+    double sum = 0;
+    double squareSum = 0;
+    for (Pair pair : pairs) {
+      long maxNanos = isCensored ? nowNanos - pair.low.startNanos : Long.MAX_VALUE;
+      double fallNanos =
+          Math.min(pair.getTargetNanos(nowNanos), (double) maxNanos)
+              - pair.low.getMinLatencyNanos(nowNanos);
+      sum += fallNanos;
+      squareSum += fallNanos * fallNanos;
+    }
+    return sum / Math.sqrt(Math.max(1, squareSum));
+  }
+
+  /** Returns whether a backlog, and not long service times, delays the experiment. */
+  private boolean isBacklogged(long nowNanos) {
+    long delayedCount =
+        highSamples.stream()
+            .filter(sample -> isExcessive(sample.getMinLatencyNanos(nowNanos), sample))
+            .count();
+    return 2 * delayedCount > highSamples.size()
+        || isExcessive(nowNanos - completionNanos, recentSamples.getLast())
+        || LatencySample.computeLateShare(highSamples, nowNanos) > AdaptiveLimit.MAX_LATE_SHARE;
+  }
+
+  /** Returns whether the usual service time of {@code sample} cannot explain {@code delayNanos}. */
+  private static boolean isExcessive(long delayNanos, LatencySample sample) {
+    return sample.expectedNanos > 0
+        && delayNanos > Math.max(TIMEOUT_NANOS / 2, MAX_SERVICE_TIMES * sample.expectedNanos);
   }
 
   /** Contention that delays a minority of the requests, such as cache misses, shows in the mean. */

@@ -105,8 +105,12 @@ final class Partition {
 
   /** Returns false if it is about as fast as it was without contention. */
   boolean mayBeContended(long nowNanos) {
-    return Math.max(controller.getServiceTimeNanos(), nowNanos - lastStartNanos)
-        > CONTENDED_FACTOR * uncontendedNanos;
+    return getLatencyNanos(nowNanos) > CONTENDED_FACTOR * uncontendedNanos;
+  }
+
+  /** Returns its mean service time, or the time since its last start if that is longer. */
+  long getLatencyNanos(long nowNanos) {
+    return Math.max(controller.getServiceTimeNanos(), nowNanos - lastStartNanos);
   }
 
   int getRequestCount() {

@@ -1,5 +1,7 @@
 package dev.marisol.controls.admission;
 
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +23,9 @@ final class PartitionTable {
   static final int MAX_PARTITION_COUNT = 256;
 
   private static final int FIXED_RESERVE_DIVISOR = 10;
+
+  /** A route that is this many times faster than another is not in its bottleneck's queue. */
+  private static final int INDEPENDENT_LATENCY_RATIO = 10;
 
   private final ConcurrencyLimit bounds;
   private final Supplier<Partition> partitionFactory;
@@ -121,6 +126,27 @@ final class PartitionTable {
             other ->
                 2L * partition.getRequestCount() * other.weight
                     >= other.getRequestCount() * partition.weight);
+  }
+
+  /**
+   * Returns whether a request would take a worker from a full queue of a higher priority in another
+   * partition. Unless it is background work, a request of a far faster route does not.
+   */
+  boolean displacesHigherPriority(Partition partition, RequestContext context, long nowNanos) {
+    if (waitingCount == partition.waiters.size()) {
+      return false;
+    }
+    long serviceNanos = partition.controller.getServiceTimeNanos();
+    for (Partition other : activePartitions) {
+      if (other != partition
+          && !other.waiters.isEmpty()
+          && other.controller.isOverloadedAbove(context.priority(), context.deadline())
+          && (context.priority().equals(Priority.BACKGROUND)
+              || INDEPENDENT_LATENCY_RATIO * serviceNanos > other.getLatencyNanos(nowNanos))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the waiter that gets the next worker, or null if none may start. */

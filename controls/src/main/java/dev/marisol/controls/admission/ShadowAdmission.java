@@ -1,6 +1,10 @@
 package dev.marisol.controls.admission;
 
 import dev.marisol.controls.Scheduler;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -8,14 +12,20 @@ import java.util.concurrent.atomic.AtomicInteger;
  * The observe-only mode of a gate. Every request runs at once, while a shadow of it passes through
  * the queue, to be counted as admitted or shed. Thread-safe.
  *
- * <p>A request that starts within the limit runs as it would if the limit were enforced, so its
- * shadow holds a worker until it ends. Any other may be slowed by contention that the limit would
- * prevent, so its shadow holds a worker for its partition's mean service time.
+ * <p>Each real completion ends one shadow of its route, so the queue drains at the service's real
+ * throughput and sheds what exceeds it. Real latencies would include the backlog that enforcement
+ * prevents. Only where the configured maximum is the bottleneck does a shadow hold its worker for
+ * its partition's mean service time.
  */
+@SuppressWarnings("CollectionUndefinedEquality") // A CompletableFuture equals only itself.
 final class ShadowAdmission {
   private final GateQueue queue;
   private final Scheduler scheduler;
   private final AtomicInteger inFlightCount = new AtomicInteger();
+  private final RetryingLock lock = new RetryingLock();
+
+  /** The decisions of the waiting and running shadows, in arrival order. No set is empty. */
+  private final Map<String, Set<CompletableFuture<Permit>>> shadowsByRoute = new HashMap<>();
 
   ShadowAdmission(GateQueue queue, Scheduler scheduler) {
     this.queue = queue;
@@ -24,14 +34,49 @@ final class ShadowAdmission {
 
   /** Returns a granted permit. */
   Permit observeRequest(AdmissionRequest request) {
-    boolean isWithinLimit = inFlightCount.incrementAndGet() <= queue.getLimit();
+    boolean exceedsMaximum =
+        inFlightCount.incrementAndGet() > queue.getMaxLimit()
+            && queue.getLimit() == queue.getMaxLimit();
     CompletableFuture<Permit> decision = queue.submitRequest(request);
-    if (decision.getNow(null) instanceof GatePermit shadow
-        && (isWithinLimit || getServiceTimeNanos(shadow) == 0)) {
-      return new NotifyingPermit(shadow, inFlightCount::decrementAndGet);
+    GatePermit started = decision.getNow(null) instanceof GatePermit shadow ? shadow : null;
+    if (exceedsMaximum && (started == null || getServiceTimeNanos(started) > 0)) {
+      var unused = decision.thenAccept(this::simulateService);
+      return new NotifyingPermit(UntrackedPermit.GRANTED, inFlightCount::decrementAndGet);
     }
-    var unused = decision.thenAccept(this::simulateService);
-    return new NotifyingPermit(UntrackedPermit.GRANTED, inFlightCount::decrementAndGet);
+    String route = request.partition();
+    lock.callLocked(
+        () -> shadowsByRoute.computeIfAbsent(route, name -> new LinkedHashSet<>()).add(decision));
+    var unused = decision.thenApply(permit -> permit.isGranted() || removeShadow(route, decision));
+    return new NotifyingPermit(
+        started == null ? UntrackedPermit.GRANTED : started, () -> endShadow(route, decision));
+  }
+
+  /** Ends a request's own shadow, or the oldest of its route if its own is not running. */
+  private void endShadow(String route, CompletableFuture<Permit> ownDecision) {
+    inFlightCount.decrementAndGet();
+    CompletableFuture<Permit> decision =
+        lock.callLocked(
+            () -> {
+              Set<CompletableFuture<Permit>> shadows = shadowsByRoute.get(route);
+              CompletableFuture<Permit> ended =
+                  shadows == null || (ownDecision.isDone() && shadows.contains(ownDecision))
+                      ? ownDecision
+                      : shadows.iterator().next();
+              removeShadow(route, ended);
+              return ended;
+            });
+    // A shadow that still waits has no service time to measure.
+    var unused = decision.thenAccept(decision.isDone() ? Permit::close : Permit::discard);
+  }
+
+  private boolean removeShadow(String route, CompletableFuture<Permit> decision) {
+    return lock.callLocked(
+        () -> {
+          Set<CompletableFuture<Permit>> shadows = shadowsByRoute.get(route);
+          boolean isRemoved = shadows != null && shadows.remove(decision);
+          shadowsByRoute.remove(route, Set.of());
+          return isRemoved;
+        });
   }
 
   private void simulateService(Permit permit) {

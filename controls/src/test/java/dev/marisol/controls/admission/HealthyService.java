@@ -42,6 +42,11 @@ final class HealthyService {
   private int shedCount;
 
   HealthyService(long seed) {
+    this(seed, MAX_CONCURRENCY);
+  }
+
+  /** {@code peakConcurrency} bounds a service whose speed changes more than once. */
+  HealthyService(long seed, int peakConcurrency) {
     random = new SplittableRandom(seed);
     distribution = Distribution.values()[random.nextInt(Distribution.values().length)];
     routeServiceNanos = new double[random.nextBoolean() ? 1 : random.nextInt(2, 20)];
@@ -64,7 +69,9 @@ final class HealthyService {
     minPartNanos = changesRepeatedly ? MIN_PART_SERVICE_TIMES * maxServiceNanos : 0;
     // Bounds the number of requests in a part.
     double maxConcurrency =
-        changesRepeatedly ? 500 * meanServiceNanos / maxServiceNanos / maxFactor : MAX_CONCURRENCY;
+        changesRepeatedly
+            ? peakConcurrency * meanServiceNanos / maxServiceNanos / maxFactor
+            : MAX_CONCURRENCY;
     concurrency = drawLogUniform(changesRepeatedly ? maxConcurrency / 4 : 1, maxConcurrency);
     burstIntervalNanos = burstSize * meanServiceNanos / concurrency;
   }

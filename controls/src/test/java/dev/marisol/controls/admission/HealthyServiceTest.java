@@ -14,6 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A default gate leaves a service alone unless its latency rises with its concurrency. */
 class HealthyServiceTest {
+  /** The pinned seeds were found at this peak concurrency, which defines their services. */
+  private static final int PINNED_CONCURRENCY = 500;
+
   @Property(tries = 200, seed = "1")
   void shedsAtMostOneRequestInAThousand(@ForAll long seed) {
     HealthyService service = new HealthyService(seed);
@@ -25,13 +28,25 @@ class HealthyServiceTest {
   @ValueSource(
       longs = {1_000_584, 1_001_337, 1_001_505, 1_002_079, 1_004_801, 1_008_157, 7_003_894})
   void shedsNothingAfterAFalsePositiveOfADetector(long seed) {
-    assertThat(new HealthyService(seed).measureShedShare(5000)).isZero();
+    assertThat(new HealthyService(seed, PINNED_CONCURRENCY).measureShedShare(5000)).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1_001_240, 1_004_044})
   void doesNotTakeSeparateBurstsForOneQueue(long seed) {
-    assertThat(new HealthyService(seed).measureShedShare(5000)).isZero();
+    assertThat(new HealthyService(seed, PINNED_CONCURRENCY).measureShedShare(5000)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {9_001_532, 9_004_898})
+  void doesNotConfirmALimitFromAHeavyTail(long seed) {
+    assertThat(new HealthyService(seed).measureShedShare(5000)).isLessThanOrEqualTo(0.001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {9_001_949, 9_002_679, 9_003_770, 9_004_672, 9_005_413})
+  void doesNotTakeASlowdownInASurgeForContention(long seed) {
+    assertThat(new HealthyService(seed, PINNED_CONCURRENCY).measureShedShare(5000)).isZero();
   }
 
   @ParameterizedTest

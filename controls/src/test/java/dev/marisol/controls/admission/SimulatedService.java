@@ -48,6 +48,11 @@ final class SimulatedService {
     double getShedShare() {
       return (double) shedCount / offeredCount;
     }
+
+    /** Returns the share that was neither answered within the timeout nor shed. */
+    double getLateShare() {
+      return (double) (offeredCount - answeredCount - shedCount) / offeredCount;
+    }
   }
 
   private final ManualClock clock = new ManualClock();
@@ -58,6 +63,7 @@ final class SimulatedService {
   private int busyCount;
   double slowdownFactor = 1;
   int routeCount = 1;
+  int requestsPerMiss = 3;
   boolean sendsDeadline = true;
 
   SimulatedService(Model model, long seed) {
@@ -82,6 +88,11 @@ final class SimulatedService {
     return counts;
   }
 
+  /** Lets every request end, without new arrivals. */
+  void drainRequests() {
+    clock.advance(Duration.ofHours(1));
+  }
+
   private void submitRequest(Counts counts) {
     counts.offeredCount++;
     boolean isSlowRoute = model == Model.MIXED_ROUTES && random.nextInt(10) == 0;
@@ -97,7 +108,7 @@ final class SimulatedService {
                     counts.shedCount++;
                     return;
                   }
-                  if (model == Model.CACHED && random.nextInt(3) > 0) {
+                  if (model == Model.CACHED && random.nextInt(requestsPerMiss) > 0) {
                     counts.answeredCount++;
                     clock.schedule(1_000_000, permit::close);
                     return;

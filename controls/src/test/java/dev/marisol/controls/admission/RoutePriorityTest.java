@@ -1,0 +1,92 @@
+package dev.marisol.controls.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.SimulatedService.Counts;
+import java.time.Duration;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Priorities decide what is shed, whichever routes carry them. The capacity is 80 queries/s. */
+class RoutePriorityTest {
+  private static final Duration DURATION = Duration.ofSeconds(60);
+  private static final int QUERY_MILLIS = 100;
+
+  private final ManualClock clock = new ManualClock();
+  private final Random random = new Random(1);
+  private final WorkerGate gate =
+      WorkerGate.builder().limit(new ConcurrencyLimit(7, 8, 8)).scheduler(clock).build();
+
+  @ParameterizedTest
+  @CsvSource({"0, 127", "0, 254", "127, 254", "60, 200"})
+  void shedsASmallRouteOfLowerPriorityFirst(int lowLevel, int highLevel) {
+    Counts low = scheduleLoad("low", new Priority(lowLevel), 5, QUERY_MILLIS);
+    Counts high = scheduleLoad("high", new Priority(highLevel), 160, QUERY_MILLIS);
+
+    clock.advance(DURATION);
+
+    assertThat(low.getShedShare()).isGreaterThan(0.9);
+    assertThat(high.getShedShare()).isLessThan(0.55);
+  }
+
+  @Test
+  void admitsBackgroundWorkBelowCapacity() {
+    Counts background = scheduleLoad("low", Priority.BACKGROUND, 5, QUERY_MILLIS);
+    scheduleLoad("high", Priority.NORMAL, 20, QUERY_MILLIS);
+
+    clock.advance(DURATION);
+
+    assertThat(background.getShedShare()).isLessThan(0.01);
+  }
+
+  @Test
+  void criticalOverloadDoesNotShedAFarFasterRoute() {
+    Counts page = scheduleLoad("page", Priority.NORMAL, 20, 1);
+    Counts critical = scheduleLoad("query", Priority.CRITICAL, 160, QUERY_MILLIS);
+
+    clock.advance(DURATION);
+
+    assertThat(critical.getShedShare()).isGreaterThan(0.4);
+    assertThat(page.getShedShare()).isLessThan(0.01);
+  }
+
+  @Test
+  void doesNotShedCriticalMissesAmongNormalHitsAndMisses() {
+    scheduleLoad("lookup", Priority.NORMAL, 160, 1);
+    Counts normal = scheduleLoad("lookup", Priority.NORMAL, 160, QUERY_MILLIS);
+    Counts critical = scheduleLoad("lookup", Priority.CRITICAL, 20, QUERY_MILLIS);
+
+    clock.advance(DURATION);
+
+    assertThat(normal.getShedShare()).isGreaterThan(0.5);
+    assertThat(critical.getShedShare()).isLessThan(0.01);
+  }
+
+  private Counts scheduleLoad(String route, Priority priority, int rate, int serviceMillis) {
+    Counts counts = new Counts();
+    AdmissionRequest request =
+        new AdmissionRequest(RequestContext.DEFAULT.withPriority(priority), route, 0);
+    for (long nanos = 0;
+        nanos < DURATION.toNanos();
+        nanos += (long) (1e9 * random.nextExponential() / rate)) {
+      clock.schedule(nanos, () -> submitRequest(request, serviceMillis, counts));
+    }
+    return counts;
+  }
+
+  private void submitRequest(AdmissionRequest request, int serviceMillis, Counts counts) {
+    counts.offeredCount++;
+    var unused =
+        gate.acquireAsync(request)
+            .thenAccept(
+                permit -> {
+                  counts.shedCount += permit.isGranted() ? 0 : 1;
+                  clock.schedule(Duration.ofMillis(serviceMillis).toNanos(), permit::close);
+                });
+  }
+}

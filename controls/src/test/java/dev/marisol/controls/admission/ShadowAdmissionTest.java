@@ -1,0 +1,41 @@
+package dev.marisol.controls.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.marisol.controls.Mode;
+import dev.marisol.controls.admission.SimulatedService.Model;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An adaptive gate in observe-only mode counts what it would shed. */
+class ShadowAdmissionTest {
+  @ParameterizedTest
+  @CsvSource({"POOL, 2", "EXPONENTIAL, 2", "HEAVY_TAILED, 2", "MIXED_ROUTES, 0.8"})
+  void countsTheShedsOfEnforcement(Model model, double loadFactor) {
+    assertThat(measureShedShare(Mode.OBSERVE_ONLY, model, loadFactor))
+        .isCloseTo(measureShedShare(Mode.ENFORCE, model, loadFactor), within(0.03));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Enforcement sheds only the slow route, which the real throughput does not show",
+      withExceptions = AssertionError.class)
+  void countsTheShedsOfEnforcementInAnOverloadOfMixedRoutes() {
+    countsTheShedsOfEnforcement(Model.MIXED_ROUTES, 2);
+  }
+
+  private static double measureShedShare(Mode mode, Model model, double loadFactor) {
+    SimulatedService service = new SimulatedService(model, 1);
+    service.gate.setMode(mode);
+    service.offerLoad(0.7, 10);
+    double offeredCount = service.offerLoad(loadFactor, 20).offeredCount;
+    service.drainRequests();
+    assertThat(service.gate.getRunningCount() + service.gate.getWaitingCount()).isZero();
+    return Stream.of(ShedReason.values()).mapToLong(service.gate::getShedCount).sum()
+        / offeredCount;
+  }
+}
