@@ -34,6 +34,11 @@ public record Fault(
     return "host-" + hostIndex;
   }
 
+  public Fault withEnd(long newEndNanos) {
+    return new Fault(
+        type, target, nodes, fromNodes, startNanos, newEndNanos, factor, latencyNanos, damagedDisk);
+  }
+
   public boolean targetsHost(int hostIndex) {
     return List.of(target.split(",", -1)).contains(formatHost(hostIndex));
   }

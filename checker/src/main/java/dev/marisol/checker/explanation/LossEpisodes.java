@@ -209,7 +209,7 @@ record LossEpisodes(
     return busiest.name()
         + (otherCount == 0 ? " was " : " and " + otherCount + " more of its tier were ")
         + (busiest.isOutOfCpu(episode) ? "out of CPU" : "saturated")
-        + (slowdown > NOTABLE_FACTOR
+        + (slowdown > NOTABLE_FACTOR && Double.isFinite(slowdown)
             ? String.format(Locale.ROOT, ", serving %.1f times slower than before.", slowdown)
             : ".");
   }

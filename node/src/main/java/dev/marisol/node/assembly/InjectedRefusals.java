@@ -31,7 +31,7 @@ final class InjectedRefusals {
     if (conditions.admittedShare() < 1
         && request instanceof RiderRequest
         && random.nextDouble() >= conditions.admittedShare()) {
-      metrics.increment(Metric.REQUESTS);
+      countRiderFailure();
       metrics.increment(Metric.SHED);
       return Refusal.SHED;
     }
@@ -39,9 +39,17 @@ final class InjectedRefusals {
         && canFail(request)
         && random.nextDouble() < conditions.errorShare()) {
       metrics.increment(Metric.ERRORS);
+      if (tier == Tier.GATEWAY && request instanceof RiderRequest) {
+        countRiderFailure();
+      }
       return tier == Tier.STORE ? Refusal.UNAVAILABLE : Refusal.NOT_FORWARDED;
     }
     return null;
+  }
+
+  private void countRiderFailure() {
+    metrics.increment(Metric.REQUESTS);
+    metrics.increment(Metric.RIDER_FAILURES);
   }
 
   private static boolean canFail(Message request) {

@@ -12,6 +12,7 @@ public enum Metric {
       Kind.COUNTER, "Worker time divided by the worker count; event-loop time without a capacity."),
   QUEUE_DELAY_NANOS(Kind.COUNTER, "Total time that served requests waited for a worker."),
   QUEUE_LENGTH(Kind.GAUGE, "Requests waiting for a worker or a pool slot."),
+  IN_SERVICE(Kind.GAUGE, "Requests that hold a worker."),
   BACKLOG_NANOS(Kind.GAUGE, "Predicted queue delay of a new request."),
   MEASURED_CAPACITY(Kind.GAUGE, "Requests per second that this node measures it can serve."),
   RETRIES(Kind.COUNTER, "Calls that repeated an earlier one."),

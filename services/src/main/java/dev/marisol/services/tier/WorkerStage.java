@@ -241,6 +241,7 @@ public final class WorkerStage implements NodeStage {
   }
 
   private void startJob(Job job, long startNanos) {
+    metrics.increment(Metric.IN_SERVICE);
     occupyWorker(job, /* isOverhead= */ false, job.ticket(), startNanos);
     job.ticket().onStart();
   }
@@ -288,6 +289,7 @@ public final class WorkerStage implements NodeStage {
       metrics.add(Metric.BUSY_NANOS, (running.endNanos() - running.startNanos()) / workerCount);
     }
     if (!running.isOverhead()) {
+      metrics.add(Metric.IN_SERVICE, -1);
       metrics.increment(Metric.SERVED);
       metrics.add(Metric.QUEUE_DELAY_NANOS, running.startNanos() - job.arrivalNanos());
       if (loop.nanoTime() > job.context().deadline().getExpiryNanos()

@@ -13,6 +13,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -126,6 +128,9 @@ public final class MarisolCommand {
                           || cause instanceof HistoryFormatException
                       ? cause.getMessage()
                       : cause));
+    } else if (ExceptionUtils.getRootCause(failure) instanceof TimeoutException timeout
+        && timeout.getMessage() != null) {
+      command.getErr().println("marisol: " + timeout.getMessage());
     } else {
       failure.printStackTrace(command.getErr());
     }

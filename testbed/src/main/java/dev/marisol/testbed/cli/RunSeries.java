@@ -6,7 +6,6 @@ import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.service.UnhealthyServiceException;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +24,7 @@ record RunSeries(ChainRunner runner, Path directory, PrintWriter out, PrintWrite
     for (PlannedRun run : runs) {
       if (hasFinishedRun) {
         // A signal may end the next run.
-        ResultCommands.publishRuns(runDirectories, directory, new PrintWriter(Writer.nullWriter()));
+        ResultCommands.publishPartialRuns(runDirectories, directory);
       }
       out.printf("%n%s%n", run.getTitle());
       runDirectories.add(directory.resolve(run.directoryName()));

@@ -94,7 +94,7 @@ final class ServiceSweepRun {
         ServiceSweep.MAX_RUN_COUNT,
         path);
     while (sweep.runNext((runNumber, value) -> runSample(runNumber, value, path))) {
-      Boundary safeLoad = new Boundary(sweep.getHighestSafe(), sweep.getLowestUnsafe());
+      Boundary safeLoad = new Boundary(sweep.getHighestSafe(), sweep.getLowestUnsafe(), false);
       JsonFiles.replaceFile(
           path.resolve(MapFiles.JSON_FILE),
           new SweepFile(
@@ -105,8 +105,11 @@ final class ServiceSweepRun {
               List.of(new Panel(ServiceSpec.CONTROLS.name(), safeLoad)),
               sweep.getSamples()));
       if (!finishedRuns.isEmpty()) {
-        ResultCommands.publishRuns(finishedRuns, path, new PrintWriter(Writer.nullWriter()));
+        ResultCommands.publishPartialRuns(finishedRuns, path);
       }
+    }
+    if (!finishedRuns.isEmpty() && !sweep.isInvalid()) {
+      ResultCommands.publishRuns(finishedRuns, path, new PrintWriter(Writer.nullWriter()));
     }
     out.println();
     sweep.getSamples().forEach(sample -> out.println(describeSample(sample)));

@@ -98,7 +98,8 @@ final class ProcessLoad implements LoadControl {
     return new LoadCounts(
         sumCounts(LoadCounts::requestCount),
         sumCounts(LoadCounts::answeredCount),
-        sumCounts(LoadCounts::lostCount));
+        sumCounts(LoadCounts::lostCount),
+        sumCounts(LoadCounts::earlyPendingCount));
   }
 
   /** Returns the generators as a run of a user's service sees them. */

@@ -14,6 +14,7 @@ final class ArrivalStream {
   private static final long SLICE_NANOS = 1_000_000;
 
   private final Scenario scenario;
+  private final KeyTables tables;
   private final OfferedLoad load;
 
   private final SplittableRandom random;
@@ -24,13 +25,14 @@ final class ArrivalStream {
   private double remainingIntegral;
   private long nextRequestId;
 
-  ArrivalStream(Scenario scenario, OfferedLoad load, long seed) {
+  ArrivalStream(Scenario scenario, KeyTables tables, OfferedLoad load, long seed) {
     this.scenario = scenario;
+    this.tables = tables;
     this.load = load;
 
     random = new SplittableRandom(seed);
     level = load.getLevel(SLICE_NANOS / 2);
-    demands = new DemandSampler(scenario, level.mix());
+    demands = new DemandSampler(scenario, tables, level.mix());
     remainingIntegral = drawExponential();
   }
 
@@ -53,7 +55,7 @@ final class ArrivalStream {
       OfferedLoad.Mix previousMix = level.mix();
       level = load.getLevel(sliceStartNanos + SLICE_NANOS / 2);
       if (!level.mix().equals(previousMix)) {
-        demands = new DemandSampler(scenario, level.mix());
+        demands = new DemandSampler(scenario, tables, level.mix());
       }
     }
     return null;

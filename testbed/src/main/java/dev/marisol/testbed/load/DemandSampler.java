@@ -27,13 +27,11 @@ final class DemandSampler {
   private record Component(
       double share, ToIntFunction<RandomGenerator> keys, double bookingShare) {}
 
-  DemandSampler(Scenario scenario, OfferedLoad.Mix mix) {
+  DemandSampler(Scenario scenario, KeyTables tables, OfferedLoad.Mix mix) {
     Workload workload = scenario.workload();
     inventory = scenario.inventory();
     bookingShare = workload.bookingShare();
-    workloadKeys =
-        new KeyDistribution(
-            inventory, workload.trainSkew(), workload.daySkew(), mix.excludedDays());
+    workloadKeys = tables.getWorkloadKeys(mix.excludedDays());
     for (Fault.LoadChange change : mix.activeChanges()) {
       if (change instanceof Fault.Release release) {
         addComponent(
@@ -50,8 +48,7 @@ final class DemandSampler {
     }
     for (Fault.LoadChange change : mix.activeChanges()) {
       if (change instanceof Fault.Surge surge && surge.skew() != null) {
-        KeyDistribution addedKeys =
-            new KeyDistribution(inventory, surge.skew(), surge.skew(), mix.excludedDays());
+        KeyDistribution addedKeys = tables.getSurgeKeys(surge.skew(), mix.excludedDays());
         addComponent(remainingShare * (1 - 1 / surge.factor()), addedKeys::sampleKey, bookingShare);
       }
     }

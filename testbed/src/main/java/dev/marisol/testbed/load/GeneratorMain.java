@@ -51,7 +51,7 @@ public final class GeneratorMain {
   private static final class RiderLoop {
     final NettyEventLoop loop;
     final LoadGenerator generator;
-    volatile LoadCounts counts = new LoadCounts(0, 0, 0);
+    volatile LoadCounts counts = LoadCounts.NONE;
 
     RiderLoop(NettyEventLoop loop, LoadGenerator generator) {
       this.loop = loop;

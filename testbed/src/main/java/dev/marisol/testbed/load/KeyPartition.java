@@ -85,6 +85,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
       return 1;
     }
     OfferedLoad load = OfferedLoad.fromScenario(scenario);
+    KeyTables tables = new KeyTables(scenario);
     Map<OfferedLoad.Mix, Double> sharesByMix = new HashMap<>();
     double peakRate =
         load.listExtremeLevels().stream()
@@ -92,7 +93,8 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
                 level ->
                     level.rate()
                         * sharesByMix.computeIfAbsent(
-                            level.mix(), mix -> sampleShare(scenario, mix)))
+                            level.mix(),
+                            mix -> sampleShare(scenario, new DemandSampler(scenario, tables, mix))))
             .max()
             .orElseThrow();
     double ratePerLoop = load.getPeakRate() / countGenerators(scenario, controls);
@@ -107,8 +109,7 @@ public record KeyPartition(int generatorIndex, int generatorCount) {
     return 1 + Math.min(Math.max(scenario.rider().calls().retries(), 3), 7);
   }
 
-  private double sampleShare(Scenario scenario, OfferedLoad.Mix mix) {
-    DemandSampler demands = new DemandSampler(scenario, mix);
+  private double sampleShare(Scenario scenario, DemandSampler demands) {
     RandomGenerator random = new SplittableRandom(scenario.seed());
     return IntStream.range(0, SAMPLE_COUNT)
             .filter(index -> contains(demands.drawDemand(random).key()))

@@ -6,12 +6,18 @@ package dev.marisol.testbed.load;
  * @param requestCount original requests sent
  * @param answeredCount requests that ended with an answer within the rider's timeout
  * @param lostCount requests that can no longer be answered in time
+ * @param earlyPendingCount requests that are neither answered nor lost, and arrived over 1 s before
+ *     the first fault
  */
-public record LoadCounts(long requestCount, long answeredCount, long lostCount) {
+public record LoadCounts(
+    long requestCount, long answeredCount, long lostCount, long earlyPendingCount) {
+  public static final LoadCounts NONE = new LoadCounts(0, 0, 0, 0);
+
   LoadCounts add(LoadCounts other) {
     return new LoadCounts(
         requestCount + other.requestCount,
         answeredCount + other.answeredCount,
-        lostCount + other.lostCount);
+        lostCount + other.lostCount,
+        earlyPendingCount + other.earlyPendingCount);
   }
 }

@@ -33,6 +33,7 @@ public final class LoadGenerator {
 
   private final EventLoop loop;
   private final Scenario scenario;
+  private final KeyTables keyTables;
   private final LoadPeriod.Context context;
   private final RiderHistoryWriter history;
   private int warmUpCount;
@@ -66,6 +67,7 @@ public final class LoadGenerator {
     this.loop = loop;
     this.scenario = scenario;
     this.history = history;
+    keyTables = new KeyTables(scenario);
     RiderPolicy policy = RiderPolicy.fromScenario(scenario, controls);
     List<Caller> clients = List.copyOf(gateways);
     context =
@@ -90,7 +92,8 @@ public final class LoadGenerator {
     OfferedLoad load =
         OfferedLoad.fromConstantRate(rateFactor * scenario.workload().rateProfile().getMaxRate());
     ArrivalStream stream =
-        new ArrivalStream(scenario, load, LoadSeeds.getWarmUpSeed(scenario, warmUpCount));
+        new ArrivalStream(
+            scenario, keyTables, load, LoadSeeds.getWarmUpSeed(scenario, warmUpCount));
     RequestFactory requests =
         new RequestFactory(scenario.inventory().countKeys(), "w" + warmUpCount + "-");
     long originNanos = loop.nanoTime();
@@ -109,7 +112,10 @@ public final class LoadGenerator {
   public void startMeasuring(long originNanos) {
     ArrivalStream stream =
         new ArrivalStream(
-            scenario, OfferedLoad.fromScenario(scenario), LoadSeeds.getArrivalSeed(scenario));
+            scenario,
+            keyTables,
+            OfferedLoad.fromScenario(scenario),
+            LoadSeeds.getArrivalSeed(scenario));
     measuredPeriod =
         new LoadPeriod(
             context, stream, selectRequests(RequestFactory.MEASURED), history, originNanos);
@@ -140,9 +146,7 @@ public final class LoadGenerator {
   }
 
   public LoadCounts getCounts() {
-    return measuredPeriod == null
-        ? new LoadCounts(0, 0, 0)
-        : measuredPeriod.getRiders().getCounts();
+    return measuredPeriod == null ? LoadCounts.NONE : measuredPeriod.getRiders().getCounts();
   }
 
   private Function<Arrival, Message> selectRequests(RequestFactory chainRequests) {

@@ -12,12 +12,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.text.StringEscapeUtils;
 
 /** Fills the placeholders and the environment variables of one kind of request. */
 public final class RequestTemplate {
@@ -113,10 +115,14 @@ public final class RequestTemplate {
   }
 
   private static UnaryOperator<String> selectBodyEncoder(String contentType) {
-    if (contentType.contains("json")) {
+    String mediaType = StringUtils.substringBefore(contentType, ';').toLowerCase(Locale.ROOT);
+    if (mediaType.contains("json")) {
       return value -> value.replace("\\", "\\\\").replace("\"", "\\\"");
     }
-    return contentType.contains("x-www-form-urlencoded")
+    if (mediaType.contains("xml") || mediaType.contains("html")) {
+      return StringEscapeUtils::escapeXml10;
+    }
+    return mediaType.contains("x-www-form-urlencoded")
         ? RequestTemplate::encodeForUrl
         : UnaryOperator.identity();
   }

@@ -39,6 +39,7 @@ final class RiderClient {
   private final AttemptRecorder recorder;
   private final long originNanos;
   private final long jitterSeed;
+  private final long earlyEndNanos;
   private final boolean hasKeyAffinity;
   private boolean retrying = true;
   private int openRequestCount;
@@ -46,6 +47,7 @@ final class RiderClient {
   private long requestCount;
   private long answeredCount;
   private long lostCount;
+  private long earlyPendingCount;
 
   /** Creates a client whose recorded times count from {@code originNanos}. */
   RiderClient(LoadPeriod.Context context, RiderHistoryWriter history, long originNanos) {
@@ -57,6 +59,7 @@ final class RiderClient {
     this.history = history;
     recorder = new AttemptRecorder(history, scenario.service());
     this.originNanos = originNanos;
+    earlyEndNanos = scenario.getFirstFaultTime().minusSeconds(1).toNanos();
     jitterSeed = LoadSeeds.getJitterSeed(scenario);
     classifier = ReplyClassifier.fromScenario(scenario);
   }
@@ -64,6 +67,7 @@ final class RiderClient {
   void sendRequest(Arrival arrival, Message message) {
     requestCount++;
     openRequestCount++;
+    earlyPendingCount += arrival.timeNanos() < earlyEndNanos ? 1 : 0;
     new OpenRequest(arrival, message).sendAttempt();
   }
 
@@ -73,7 +77,7 @@ final class RiderClient {
   }
 
   LoadCounts getCounts() {
-    return new LoadCounts(requestCount, answeredCount, lostCount);
+    return new LoadCounts(requestCount, answeredCount, lostCount, earlyPendingCount);
   }
 
   boolean isIdle() {
@@ -161,10 +165,14 @@ final class RiderClient {
       }
       if (attempt.outcome().isAnswer() && slackNanos >= 0) {
         counted = true;
+
         answeredCount++;
       } else if (attempt.last() || slackNanos < 0) {
         counted = true;
         lostCount++;
+      }
+      if (counted && arrival.timeNanos() < earlyEndNanos) {
+        earlyPendingCount--;
       }
     }
 

@@ -32,19 +32,30 @@ import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
-/** One h2c connection, with prior knowledge, to a user's service. A timeout resets its stream. */
+/**
+ * Calls a user's service over h2c with prior knowledge. Riders are separate apps, so a connection
+ * carries one request at a time, and a failure closes it. On a shared connection, its stream limit
+ * and its TCP backoff would hold back all riders.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the stream.
 final class ServiceHttp2Client implements Caller {
   private static final int DEFAULT_PORT = 80;
+  private static final long MAX_IDLE_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private record IdleConnection(Channel channel, long sinceNanos) {}
 
   private final NettyEventLoop loop;
   private final URI url;
   private final InetSocketAddress address;
   private final int maxBodyBytes;
-  private @Nullable CompletableFuture<Channel> connection;
+
+  /** The most recently used is first. */
+  private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
 
   ServiceHttp2Client(NettyEventLoop loop, URI url, int maxBodyBytes) {
     this.maxBodyBytes = maxBodyBytes;
@@ -57,42 +68,42 @@ final class ServiceHttp2Client implements Caller {
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    if (connection == null || !isUsable(connection)) {
-      connection = openConnection();
-    }
     Exchange exchange = new Exchange((ServiceRequest) request, timeoutNanos, handler);
-    connection.whenCompleteAsync(
-        (channel, failure) -> {
-          if (failure == null) {
-            exchange.openStream(channel);
-          } else {
-            exchange.failExchange(CallFailure.NOT_SENT);
-          }
-        },
-        loop::execute);
-  }
-
-  private static boolean isUsable(CompletableFuture<Channel> connection) {
-    if (!connection.isDone()) {
-      return true;
+    Channel idle = takeIdleConnection();
+    exchange.connection = idle == null ? openConnection(exchange) : idle;
+    if (idle != null) {
+      exchange.openStream(idle);
     }
-    return !connection.isCompletedExceptionally()
-        && connection.join().isActive()
-        && !connection.join().pipeline().get(Http2FrameCodec.class).connection().goAwayReceived();
   }
 
-  private CompletableFuture<Channel> openConnection() {
-    CompletableFuture<Channel> opened = new CompletableFuture<>();
+  private @Nullable Channel takeIdleConnection() {
+    while (!idleConnections.isEmpty()
+        && loop.nanoTime() - idleConnections.getLast().sinceNanos() > MAX_IDLE_NANOS) {
+      Sockets.close(idleConnections.removeLast().channel());
+    }
+    while (!idleConnections.isEmpty()) {
+      Channel channel = idleConnections.pop().channel();
+      if (channel.isActive()
+          && !channel.pipeline().get(Http2FrameCodec.class).connection().goAwayReceived()) {
+        return channel;
+      }
+      Sockets.close(channel);
+    }
+    return null;
+  }
+
+  private Channel openConnection(Exchange firstExchange) {
     Http2FrameCodec codec =
         Http2FrameCodecBuilder.forClient()
             .initialSettings(Http2Settings.defaultSettings().pushEnabled(false))
-            .encoderEnforceMaxConcurrentStreams(true)
+            .gracefulShutdownTimeoutMillis(0)
             .build();
     ChannelInboundHandlerAdapter lifecycle =
         new ChannelInboundHandlerAdapter() {
           @Override
           public void channelActive(ChannelHandlerContext context) {
-            opened.complete(context.channel());
+            Sockets.shortenFinTimeout(context.channel());
+            loop.execute(() -> firstExchange.openStream(context.channel()));
           }
 
           @Override
@@ -100,7 +111,7 @@ final class ServiceHttp2Client implements Caller {
             Sockets.closeOnException(loop, context.channel(), cause);
           }
         };
-    Sockets.connect(
+    return Sockets.connect(
         loop,
         address,
         channel ->
@@ -110,8 +121,13 @@ final class ServiceHttp2Client implements Caller {
                     codec,
                     new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()),
                     lifecycle),
-        cause -> opened.cancel(false));
-    return opened;
+        cause ->
+            firstExchange.failExchange(
+                cause == Sockets.CloseCause.NO_LOCAL_SOCKET
+                    ? CallFailure.NO_LOCAL_SOCKET
+                    : firstExchange.stream == null
+                        ? CallFailure.NOT_SENT
+                        : CallFailure.CONNECTION_LOST));
   }
 
   private final class Exchange extends SimpleChannelInboundHandler<Http2StreamFrame> {
@@ -119,6 +135,7 @@ final class ServiceHttp2Client implements Caller {
     private final ReplyHandler handler;
     private final Timer timer;
     private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream(0);
+    private @Nullable Channel connection;
     private @Nullable Channel stream;
     private int statusCode;
     private boolean isFinished;
@@ -174,6 +191,10 @@ final class ServiceHttp2Client implements Caller {
         isLast = head.isEndStream();
       }
       if (isLast && statusCode >= HttpURLConnection.HTTP_OK) {
+        if (connection != null) {
+          idleConnections.push(new IdleConnection(connection, loop.nanoTime()));
+          connection = null;
+        }
         finishExchange(
             () -> handler.onReply(request.judgeResponse(statusCode, responseBody.toByteArray())));
       }
@@ -196,6 +217,11 @@ final class ServiceHttp2Client implements Caller {
       }
       if (stream != null) {
         Sockets.close(stream);
+      }
+      Channel failedConnection = connection;
+      connection = null;
+      if (failedConnection != null) {
+        Sockets.close(failedConnection);
       }
     }
   }

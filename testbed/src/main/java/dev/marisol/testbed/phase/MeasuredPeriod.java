@@ -117,7 +117,11 @@ final class MeasuredPeriod {
    */
   private CompletableFuture<Duration> waitForEnd(
       String key, CompletableFuture<Void> confirmation, Duration scheduledEnd) {
-    return CompletableFuture.anyOf(confirmation, sleepUntil(scheduledEnd.plus(REMOVAL_TIMEOUT)))
+    Duration timeout =
+        scenario.service() == null
+            ? REMOVAL_TIMEOUT
+            : REMOVAL_TIMEOUT.plus(Fault.Command.MAX_OVERRUN);
+    return CompletableFuture.anyOf(confirmation, sleepUntil(scheduledEnd.plus(timeout)))
         .thenCompose(
             ended ->
                 context

@@ -21,7 +21,7 @@ final class ProgressReporter {
   private final SystemUnderTest system;
   private final ProgressListener listener;
   private final ClusterSamples samples;
-  private LoadCounts previousCounts = new LoadCounts(0, 0, 0);
+  private LoadCounts previousCounts = LoadCounts.NONE;
   private long reportNanos;
   private long endNanos = Long.MAX_VALUE;
 

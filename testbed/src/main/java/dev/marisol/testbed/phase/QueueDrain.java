@@ -32,7 +32,10 @@ final class QueueDrain {
     return Futures.sleep(context.loop(), POLL_INTERVAL_NANOS)
         .thenCompose(
             elapsed -> {
-              long activity = Math.abs(countWork() - previousWork) + sumMetric(Metric.QUEUE_LENGTH);
+              long activity =
+                  Math.abs(countWork() - previousWork)
+                      + sumMetric(Metric.QUEUE_LENGTH)
+                      + sumMetric(Metric.IN_SERVICE);
               return context.hosts().agreeOnMaximum(key + "/" + attempt, activity);
             })
         .thenCompose(

@@ -2,9 +2,7 @@ package dev.marisol.testbed.report;
 
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
-import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.RunResult;
-import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -44,7 +42,7 @@ final class Headline {
             .collect(Collectors.joining(", "));
     long violatingCount =
         runs.stream().filter(run -> !describeViolations(run.result()).isEmpty()).count();
-    return "Of %d runs: %s; %s violated a required promise."
+    return "Of %d runs: %s; %s violated a required promise or an expectation."
         .formatted(runs.size(), verdicts, violatingCount == 0 ? "none" : violatingCount);
   }
 
@@ -82,12 +80,13 @@ final class Headline {
         + (violated.isEmpty() ? "" : ", violating " + violated);
   }
 
-  /** Returns the names of the required promises that failed, joined for a sentence. */
+  /** Returns the names of all that makes the run exit 1, joined for a sentence. */
   private static String describeViolations(RunResult result) {
-    return Arrays.stream(Promise.values())
-        .map(promise -> Assertion.assessPromise(result, promise))
+    return Assertion.assessRun(result).stream()
         .filter(assertion -> assertion.status() == Assertion.Status.FAILED)
         .map(Assertion::name)
+        .filter(name -> !name.equals("verdict") || result.run().expectedVerdict() != null)
+        .map(name -> name.equals("verdict") ? "the expected verdict" : name)
         .collect(Collectors.joining(" and "));
   }
 

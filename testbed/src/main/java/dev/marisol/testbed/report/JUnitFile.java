@@ -19,7 +19,8 @@ final class JUnitFile {
     this.xml = xml;
   }
 
-  static void writeFile(Path file, List<LabelledRun> runs) throws IOException {
+  /** An incomplete series gets a further suite with an error, so that it cannot pass. */
+  static void writeFile(Path file, List<LabelledRun> runs, boolean isComplete) throws IOException {
     try (Writer writer = Files.newBufferedWriter(file)) {
       XMLStreamWriter xml = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(writer);
       xml.writeStartDocument("UTF-8", "1.0");
@@ -27,6 +28,16 @@ final class JUnitFile {
       document.startElement("testsuites");
       for (LabelledRun run : runs) {
         document.writeSuite(run);
+      }
+      if (!isComplete) {
+        document.writeSuite(
+            runs.get(0).result().run().scenario(),
+            List.of(
+                new Assertion(
+                    "all_runs",
+                    Status.INCONCLUSIVE,
+                    "The command did not finish all its runs.",
+                    List.of())));
       }
       xml.writeEndDocument();
       xml.close();
@@ -37,9 +48,13 @@ final class JUnitFile {
 
   private void writeSuite(LabelledRun run) throws XMLStreamException {
     RunDescription description = run.result().run();
-    List<Assertion> assertions = Assertion.assessRun(run.result());
+
     String name =
         description.scenario() + "." + run.label() + (description.simulated() ? ".simulated" : "");
+    writeSuite(name, Assertion.assessRun(run.result()));
+  }
+
+  private void writeSuite(String name, List<Assertion> assertions) throws XMLStreamException {
     startElement("testsuite");
     writeAttribute("name", name);
     writeAttribute("tests", Integer.toString(assertions.size()));

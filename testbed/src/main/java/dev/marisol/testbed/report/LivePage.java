@@ -13,10 +13,11 @@ import dev.marisol.checker.samples.ClusterSamples;
 import dev.marisol.checker.samples.NodeFigures;
 import dev.marisol.checker.samples.SampledMetric;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -72,14 +73,19 @@ public final class LivePage {
     long endSecond = Math.max(0, nowNanos / Nanos.SECOND - 1);
     long firstSecond = Math.max(0, endSecond - RETAINED_SECONDS);
     List<Fault> faults =
-        faultLog.getFaults().stream()
-            .filter(fault -> fault.overlaps(firstSecond * Nanos.SECOND, nowNanos))
+        listFaults().stream()
+            .filter(
+                fault ->
+                    fault.startNanos() <= nowNanos
+                        && fault.endNanos() >= firstSecond * Nanos.SECOND)
             .toList();
     NodeFigures figures = new NodeFigures(samples, faults);
     List<Figures> timeline =
         LongStream.range(firstSecond, endSecond)
             .mapToObj(second -> figures.measureInterval(Interval.createSecond(second)))
             .toList();
+    List<Fault> activeFaults =
+        faults.stream().filter(fault -> fault.endNanos() >= nowNanos).toList();
     LiveStatus status =
         new LiveStatus(
             run,
@@ -87,7 +93,8 @@ public final class LivePage {
             figures.measureInterval(
                 Interval.createEndingAt(endSecond * Nanos.SECOND, STATUS_SECONDS * Nanos.SECOND)),
             listSilentNodes(nowNanos),
-            listActiveFaults(nowNanos));
+            activeFaults.stream().map(Fault::getLabel).toList(),
+            activeFaults.stream().anyMatch(this::delaysRiderReplies));
     List<Band> bands =
         Stream.concat(
                 faults.stream().map(fault -> Band.fromFault(fault, 0)),
@@ -112,21 +119,29 @@ public final class LivePage {
   }
 
   /** A kill lasts until each of its nodes has been restarted. */
-  private List<String> listActiveFaults(long nowNanos) {
-    List<Fault> faults = faultLog.getFaults();
-    List<String> labels = new ArrayList<>();
-    Set<Integer> restartedLater = new HashSet<>();
+  private List<Fault> listFaults() {
+    List<Fault> faults = new ArrayList<>(faultLog.getFaults());
+    Map<Integer, Long> nextRestartNanosByNode = new HashMap<>();
     for (int index = faults.size() - 1; index >= 0; index--) {
       Fault fault = faults.get(index);
-      if (fault.overlaps(nowNanos, nowNanos)
-          && !(fault.type() == FaultType.KILL && restartedLater.containsAll(fault.nodes()))) {
-        labels.add(0, fault.getLabel());
-      }
       if (fault.type() == FaultType.RESTART) {
-        restartedLater.addAll(fault.nodes());
+        fault.nodes().forEach(node -> nextRestartNanosByNode.put(node, fault.startNanos()));
+      } else if (fault.type() == FaultType.KILL) {
+        long endNanos =
+            fault.nodes().stream()
+                .mapToLong(node -> nextRestartNanosByNode.getOrDefault(node, Fault.NOT_REMOVED))
+                .max()
+                .orElse(fault.endNanos());
+        faults.set(index, fault.withEnd(endNanos));
       }
     }
-    return labels;
+    return faults;
+  }
+
+  private boolean delaysRiderReplies(Fault fault) {
+    return fault.type() == FaultType.DELAY
+        && fault.fromNodes().isEmpty()
+        && !Collections.disjoint(fault.nodes(), run.findNodes(RunDescription.Tier.GATEWAY));
   }
 
   private List<String> listSilentNodes(long nowNanos) {

@@ -13,13 +13,15 @@ import java.util.stream.Stream;
  *
  * @param figures those of the last few seconds
  * @param silentNodes the nodes that have stopped sending samples
+ * @param delaysReplies whether a fault delays answers after a gateway has counted them
  */
 record LiveStatus(
     RunDescription run,
     String controls,
     Figures figures,
     List<String> silentNodes,
-    List<String> activeFaults) {
+    List<String> activeFaults,
+    boolean delaysReplies) {
   private static final int MAX_NODES_NAMED = 4;
 
   String describeStatus() {
@@ -33,6 +35,8 @@ record LiveStatus(
     } else if (!silentNodes.isEmpty()) {
       // A silent gateway counts none of the requests that it fails.
       traffic = "No running gateway reports a failed request.";
+    } else if (delaysReplies) {
+      traffic = "Gateways answer, but their replies reach riders late.";
     } else if (replyRate > 0) {
       traffic = "The chain answers every request.";
     } else {
@@ -102,7 +106,7 @@ record LiveStatus(
     if (figures.get(Figure.GATEWAY_FAILURE_RATE) > 0 || lacksRequiredNodes()) {
       return "failing";
     }
-    if (!silentNodes.isEmpty()) {
+    if (!silentNodes.isEmpty() || delaysReplies) {
       return "degraded";
     }
     return figures.get(Figure.GATEWAY_ANSWER_RATE) > 0 ? "serving" : "idle";

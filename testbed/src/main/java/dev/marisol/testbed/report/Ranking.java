@@ -1,10 +1,14 @@
 package dev.marisol.testbed.report;
 
 import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,8 +32,12 @@ final class Ranking {
   private static final List<Verdict> VERDICT_ORDER =
       List.of(Verdict.RECOVERED, Verdict.DEGRADED, Verdict.COLLAPSED, Verdict.INVALID);
 
+  private static final Set<PromiseStatus> UNMET_STATUSES =
+      Set.of(PromiseStatus.FAIL, PromiseStatus.UNKNOWN);
+
   private static final Comparator<RunResult> RECOVERED_ORDER =
-      Comparator.<RunResult, Boolean>comparing(result -> !describeUnmet(result).isEmpty())
+      Comparator.<RunResult, Boolean>comparing(
+              result -> streamUnmet(result).anyMatch(name -> !name.equals("verdict")))
           .thenComparingLong(result -> result.loss().lostRequests())
           .thenComparingLong(result -> result.loss().lostBookings())
           .thenComparingDouble(RunResult::recoverySeconds);
@@ -82,15 +90,25 @@ final class Ranking {
         Formats.formatNumber(result.recoverySeconds(), 1, " s"),
         Formats.formatNumber(result.actionRecoverySeconds(), 1, " s"),
         Formats.formatPercent(getFinalGoodput(result)),
-        describeUnmet(result));
+        streamUnmet(result).collect(Collectors.joining(", ")));
   }
 
-  /** Names the required promises and the expectations that the run does not meet. */
-  private static String describeUnmet(RunResult result) {
-    return Assertion.assessRun(result).stream()
-        .filter(assertion -> assertion.status().exitStatus != 0)
-        .map(Assertion::name)
-        .collect(Collectors.joining(", "));
+  /**
+   * Names the required promises and the expectations that the run does not meet. A chain that
+   * recovered competes with the others on every promise, whatever is required of it.
+   */
+  private static Stream<String> streamUnmet(RunResult result) {
+    boolean competes = result.verdict() == Verdict.RECOVERED && !result.run().isExternalService();
+    return Stream.concat(
+            Assertion.assessRun(result).stream()
+                .filter(assertion -> assertion.status().exitStatus != 0)
+                .map(Assertion::name),
+            Arrays.stream(Promise.values())
+                .filter(
+                    promise ->
+                        competes && UNMET_STATUSES.contains(result.getPromise(promise).status()))
+                .map(Formats::formatName))
+        .distinct();
   }
 
   /** Without a recovery, the loss grows with the length of the run, which differs by variant. */

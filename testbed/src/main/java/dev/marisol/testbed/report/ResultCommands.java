@@ -1,9 +1,11 @@
 package dev.marisol.testbed.report;
 
 import dev.marisol.checker.RunChecker;
+import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,13 +25,27 @@ public final class ResultCommands {
   /** Reports runs that just ended, and writes {@code timeline.csv} into each run directory. */
   public static int publishRuns(List<Path> runDirectories, Path outputDirectory, PrintWriter out)
       throws IOException {
+    return reportRuns(checkFinishedRuns(runDirectories), ExitStatus.EXPECTED, outputDirectory, out);
+  }
+
+  /** Writes the files of a command that has further runs to make, and so has not passed yet. */
+  public static void publishPartialRuns(List<Path> runDirectories, Path outputDirectory)
+      throws IOException {
+    reportRuns(
+        checkFinishedRuns(runDirectories),
+        ExitStatus.INVALID,
+        outputDirectory,
+        new PrintWriter(Writer.nullWriter()));
+  }
+
+  private static List<LabelledRun> checkFinishedRuns(List<Path> runDirectories) throws IOException {
     List<LabelledRun> runs = new ArrayList<>();
     for (RunFinder.FoundRun found : RunFinder.findRuns(runDirectories)) {
       LabelledRun run = checkRun(found);
       TimelineFile.writeFile(found.directories().get(0).resolve("timeline.csv"), run.result());
       runs.add(run);
     }
-    return reportRuns(runs, outputDirectory, out);
+    return runs;
   }
 
   /**
@@ -64,7 +80,7 @@ public final class ResultCommands {
   private static int reportWithTimelines(
       List<LabelledRun> runs, @Nullable Path outputDirectory, PrintWriter out) throws IOException {
     if (outputDirectory == null) {
-      return reportRuns(runs, null, out);
+      return reportRuns(runs, ExitStatus.EXPECTED, null, out);
     }
     try (LockedDirectory directory = LockedDirectory.acquire(outputDirectory)) {
       directory.archiveReport();
@@ -72,7 +88,7 @@ public final class ResultCommands {
         TimelineFile.writeFile(
             outputDirectory.resolve("timeline-" + index + ".csv"), runs.get(index).result());
       }
-      return reportRuns(runs, outputDirectory, out);
+      return reportRuns(runs, ExitStatus.EXPECTED, outputDirectory, out);
     }
   }
 
@@ -81,16 +97,19 @@ public final class ResultCommands {
   }
 
   private static int reportRuns(
-      List<LabelledRun> runs, @Nullable Path outputDirectory, PrintWriter out) throws IOException {
+      List<LabelledRun> runs, int commandStatus, @Nullable Path outputDirectory, PrintWriter out)
+      throws IOException {
+    int exitStatus = ExitStatus.combine(commandStatus, Assertion.getExitStatus(runs));
     TerminalSummary.printSummary(runs, out);
     if (outputDirectory != null) {
       Path report = Files.createDirectories(outputDirectory).resolve("report.html");
-      ResultFile.writeFile(outputDirectory.resolve("result.json"), runs);
-      JUnitFile.writeFile(outputDirectory.resolve("junit.xml"), runs);
+      ResultFile.writeFile(outputDirectory.resolve("result.json"), runs, exitStatus);
+      JUnitFile.writeFile(
+          outputDirectory.resolve("junit.xml"), runs, commandStatus == ExitStatus.EXPECTED);
       Files.writeString(report, ReportPage.createPage(runs).renderHtml());
       out.println("Report: " + report);
       out.flush();
     }
-    return Assertion.getExitStatus(runs);
+    return exitStatus;
   }
 }

@@ -24,11 +24,11 @@ final class ResultFile {
 
   private ResultFile() {}
 
-  static void writeFile(Path file, List<LabelledRun> runs) throws IOException {
+  static void writeFile(Path file, List<LabelledRun> runs, int exitStatus) throws IOException {
     Map<String, @Nullable Object> root = new LinkedHashMap<>();
     root.put("format_version", FORMAT_VERSION);
     putDescription(root, runs.get(0).result().run());
-    root.put("exit_status", Assertion.getExitStatus(runs));
+    root.put("exit_status", exitStatus);
     root.put(
         "runs", runs.stream().map(run -> describeRun(run, Ranking.getRank(run, runs))).toList());
     ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), root);

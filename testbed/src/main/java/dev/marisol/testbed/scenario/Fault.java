@@ -220,6 +220,9 @@ public sealed interface Fault {
   /** Runs the user's programs, given as argument lists. {@code stop} may be empty. */
   record Command(Duration at, Duration duration, List<String> start, List<String> stop)
       implements Fault {
+    /** How long a {@code start} without {@code stop} may run past the duration. */
+    public static final Duration MAX_OVERRUN = Duration.ofHours(1);
+
     private static final int MAX_LABEL_LENGTH = 40;
 
     @Override

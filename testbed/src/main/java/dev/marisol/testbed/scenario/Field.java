@@ -68,7 +68,17 @@ record Field(String path, Value value) {
   }
 
   String readText() {
-    return findText().orElseThrow(() -> createError("must be text"));
+    return findText()
+        .filter(
+            text ->
+                text.codePoints()
+                    .noneMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE))
+        .orElseThrow(
+            () ->
+                createError(
+                    findText().isPresent()
+                        ? "must not have an unpaired surrogate"
+                        : "must be text"));
   }
 
   String readLine(int maxLength) {

@@ -8,14 +8,26 @@ import java.util.random.RandomGenerator;
 public final class KeyDistribution {
   private final Inventory inventory;
   private final Zipf trains;
+  private final double daySkew;
   private final Zipf days;
 
   /** Creates a distribution in which the keys of {@code excludedDays} have the probability 0. */
   public KeyDistribution(
       Inventory inventory, double trainSkew, double daySkew, Set<Integer> excludedDays) {
+    this(inventory, new Zipf(inventory.trains(), trainSkew, Set.of()), daySkew, excludedDays);
+  }
+
+  private KeyDistribution(
+      Inventory inventory, Zipf trains, double daySkew, Set<Integer> excludedDays) {
     this.inventory = inventory;
-    trains = new Zipf(inventory.trains(), trainSkew, Set.of());
+    this.trains = trains;
+    this.daySkew = daySkew;
     days = new Zipf(inventory.days(), daySkew, excludedDays);
+  }
+
+  /** Returns this distribution with other excluded days. It shares the table of the trains. */
+  public KeyDistribution withExcludedDays(Set<Integer> excludedDays) {
+    return new KeyDistribution(inventory, trains, daySkew, excludedDays);
   }
 
   /** Returns a random key, consuming exactly two doubles of {@code random}. */

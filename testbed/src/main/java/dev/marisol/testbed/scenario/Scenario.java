@@ -126,6 +126,13 @@ public record Scenario(
     return streamTriggerTimes().min(Comparator.naturalOrder()).orElse(IMPLICIT_TRIGGER_TIME);
   }
 
+  /** Returns the start of the trigger, or of a fault that precedes an explicit one. */
+  public Duration getFirstFaultTime() {
+    return faults.stream()
+        .map(Fault::at)
+        .reduce(getTriggerStart(), BinaryOperator.minBy(Comparator.naturalOrder()));
+  }
+
   /** Returns the scheduled end of the trigger, or of a fault that outlasts an explicit one. */
   public Duration getTriggerEnd() {
     return Stream.concat(streamTriggerTimes(), faults.stream().map(Fault::getEnd))

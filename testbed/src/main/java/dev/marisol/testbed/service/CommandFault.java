@@ -35,7 +35,9 @@ final class CommandFault {
     try {
       SessionCommand command = startFault();
       Duration timeout =
-          fault.stop().isEmpty() ? fault.duration().plus(COMMAND_TIMEOUT) : fault.duration();
+          fault.stop().isEmpty()
+              ? fault.duration().plus(Fault.Command.MAX_OVERRUN)
+              : fault.duration();
       if (command.waitForExit(timeout) ? !command.hasSucceeded() : fault.stop().isEmpty()) {
         throw createFailure("start", command.describeFailure());
       }

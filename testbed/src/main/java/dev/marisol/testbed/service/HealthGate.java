@@ -42,7 +42,7 @@ final class HealthGate {
   private final RateProfile profile;
   private final Supplier<Map<String, Long>> failureCounts;
   private final long endNanos;
-  private final List<LoadCounts> countsBySecond = new ArrayList<>(List.of(new LoadCounts(0, 0, 0)));
+  private final List<LoadCounts> countsBySecond = new ArrayList<>(List.of(LoadCounts.NONE));
   private final CompletableFuture<Void> passed = new CompletableFuture<>();
 
   private HealthGate(
@@ -57,7 +57,8 @@ final class HealthGate {
   }
 
   /**
-   * Completes just before {@code firstFaultTime}, or fails as soon as the goodput is too low.
+   * Completes just before {@code firstFaultTime}, or once enough earlier requests are answered.
+   * Fails as soon as the goodput is too low.
    *
    * @param failureCounts the failed attempts of the measured period, by status
    */
@@ -85,18 +86,36 @@ final class HealthGate {
     Bound bound = isLast ? BEFORE_FAULT : EVERY_SECOND;
     int seconds = Math.min(bound.seconds(), countsBySecond.size());
     LoadCounts start = countsBySecond.get(countsBySecond.size() - seconds);
-    boolean isLosing = end.lostCount() > countsBySecond.get(countsBySecond.size() - 1).lostCount();
+
     countsBySecond.add(end);
-    double answered = (double) (end.answeredCount() - start.answeredCount());
-    double goodput = answered / (answered + (double) (end.lostCount() - start.lostCount()));
-    if (goodput < bound.minGoodput() && (isLast || (isLosing && seconds == bound.seconds()))) {
-      passed.completeExceptionally(
-          createFailure(goodput, seconds, end.requestCount() - start.requestCount()));
-    } else if (isLast) {
-      passed.complete(null);
+    long sentCount = end.requestCount() - start.requestCount();
+    double goodput = measureGoodput(start, end, 0);
+    if (isLast) {
+      decideBeforeFault(start, seconds, sentCount);
+    } else if (goodput < bound.minGoodput() && seconds == bound.seconds()) {
+      passed.completeExceptionally(createFailure(goodput, seconds, sentCount));
     } else {
       scheduleCheck();
     }
+  }
+
+  /** A slow service and a hung one differ only in how their pending requests end, so this waits. */
+  private void decideBeforeFault(LoadCounts start, int seconds, long sentCount) {
+    LoadCounts end = context.load().getCounts();
+    double goodput = measureGoodput(start, end, 0);
+    if (goodput < BEFORE_FAULT.minGoodput()) {
+      passed.completeExceptionally(createFailure(goodput, seconds, sentCount));
+    } else if (measureGoodput(start, end, end.earlyPendingCount()) < BEFORE_FAULT.minGoodput()) {
+      context.loop().schedule(MARGIN_NANOS, () -> decideBeforeFault(start, seconds, sentCount));
+    } else {
+      passed.complete(null);
+    }
+  }
+
+  private static double measureGoodput(LoadCounts start, LoadCounts end, long furtherLostCount) {
+    double answered = (double) (end.answeredCount() - start.answeredCount());
+    return answered
+        / (answered + (double) (end.lostCount() - start.lostCount() + furtherLostCount));
   }
 
   /** Distinguishes an unhealthy service from generators that fell behind their schedule. */
@@ -105,7 +124,8 @@ final class HealthGate {
     double scheduledCount =
         LongStream.iterate(
                 startNanos,
-                time -> time + MARGIN_NANOS < context.recorder().getElapsedNanos(),
+                time ->
+                    time + MARGIN_NANOS < Math.min(endNanos, context.recorder().getElapsedNanos()),
                 time -> time + MARGIN_NANOS)
             .mapToDouble(time -> profile.getRate(time) * MARGIN_NANOS / SECOND_NANOS)
             .sum();

@@ -2,8 +2,8 @@ package dev.marisol.testbed.service;
 
 import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
-import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -16,7 +16,6 @@ import dev.marisol.testbed.scenario.ServiceSpec;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * fail with an {@link UnhealthyServiceException} that names a request and what became of it.
  */
 final class ServiceProbe {
-  static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(60);
 
   /** A service's first request can be slow. */
   private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -39,7 +38,7 @@ final class ServiceProbe {
   /** A healthy service may fail one request in a hundred. */
   private static final int MAX_ATTEMPTS = 3;
 
-  private final NettyEventLoop loop;
+  private final EventLoop loop;
   private final ServiceSpec service;
   private final Duration riderTimeout;
   private final List<RequestTemplate> templates;
@@ -48,13 +47,26 @@ final class ServiceProbe {
   /** Counts down, since the generators count up from a later time. */
   private long nextId = RequestTemplate.createFirstId();
 
-  ServiceProbe(
-      NettyEventLoop loop, ServiceSpec service, Duration riderTimeout, List<Caller> clients) {
+  ServiceProbe(EventLoop loop, ServiceSpec service, Duration riderTimeout, List<Caller> clients) {
     this.loop = loop;
     this.service = service;
     this.riderTimeout = riderTimeout;
     this.clients = clients;
     templates = RequestTemplate.createAll(service);
+  }
+
+  /** Returns a bound on the time that {@link #checkAnswers} or {@link #waitUntilHealthy} takes. */
+  static Duration getMaxDuration(ServiceSpec service, Duration riderTimeout) {
+    long attemptCount =
+        (HEALTHY_ROUND_COUNT + 1L)
+            * MAX_ATTEMPTS
+            * service.urls().size()
+            * service.requests().size();
+    return FIRST_REQUEST_TIMEOUT
+        .plus(riderTimeout)
+        .plus(ROUND_INTERVAL)
+        .multipliedBy(attemptCount)
+        .plus(HEALTH_TIMEOUT);
   }
 
   CompletableFuture<Void> checkAnswers() {
@@ -93,16 +105,17 @@ final class ServiceProbe {
         .orElse(lastFailure);
   }
 
+  /** Sends one request at a time, since a healthy service may shed a burst. */
   private CompletableFuture<Void> probeAll(Duration timeout) {
-    List<Probe> probes = new ArrayList<>();
+    CompletableFuture<Void> sequence = Futures.getCompleted();
     for (int index = 0; index < clients.size(); index++) {
       for (RequestTemplate template : templates) {
         ServiceRequest request = template.createRequest(0, nextId--);
-        probes.add(new Probe(service.urls().get(index), clients.get(index), request, timeout));
+        Probe probe = new Probe(service.urls().get(index), clients.get(index), request, timeout);
+        sequence = sequence.thenRun(probe::sendAttempt).thenCompose(sent -> probe.result);
       }
     }
-    probes.forEach(Probe::sendAttempt);
-    return Futures.runAll(probes, probe -> probe.result);
+    return sequence;
   }
 
   private final class Probe implements ReplyHandler {
@@ -131,11 +144,20 @@ final class ServiceProbe {
       if (reply.isAnswer()) {
         result.complete(null);
       } else if (attemptCount < MAX_ATTEMPTS) {
-        sendAttempt();
+        loop.schedule(ROUND_INTERVAL.toNanos(), this::sendAttempt);
       } else {
         failProbe(
-            "unhealthy", ServiceResponse.describeLabel(reply.getLabel()) + describeKey(reply));
+            "unhealthy",
+            ServiceResponse.describeLabel(reply.getLabel())
+                + describeKey(reply)
+                + describeEncoding(reply));
       }
+    }
+
+    private String describeEncoding(ServiceReply reply) {
+      return reply.response().hasWrongBody() && request.headers().containsKey("accept-encoding")
+          ? " (of the codings in Accept-Encoding, only gzip and deflate are decoded)"
+          : "";
     }
 
     private String describeKey(ServiceReply reply) {

@@ -16,13 +16,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -81,6 +79,8 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
   @Override
   public List<Step> listPreparationSteps() {
     Duration timeout = RunSequence.getStepTimeout(scenario);
+    Duration probeTimeout =
+        timeout.plus(ServiceProbe.getMaxDuration(service, scenario.rider().calls().timeout()));
     List<Step> steps = new ArrayList<>();
     if (!service.reset().isEmpty()) {
       steps.add(createCommandStep("resetting the service", commands::runReset));
@@ -89,10 +89,12 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
         followsAnotherRun || !service.reset().isEmpty()
             ? new Step(
                 "waiting until the service is healthy",
-                timeout.plus(ServiceProbe.HEALTH_TIMEOUT),
+                probeTimeout,
                 () -> createProbe().waitUntilHealthy())
             : new Step(
-                "checking that the service answers", timeout, () -> createProbe().checkAnswers()));
+                "checking that the service answers",
+                probeTimeout,
+                () -> createProbe().checkAnswers()));
     steps.add(new Step("starting the load generators", timeout, generators.start()));
     steps.add(
         new Step(
@@ -128,15 +130,12 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
   }
 
   private void watchHealth() {
-    Duration firstFaultTime =
-        scenario.faults().stream()
-            .map(Fault::at)
-            .reduce(scenario.getTriggerStart(), BinaryOperator.minBy(Comparator.naturalOrder()));
+
     healthy =
         HealthGate.watchUntil(
                 context,
                 scenario.workload().rateProfile(),
-                firstFaultTime,
+                scenario.getFirstFaultTime(),
                 generators.failureCounts())
             .whenComplete(
                 (passed, failure) -> {

@@ -43,7 +43,7 @@ public record MapConfirmer(
         points.add(
             new Point(panel.controls(), clampValue(map.x(), stable * (1 - margin)), map.ownY()));
       }
-      if (unstable != null) {
+      if (unstable != null && !panel.safeLoad().inconclusive()) {
         points.add(
             new Point(panel.controls(), clampValue(map.x(), unstable * (1 + margin)), map.ownY()));
       }

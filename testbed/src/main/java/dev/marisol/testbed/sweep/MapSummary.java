@@ -141,7 +141,9 @@ public record MapSummary(VulnerabilityMap map) {
   /** The search has a range of its own, from a very low load to the scenario's. */
   private String describeHiddenCapacity(Boundary boundary) {
     if (boundary.stable() == null) {
-      return "does not recover even at "
+      return (boundary.inconclusive()
+              ? "no run recovers, but the run is invalid at "
+              : "does not recover even at ")
           + formatSetting(map.x(), Objects.requireNonNull(boundary.unstable()));
     }
     return boundary.unstable() == null
@@ -163,12 +165,19 @@ public record MapSummary(VulnerabilityMap map) {
     Double stable = boundary.stable();
     Double unstable = boundary.unstable();
     if (stable != null && unstable != null) {
-      return "%s at %s but not at %s"
-          .formatted(predicate, formatSetting(axis, stable), axis.formatLabel(unstable));
+      return "%s at %s%s %s"
+          .formatted(
+              predicate,
+              formatSetting(axis, stable),
+              boundary.inconclusive() ? ", with no valid result at" : " but not at",
+              axis.formatLabel(unstable));
     }
     return "%s from %s to %s"
         .formatted(
-            predicate + (stable != null ? " over the whole range" : " at no point"),
+            predicate
+                + (stable != null
+                    ? " over the whole range"
+                    : boundary.inconclusive() ? " at no valid point" : " at no point"),
             formatSetting(axis, axis.min()),
             axis.formatLabel(axis.max()));
   }

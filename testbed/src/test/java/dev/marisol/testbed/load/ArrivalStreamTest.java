@@ -3,13 +3,17 @@ package dev.marisol.testbed.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.sun.management.ThreadMXBean;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,7 +28,10 @@ class ArrivalStreamTest {
   private static List<Arrival> listArrivals(Scenario scenario, long endNanos, long stepNanos) {
     ArrivalStream stream =
         new ArrivalStream(
-            scenario, OfferedLoad.fromScenario(scenario), LoadSeeds.getArrivalSeed(scenario));
+            scenario,
+            new KeyTables(scenario),
+            OfferedLoad.fromScenario(scenario),
+            LoadSeeds.getArrivalSeed(scenario));
     List<Arrival> arrivals = new ArrayList<>();
     for (long horizonNanos = stepNanos; horizonNanos <= endNanos; horizonNanos += stepNanos) {
       for (Arrival next; (next = stream.findNext(horizonNanos)) != null; ) {
@@ -131,5 +138,25 @@ class ArrivalStreamTest {
         .isCloseTo(2_500, withinPercentage(8));
     assertThat(countArrivals(arrivals, arrival -> arrival.key() == 0))
         .isCloseTo(18_600, withinPercentage(3));
+  }
+
+  @Test
+  void buildsNoKeyTableWhileItSends() {
+    Scenario scenario =
+        parseScenario(
+            "{inventory: {trains: 500000, days: 1}, workload: {rate: 50},"
+                + " faults: [{at: 1s, type: surge, factor: 2, skew: 1.5, duration: 1s}]}");
+    KeyTables tables = new KeyTables(scenario);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    ArrivalStream stream =
+        new ArrivalStream(scenario, tables, OfferedLoad.fromScenario(scenario), 1);
+    long arrivalCount =
+        Stream.generate(() -> stream.findNext(3 * SECOND)).takeWhile(Objects::nonNull).count();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(500_000L * Double.BYTES);
+    assertThat(arrivalCount).isGreaterThan(150);
   }
 }

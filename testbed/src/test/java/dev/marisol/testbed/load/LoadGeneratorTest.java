@@ -285,7 +285,7 @@ class LoadGeneratorTest {
     fixture.gateways.script = replyWith(SOLD_OUT);
     long requestCount = fixture.measureOneSecond().requestCount();
     assertThat(fixture.generator.getCounts())
-        .isEqualTo(new LoadCounts(requestCount, requestCount, 0));
+        .isEqualTo(new LoadCounts(requestCount, requestCount, 0, 0));
     assertThat(fixture.gateways.calls).hasSize((int) requestCount);
   }
 
@@ -328,7 +328,7 @@ class LoadGeneratorTest {
     assertThat(fixture.gateways.calls)
         .hasSizeBetween(1800, 2200)
         .allMatch(call -> call.request().key() / keyCount == 1);
-    assertThat(fixture.generator.getCounts()).isEqualTo(new LoadCounts(0, 0, 0));
+    assertThat(fixture.generator.getCounts()).isEqualTo(LoadCounts.NONE);
   }
 
   @Test

@@ -11,13 +11,25 @@ import dev.marisol.runtime.Message;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
+import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.testbed.scenario.ExpectedResponse;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
+import io.netty.handler.codec.http2.Http2Settings;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -30,9 +42,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServiceClientsTest {
   private final NettyEventLoop loop = NettyEventLoop.start("test", PollSchedule.IMMEDIATE);
@@ -61,6 +77,11 @@ class ServiceClientsTest {
 
   private Outcome sendRequest(
       Caller client, String body, Duration timeout, ExpectedResponse expected) throws Exception {
+    return startRequest(client, body, timeout, expected).get(60, TimeUnit.SECONDS);
+  }
+
+  private CompletableFuture<Outcome> startRequest(
+      Caller client, String body, Duration timeout, ExpectedResponse expected) {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     ReplyHandler handler =
         new ReplyHandler() {
@@ -77,7 +98,7 @@ class ServiceClientsTest {
     var kind = new ServiceSpec.RequestSpec("", "PUT", "", Map.of(), "", 1, true, expected);
     var request = new ServiceRequest(kind, 0, "/path", Map.of(), body, expected.bodyText());
     loop.execute(() -> client.call(request, RequestContext.DEFAULT, timeout.toNanos(), handler));
-    return outcome.get(60, TimeUnit.SECONDS);
+    return outcome;
   }
 
   @ParameterizedTest
@@ -119,5 +140,82 @@ class ServiceClientsTest {
     assertThat(sendRequest(client, "404", timeout, missing)).isEqualTo(Outcome.BOOKED);
     assertThat(sendRequest(client, "404", timeout, new ExpectedResponse(Set.of(404), "fare")))
         .isEqualTo(Outcome.SERVER_ERROR);
+  }
+
+  /**
+   * A request that is still open uses up the stream limit; one that timed out leaves a stalled
+   * connection.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void h2cRequestDoesNotWaitBehindAnotherRidersRequest(boolean timesOut) throws Exception {
+    var address =
+        (InetSocketAddress)
+            Sockets.listen(
+                    loop,
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    this::serveFirstStreamOnly)
+                .get();
+    Caller client =
+        ServiceClients.createClient(
+            loop,
+            URI.create("http://127.0.0.1:" + address.getPort()),
+            Scenario.Rider.Protocol.H2C,
+            0);
+    assertThat(sendRequest(client, "", Duration.ofSeconds(30))).isEqualTo(Outcome.BOOKED);
+    CompletableFuture<Outcome> unanswered =
+        startRequest(
+            client,
+            "",
+            timesOut ? Duration.ofMillis(100) : Duration.ofHours(1),
+            new ExpectedResponse(Set.of(), ""));
+    if (timesOut) {
+      assertThat(unanswered.get()).isEqualTo(Outcome.TIMED_OUT);
+    }
+
+    assertThat(sendRequest(client, "", Duration.ofSeconds(10))).isEqualTo(Outcome.BOOKED);
+  }
+
+  private void serveFirstStreamOnly(Channel channel) {
+    channel
+        .pipeline()
+        .addLast(
+            Http2FrameCodecBuilder.forServer()
+                .initialSettings(new Http2Settings().maxConcurrentStreams(1))
+                .build(),
+            new SimpleChannelInboundHandler<Http2HeadersFrame>() {
+              private boolean hasAnswered;
+
+              @Override
+              protected void channelRead0(
+                  ChannelHandlerContext context, Http2HeadersFrame request) {
+                if (!hasAnswered) {
+                  hasAnswered = true;
+                  var unused =
+                      context.writeAndFlush(
+                          new DefaultHttp2HeadersFrame(
+                                  new DefaultHttp2Headers().status("200"), true)
+                              .stream(request.stream()));
+                }
+              }
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, price, true", "false, price, true", "true, fare, false"})
+  void searchesACompressedBody(boolean isGzip, String text, boolean expected) throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    try (OutputStream output =
+        isGzip ? new GZIPOutputStream(body) : new DeflaterOutputStream(body)) {
+      output.write("price ".repeat(20).getBytes(StandardCharsets.UTF_8));
+    }
+    var kind =
+        new ServiceSpec.RequestSpec(
+            "", "GET", "", Map.of(), "", 1, false, new ExpectedResponse(Set.of(), text));
+
+    ServiceReply reply =
+        new ServiceRequest(kind, 0, "/", Map.of(), "", text).judgeResponse(200, body.toByteArray());
+
+    assertThat(reply.isAnswer()).isEqualTo(expected);
   }
 }

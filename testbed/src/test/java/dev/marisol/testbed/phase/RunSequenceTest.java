@@ -155,7 +155,7 @@ class RunSequenceTest {
 
     @Override
     public LoadCounts getCounts() {
-      return new LoadCounts(0, 0, 0);
+      return LoadCounts.NONE;
     }
 
     @Override

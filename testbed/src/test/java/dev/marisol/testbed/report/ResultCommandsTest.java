@@ -74,7 +74,8 @@ class ResultCommandsTest {
     RecordedRuns.writeRun(directory, "netflix", Behavior.COLLAPSE, null);
     ResultCommands.checkDirectories(List.of(directory), null, out);
     assertThat(terminal.toString())
-        .contains("Of 3 runs: 1 recovered, 2 collapsed; 1 violated a required promise.");
+        .contains(
+            "Of 3 runs: 1 recovered, 2 collapsed; 1 violated a required promise or an expectation.");
   }
 
   @Test

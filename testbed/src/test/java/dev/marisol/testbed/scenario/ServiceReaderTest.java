@@ -133,4 +133,26 @@ class ServiceReaderTest {
         .hasMessageContaining("environment variable TOKEN")
         .hasMessageNotContaining("secret");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "application/xml | a&amp;&lt;&quot;b",
+        "application/SOAP+XML; action=json | a&amp;&lt;&quot;b",
+        "application/JSON | a&<\\\"b",
+        "text/plain | a&<\"b"
+      })
+  void escapesAKeyForTheMediaTypeOfTheBody(
+      String contentType, String expectedBody, @TempDir Path directory) throws IOException {
+    Path keys = Files.writeString(directory.resolve("keys.txt"), "a&<\"b");
+    ScenarioDocument document =
+        DOCUMENT
+            .withAssignment("service.keys.file=" + keys)
+            .withAssignment(
+                "service.requests=[{path: /a, method: POST, body: '{key}', headers: {Content-Type: '%s'}}]"
+                    .formatted(contentType));
+
+    assertThat(createTemplate(document, "t").createRequest(0, 0).body()).isEqualTo(expectedBody);
+  }
 }

@@ -105,7 +105,7 @@ class SweepTest {
     assertBrackets(on.lowLossLoad(), 30_000);
     assertThat(new MapPage(map).renderPage())
         .contains("and loses under 0.1% at 29,", ">19.0% lost, 1,900 slowly, p99 240 ms<");
-    assertThat(on.smallestTrigger()).isEqualTo(new Boundary(10.0, null));
+    assertThat(on.smallestTrigger()).isEqualTo(new Boundary(10.0, null, false));
     assertThat(on.hiddenCapacity()).isNull();
     assertThat(off.rows()).extracting(VulnerabilityMap.Row::y).containsExactly(0.1, 5.0, 10.0);
     assertThat(computeMap(plan, SweepTest::classifyByFormula, 1)).isEqualTo(map);
@@ -148,6 +148,22 @@ class SweepTest {
             List.of(1L));
 
     assertBrackets(computeMap(plan, classifier, 2).panels().get(0).safeLoad(), firstVulnerableRate);
+  }
+
+  @Test
+  void statesNoFailureForAnInvalidPoint() throws Exception {
+    PointClassifier classifier =
+        (scenario, controls, mayStopEarly) ->
+            createOutcome(
+                scenario.workload().rateProfile().getRate(0) < 2 ? Region.INVALID : Region.STABLE,
+                false,
+                0);
+
+    VulnerabilityMap map = computeMap(createPlan(Axis.parse("workload.rate=1..3")), classifier, 2);
+
+    assertThat(new MapSummary(map).describeHeadline())
+        .contains("recovers at 2 requests/s, with no valid result at 1")
+        .doesNotContain("but not at");
   }
 
   @Test
@@ -202,7 +218,7 @@ class SweepTest {
 
     assertThat(boundary.stable()).isBetween(45_000 / 11.0, 4_300.0);
     assertThat(boundary.unstable()).isBetween(3_900.0, 45_000 / 11.0);
-    assertThat(map.panels().get(0).safeLoad()).isEqualTo(new Boundary(null, 1_000.0));
+    assertThat(map.panels().get(0).safeLoad()).isEqualTo(new Boundary(null, 1_000.0, false));
   }
 
   @Test

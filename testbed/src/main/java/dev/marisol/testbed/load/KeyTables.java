@@ -1,0 +1,36 @@
+package dev.marisol.testbed.load;
+
+import dev.marisol.testbed.scenario.Fault;
+import dev.marisol.testbed.scenario.KeyDistribution;
+import dev.marisol.testbed.scenario.Scenario;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Every key distribution of a scenario. They are built before any request is sent, since a table of
+ * millions of keys takes longer than a generator may lag.
+ */
+final class KeyTables {
+  private final KeyDistribution workloadKeys;
+  private final Map<Double, KeyDistribution> surgeKeysBySkew = new HashMap<>();
+
+  KeyTables(Scenario scenario) {
+    workloadKeys = scenario.createKeyDistribution();
+    for (Fault fault : scenario.faults()) {
+      if (fault instanceof Fault.Surge surge && surge.skew() != null) {
+        surgeKeysBySkew.computeIfAbsent(
+            surge.skew(), skew -> new KeyDistribution(scenario.inventory(), skew, skew, Set.of()));
+      }
+    }
+  }
+
+  KeyDistribution getWorkloadKeys(Set<Integer> excludedDays) {
+    return workloadKeys.withExcludedDays(excludedDays);
+  }
+
+  KeyDistribution getSurgeKeys(double skew, Set<Integer> excludedDays) {
+    return Objects.requireNonNull(surgeKeysBySkew.get(skew)).withExcludedDays(excludedDays);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.marisol.testbed.service;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.history.ServiceResponse;
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.fault.HostGroup;
+import dev.marisol.testbed.load.LoadCounts;
+import dev.marisol.testbed.load.ServiceReply;
+import dev.marisol.testbed.phase.LoadControl;
+import dev.marisol.testbed.phase.RunContext;
+import dev.marisol.testbed.phase.RunRecorder;
+import dev.marisol.testbed.phase.RunSequence;
+import dev.marisol.testbed.phase.SystemUnderTest;
+import dev.marisol.testbed.run.ProgressListener;
+import dev.marisol.testbed.scenario.Action;
+import dev.marisol.testbed.scenario.Fault;
+import dev.marisol.testbed.scenario.RateProfile;
+import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.ServiceSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the steps around a service's faults on a simulated clock. */
+class ServiceHealthTest {
+  private static final int RATE = 100;
+  private static final ScenarioDocument DOCUMENT =
+      ScenarioDocument.parse(
+          """
+          service: {url: "http://127.0.0.1:1", requests: [{path: /a}, {path: /b}, {path: /c}, {path: /d}, {path: /e}]}
+          workload: {rate: 100}
+          recovery_window: 5s
+          faults: [{at: 10s, type: command, start: [restart-all], duration: 1s}]
+          """,
+          "test");
+
+  private final SimulatedWorld world = new SimulatedWorld(1, 0);
+  private final EventLoop loop = world.getLoop();
+  private final RunRecorder recorder = new RunRecorder(loop, event -> {});
+  private boolean isServing;
+
+  @Test
+  void probesAServiceThatShedsConcurrentRequests() {
+    Caller client =
+        (request, context, timeoutNanos, handler) -> {
+          if (isServing) {
+            handler.onReply(new ServiceReply(new ServiceResponse(503, false), false));
+            return;
+          }
+          isServing = true;
+          loop.schedule(
+              MILLISECONDS.toNanos(50),
+              () -> {
+                isServing = false;
+                handler.onReply(new ServiceReply(new ServiceResponse(200, false), true));
+              });
+        };
+
+    CompletableFuture<Void> answered =
+        new ServiceProbe(loop, DOCUMENT.resolve().service(), Duration.ofSeconds(1), List.of(client))
+            .checkAnswers();
+    world.runFor(SECONDS.toNanos(5));
+
+    assertThat(answered).isCompleted();
+  }
+
+  /**
+   * Requests from 2 s on take {@code latencySeconds}, and are lost if that is the timeout of 10 s.
+   */
+  @ParameterizedTest
+  @CsvSource({"0.5, true, 10", "3, true, 12.1", "10, false, 12.2"})
+  void admitsTheFaultOnlyOnceEarlierRequestsAreAnswered(
+      double latencySeconds, boolean expectedHealthy, double maxDecisionSeconds) {
+    RunContext context =
+        createContext(
+            seconds -> {
+              long endedCount =
+                  Math.round(RATE * Math.max(Math.min(seconds, 2), seconds - latencySeconds));
+              long lostCount = expectedHealthy ? 0 : Math.max(0, endedCount - 2 * RATE);
+              long earlyCount = Math.round(RATE * Math.min(seconds, 9));
+              return new LoadCounts(
+                  Math.round(RATE * seconds),
+                  endedCount - lostCount,
+                  lostCount,
+                  Math.max(0, earlyCount - endedCount));
+            });
+    CompletableFuture<Void> passed =
+        HealthGate.watchUntil(context, RateProfile.constant(RATE), Duration.ofSeconds(10), Map::of);
+
+    recorder.startRecording(loop.nanoTime());
+    world.runFor(Math.round(maxDecisionSeconds * 1e9));
+
+    assertThat(passed).isDone();
+    assertThat(passed.isCompletedExceptionally()).isNotEqualTo(expectedHealthy);
+  }
+
+  @Test
+  void admitsNoFaultAfterAnOutageInTheFirstSecond() {
+    RunContext context =
+        createContext(
+            seconds ->
+                new LoadCounts(Math.round(RATE * seconds), Math.round(RATE * seconds) - 70, 70, 0));
+    CompletableFuture<Void> passed =
+        HealthGate.watchUntil(context, RateProfile.constant(RATE), Duration.ofSeconds(16), Map::of);
+
+    recorder.startRecording(loop.nanoTime());
+    world.runFor(SECONDS.toNanos(16));
+
+    assertThat(passed).isCompletedExceptionally();
+  }
+
+  @Test
+  void measuresAWholeRecoveryWindowAfterACommandThatOutlastsItsDuration() {
+    SystemUnderTest service =
+        new SystemUnderTest() {
+          @Override
+          public List<Step> listPreparationSteps() {
+            return List.of();
+          }
+
+          @Override
+          public CompletableFuture<Void> runFault(int faultIndex, Fault fault) {
+            return Futures.sleep(loop, SECONDS.toNanos(300));
+          }
+
+          @Override
+          public CompletableFuture<Void> runAction(int actionIndex, Action action) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public List<String> listActiveFaults() {
+            return List.of();
+          }
+
+          @Override
+          public List<Step> listFinalSteps() {
+            return List.of();
+          }
+        };
+    RunContext context = createContext(seconds -> LoadCounts.NONE);
+
+    CompletableFuture<Void> run =
+        new RunSequence(DOCUMENT.resolve(), ServiceSpec.CONTROLS, context, ProgressListener.SILENT)
+            .run(service);
+
+    assertThat(world.runUntil(run::isDone, SECONDS.toNanos(1000))).isTrue();
+    assertThat(recorder.getElapsedNanos()).isGreaterThan(SECONDS.toNanos(315));
+  }
+
+  private RunContext createContext(DoubleFunction<LoadCounts> countsAtSeconds) {
+    LoadControl load =
+        new LoadControl() {
+          @Override
+          public void warmUp(double rateFactor, long durationNanos, Runnable onFinished) {}
+
+          @Override
+          public void startMeasuring(long originNanos) {}
+
+          @Override
+          public LoadCounts getCounts() {
+            return countsAtSeconds.apply(recorder.getElapsedNanos() / 1e9);
+          }
+
+          @Override
+          public void stopAt(long endNanos, Runnable onFinished) {
+            onFinished.run();
+          }
+
+          @Override
+          public void readBack(Runnable onDone) {}
+        };
+    return new RunContext(loop, load, HostGroup.SINGLE_HOST, recorder);
+  }
+}
