@@ -3,6 +3,8 @@
 Found by a model tester. Three `--disk empty --wait` inside a longer restart erased a whole shard together. A schedule
 with three erasures a second apart did the same, and the chain was blamed.
 
+Three such faults on three hosts at once all passed the guard too, which read reports up to 200 ms old.
+
 **Cause.** A disk was erased at the next start, which another fault could postpone. The guard ended with the fault, and
 validation compared only scheduled times.
 

@@ -35,7 +35,8 @@ public record BenchmarkRun(Scenario scenario, ControlSet controls) {
     runner.run(scenario, controls, runDirectory, ProgressListener.SILENT);
     int exitStatus;
     try (PrintWriter summary =
-        new PrintWriter(directory.resolve("summary.txt").toFile(), StandardCharsets.UTF_8)) {
+        new PrintWriter(
+            directory.resolve(OutputDirectory.SUMMARY_FILE).toFile(), StandardCharsets.UTF_8)) {
       exitStatus = ResultCommands.publishRuns(List.of(runDirectory), directory, summary);
     }
     if (exitStatus == ExitStatus.EXPECTED && !keepsHistory) {

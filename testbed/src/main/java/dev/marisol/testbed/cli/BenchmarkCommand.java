@@ -13,9 +13,11 @@ import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ShippedScenarios;
+import dev.marisol.testbed.scenario.Variant;
 import dev.marisol.testbed.simulation.SimulatedRunner;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +91,8 @@ final class BenchmarkCommand implements Callable<Integer> {
     List<BenchmarkRun> runs = planRuns();
     int jobCount = simulated ? batch.getJobCount() : 1;
     try (LockedDirectory directory = LockedDirectory.acquire(output.createDirectory("benchmark"))) {
+      directory.archiveBenchmark(
+          scenarios.stream().map(Path::of).filter(Files::isRegularFile).toList());
       return executeRuns(runs, jobCount, directory.getPath());
     }
   }
@@ -120,15 +124,26 @@ final class BenchmarkCommand implements Callable<Integer> {
       document.describeRateCsv().ifPresent(spec.commandLine().getOut()::println);
       for (long seed : batch.listSeeds(document.resolve().seed())) {
         ScenarioDocument seeded = document.withValue("seed", Long.toString(seed), "--seeds");
-        Scenario scenario =
-            simulated
-                ? seeded.resolve()
-                : overrides.resolveForMachine(seeded, spec.commandLine().getOut());
-        ControlLists.validateSets(spec.commandLine(), controlSets, scenario, simulated);
-        controlSets.forEach(controls -> runs.add(new BenchmarkRun(scenario, controls)));
+        ScenarioDocument sized =
+            simulated ? seeded : overrides.sizeForMachine(seeded, spec.commandLine().getOut());
+        List<Variant> variants = Variant.readVariants(sized);
+        if (variants.isEmpty()) {
+          runs.addAll(planScenario(sized.resolve(), controlSets));
+        }
+        for (Variant variant : variants) {
+          runs.addAll(
+              planScenario(
+                  variant.resolveAsScenario(),
+                  variant.controls() == null ? controlSets : List.of(variant.controls())));
+        }
       }
     }
     return runs;
+  }
+
+  private List<BenchmarkRun> planScenario(Scenario scenario, List<ControlSet> sets) {
+    ControlLists.validateSets(spec.commandLine(), sets, scenario, simulated);
+    return sets.stream().map(controls -> new BenchmarkRun(scenario, controls)).toList();
   }
 
   private BenchmarkRun.Finished executeRun(BenchmarkRun run, Path parent)

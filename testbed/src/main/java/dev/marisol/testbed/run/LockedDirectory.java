@@ -103,11 +103,12 @@ public final class LockedDirectory implements Closeable {
     }
   }
 
-  /** Returns whether {@code file} is in a directory of earlier results. */
+  /** Returns whether the relative path {@code file} is under a directory of earlier results. */
   public static boolean isArchived(Path file) {
     Path parent = file.getParent();
     return parent != null
-        && String.valueOf(parent.getFileName()).matches(ARCHIVE_NAME + "(-[0-9]+)?");
+        && (String.valueOf(parent.getFileName()).matches(ARCHIVE_NAME + "(-[0-9]+)?")
+            || isArchived(parent));
   }
 
   public Path getPath() {
@@ -131,9 +132,22 @@ public final class LockedDirectory implements Closeable {
         inputFiles);
   }
 
-  /** Archives those of {@code names} that exist. */
+  /** Archives a report, and the output directories of a benchmark's runs. */
+  public void archiveBenchmark(List<Path> inputFiles) throws IOException {
+    moveToArchive(
+        listEntries(
+            entry ->
+                isReportFile(entry)
+                    || (Files.exists(entry.resolve(OutputDirectory.SUMMARY_FILE))
+                        && Files.exists(entry.resolve(OutputDirectory.SCENARIO_FILE)))),
+        inputFiles);
+  }
+
+  /** Archives a report, and those of {@code names} that exist. */
   public void archiveEntries(List<String> names, List<Path> inputFiles) throws IOException {
-    moveToArchive(listEntries(entry -> names.stream().anyMatch(entry::endsWith)), inputFiles);
+    moveToArchive(
+        listEntries(entry -> isReportFile(entry) || names.stream().anyMatch(entry::endsWith)),
+        inputFiles);
   }
 
   private static boolean isReportFile(Path entry) {

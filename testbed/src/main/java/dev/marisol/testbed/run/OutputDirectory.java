@@ -13,6 +13,9 @@ import org.apache.commons.lang3.StringUtils;
 
 /** Creates output directories. */
 public final class OutputDirectory {
+  /** The terminal output of one run of a benchmark. */
+  public static final String SUMMARY_FILE = "summary.txt";
+
   private static final Path DEFAULT_PARENT = Path.of("runs");
   static final String SCENARIO_FILE = "scenario.yaml";
 

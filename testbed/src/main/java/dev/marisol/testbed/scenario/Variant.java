@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,12 @@ public record Variant(String name, @Nullable ControlSet controls, ScenarioDocume
       }
     }
     return result.resolve();
+  }
+
+  /** Resolves this variant as a scenario of its own, whose name ends with the variant's. */
+  public Scenario resolveAsScenario() {
+    String prefix = StringUtils.left(document.resolve().name(), 2 * MAX_NAME_LENGTH);
+    return document.withValue("name", new Value.Scalar("variants", prefix + ": " + name)).resolve();
   }
 
   /** Appends to {@code valuesByPath} the changes that turn {@code actual} into {@code expected}. */
