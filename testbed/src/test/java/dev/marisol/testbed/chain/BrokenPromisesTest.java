@@ -170,6 +170,155 @@ class BrokenPromisesTest {
         """);
   }
 
+  /** The load is a third of the advertised capacity. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void http1HedgesStopOverloadingGatewaysAfterTheTrigger() throws Exception {
+    assertPromiseHolds(
+        Promise.RECOVERY,
+        """
+        duration: 1s
+        recovery_window: 10s
+        topology: {gateways: 3, booking_nodes: 2, cache_nodes: 2, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 11000}
+        rider: {timeout: 160ms, protocol: http1}
+        gateway: {cpu: 0.35}
+        faults:
+          - {at: 5s, type: surge, factor: 2, duration: 2s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void slowCacheTierAndFailingStoreCauseNoLateRefusal() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 1500}
+        store: {capacity: 1000}
+        cache: {max_entries: 300}
+        faults:
+          - {at: 5s, type: delay, target: cache, latency: 200ms, duration: 6s}
+          - {at: 6s, type: error, target: store, duration: 4s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retriesForACutOffShardAreRefusedInTimeByBusyGateways() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 2, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 2000}
+        gateway: {cpu: 0.075}
+        faults:
+          - {at: 5s, type: partition, target: store-0, duration: 10s}
+        """);
+  }
+
+  /** The cause of the late failures in {@code gateway-cpu}. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void h2cSurgeBeyondAGatewaysCpuIsRefusedInTime() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 1000}
+        gateway: {cpu: 0.1}
+        faults:
+          - {at: 5s, type: surge, factor: 15, duration: 2s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void overloadedShardWithAHeavyTailAnswersWhatItAdmits() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 300, booking_share: 1}
+        rider: {timeout: 200ms, cooperative: false}
+        store: {capacity: 700, distribution: {type: lognormal, sigma: 1.5}}
+        faults:
+          - {at: 5s, type: surge, factor: 4, duration: 40s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void verySlowShardAnswersWhatItAdmits() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 100, booking_share: 1}
+        rider: {timeout: 300ms}
+        store: {capacity: 200, distribution: exponential}
+        faults:
+          - {at: 5s, type: slowdown, target: store, factor: 30, duration: 40s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void overloadOfTheStoreBehindQueuesOfUpperTiersIsRefusedInTime() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 1000}
+        store: {capacity: 500}
+        rider: {timeout: 5s}
+        booking: {capacity: 2000}
+        gateway: {capacity: 2500}
+        faults:
+          - {at: 5s, type: release, day: 19, share: 0.6, factor: 3, booking_share: 0.5, duration: 8s}
+        """);
+  }
+
+  /** Retries borrow credit at the earlier rate, and the later requests are too few to repay it. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retriesKeepTheBoundOnStoreAttemptsWhenTheRateFalls() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 1000, booking_share: 1}
+        cache: {ttl: 3s}
+        store: {capacity: 3000}
+        faults:
+          - {at: 12s, type: surge, factor: 0.005, duration: 15s}
+          - {at: 12s, type: error, target: store, share: 0.7, duration: 15s}
+        """);
+  }
+
   private void assertPromiseHolds(Promise promise, String yaml) throws Exception {
     PromiseResult result =
         CheckedSimulation.runAndCheck(

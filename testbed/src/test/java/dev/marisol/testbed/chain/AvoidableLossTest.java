@@ -1,0 +1,231 @@
+package dev.marisol.testbed.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.simulation.SimulationHooks;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The README's known issues in which controls on lose requests that could be answered. */
+class AvoidableLossTest {
+  @TempDir Path outputDirectory;
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void burstThatEndsBeforeItsQueueReachesTheTimeoutIsServed() throws Exception {
+    assertLossWithinBaseline(
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 500}
+        gateway: {capacity: 1000}
+        faults:
+          - {at: 5s, type: surge, factor: 3.9, duration: 1s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void randomFailuresOfMostCallsAreRetried() throws Exception {
+    assertLossWithinBaseline(
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 500}
+        faults:
+          - {at: 5s, type: error, target: booking, share: 0.75, duration: 5s}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void gatewaysWithOverHalfOfTheCpuThatTheyNeedServeAThirdOfTheLoad() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 2100}
+        faults:
+          - {at: 5s, type: cpu_limit, target: gateway, cpu: 0.03, duration: 5s}
+        """);
+
+    assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isGreaterThan(0.33);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void leaderOutOfCpuIsReplacedBeforeBookingsAreLost() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 3}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 2000, booking_share: 0.5}
+        faults:
+          - {at: 5s, type: cpu_limit, target: store-0-leader, cpu: 0.05, duration: 8s}
+        """);
+
+    assertThat(result.loss().lostBookings()).isLessThan(50);
+  }
+
+  /** The limit is 90% of the 2,400 bookings that arrive during the fault. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void replicasOutOfCpuKeepCommittingBookings() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 3}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 600, booking_share: 0.5}
+        faults:
+          - {at: 5s, type: cpu_limit, target: store, cpu: 0.02, duration: 8s}
+        """);
+
+    assertThat(result.loss().lostBookings()).isLessThan(2160);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void outageShorterThanTheTimeoutLosesNoBooking() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 500, booking_share: 0.5}
+        rider: {timeout: 7.2s}
+        gateway: {timeout: 3.6s}
+        booking: {timeout: 1.8s}
+        store: {capacity: 400}
+        faults:
+          - {at: 5s, type: partition, target: gateway, from: booking, duration: 4.9s}
+        """);
+
+    assertThat(result.loss().lostBookings()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void uncooperativeRidersOfAPausedGatewayAreServedByTheOther() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 500}
+        rider: {cooperative: false}
+        faults:
+          - {at: 5s, type: pause, target: gateway-0, duration: 5s}
+        """);
+
+    assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isGreaterThan(0.9);
+  }
+
+  /** The limit of 0.2.0, whose riders shared their ejections. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void ridersWithoutRetriesAvoidAFailingGateway() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 500}
+        rider: {retries: 0}
+        faults:
+          - {at: 5s, type: error, target: gateway-0, duration: 5s}
+        """);
+
+    assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isGreaterThan(0.97);
+  }
+
+  /** The limit of 0.2.0, whose riders shared a retry budget. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void outageOfEveryRequestLittleMoreThanDoublesTheAttempts() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 500}
+        faults:
+          - {at: 5s, type: error, target: booking, duration: 8s}
+        """);
+
+    assertThat((double) (result.loss().attemptCount() - result.loss().requestCount()))
+        .isLessThan(1.6 * (double) result.loss().lostRequests());
+  }
+
+  /** One second of the slowed shard would fill all 50 keys, and so answer every read. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void popularKeysAreFilledWhileBookingsAloneOverloadTheirShard() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 10, days: 5}
+        workload: {rate: 1000, booking_share: 0.1}
+        store: {capacity: 400}
+        faults:
+          - {at: 5s, type: slowdown, target: store, factor: 8, duration: 10s}
+          - {at: 7s, type: flush, target: [cache, booking]}
+        """);
+
+    assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isGreaterThan(0.6);
+  }
+
+  /** Applies the tolerance of {@code marisol search}. */
+  private void assertLossWithinBaseline(String yaml) throws Exception {
+    assertThat((double) simulateChain("on", yaml).loss().lostRequests())
+        .isLessThanOrEqualTo(1.1 * simulateChain("off", yaml).loss().lostRequests() + 50);
+  }
+
+  /** Throws no {@link AssertionError}, so that another defect cannot pass as the expected one. */
+  private RunResult simulateChain(String controls, String yaml) throws Exception {
+    RunResult result =
+        CheckedSimulation.runAndCheck(yaml, controls, SimulationHooks.NONE, outputDirectory);
+    if (result.verdict() != Verdict.RECOVERED || result.violatesSafety()) {
+      throw new IllegalStateException(
+          "controls %s: verdict %s, promises %s"
+              .formatted(controls, result.verdict(), result.promises()));
+    }
+    return result;
+  }
+}
