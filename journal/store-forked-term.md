@@ -22,8 +22,9 @@ earlier leader is alive to extend that log. So no replica of the same shard hold
 original does as soon as it appends one. Replicas inherit the term of the last cold start through their gates, and the leader stores the
 mark in the sign of its term id. The ids of earlier releases are zero or negative, which reads as marked. The format stays at version 2.
 
-A marked term that skips entries makes the shard wait, unless a majority or a recovered replica has a later term than those entries.
-So does a log whose 256 listed terms no longer reach back to them.
+A marked term that skips entries makes the shard wait, unless a majority, or a replica that has passed its gate, has a later term than those entries.
+So does a log whose 256 listed terms no longer reach back to them. The first version exempted only recovered replicas. One `FOREIGN` seed in 5,000
+then hung without a message, because the later term was on a replica that still waited for a lost entry. `HistoryComparisonTest` covers that.
 
 ## Cost
 

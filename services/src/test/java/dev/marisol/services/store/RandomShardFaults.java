@@ -78,9 +78,16 @@ final class RandomShardFaults {
    * directory. This applies the repair that the replica's message names, which must lose nothing.
    */
   private void resolveSkippedEntries() {
-    if (listConflicts(DirectoryConflict.UNDECIDED).isEmpty()) {
-      return;
+    // A repair can leave the later term in a minority against a third replica, which is named next.
+    for (int round = 1; round < shard.replicaCount; round++) {
+      if (!listConflicts(DirectoryConflict.UNDECIDED).isEmpty()) {
+        emptyReplicasWithSkippedEntries();
+        shard.runForMillis(1000);
+      }
     }
+  }
+
+  private void emptyReplicasWithSkippedEntries() {
     shard.restartAll(shard.copyDisks());
     shard.runForMillis(1000);
     for (int replica : listConflicts(DirectoryConflict.SKIPPED_ENTRIES)) {

@@ -74,8 +74,9 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
 
   /**
    * Returns the states that may have forked from {@code original}, once every member has replied. A
-   * majority or a recovered replica with a later term proves that they have not. A recovered
-   * majority needs no such proof, because a starting replica drops the terms that it lacks.
+   * majority, or one replica that has passed its gate, with a later term proves that they have not.
+   * A recovered majority needs no such proof, because a starting replica drops the terms that it
+   * lacks.
    */
   private List<ProbeReply> listPossibleForks(ProbeReply original) {
     if (states.size() < 2 * majority - 1 || listRecovered().size() >= majority) {
@@ -87,7 +88,8 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
             .filter(state -> state.history().position().term() > history.position().term())
             .filter(state -> !isForeign(state))
             .toList();
-    if (laterStates.size() >= majority || laterStates.stream().anyMatch(ProbeReply::recovered)) {
+    if (laterStates.size() >= majority
+        || laterStates.stream().anyMatch(state -> state.coldStartTerm() >= 0)) {
       return List.of();
     }
     return laterStates.stream()

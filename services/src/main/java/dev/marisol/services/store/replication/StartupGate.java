@@ -73,6 +73,9 @@ final class StartupGate {
   /** The term that running members must know before this gate opens, or 0. */
   private int requiredTerm;
 
+  /** See {@link Bounds}. Negative until this gate opens. */
+  private int coldStartTerm = -1;
+
   private DirectoryConflict conflict = DirectoryConflict.NONE;
 
   StartupGate(ReplicaContext context, DataDirectory directory) {
@@ -98,7 +101,7 @@ final class StartupGate {
         directory.readHistory(checkpoints),
         false,
         Integer.MAX_VALUE,
-        /* coldStartTerm= */ -1);
+        coldStartTerm);
   }
 
   /** Probes the members for which {@link #verifySender} has failed, until they reply. */
@@ -179,8 +182,8 @@ final class StartupGate {
     int term = witnesses.stream().mapToInt(ProbeReply::term).reduce(ownState.term(), Math::max);
     int inheritedTerm =
         witnesses.stream().mapToInt(ProbeReply::coldStartTerm).reduce(-1, Math::max);
-    return new Bounds(
-        term, findLastPosition(witnesses), keptIndex, inheritedTerm < 0 ? term : inheritedTerm);
+    coldStartTerm = inheritedTerm < 0 ? term : inheritedTerm;
+    return new Bounds(term, findLastPosition(witnesses), keptIndex, coldStartTerm);
   }
 
   /** Returns the position that the latest replies require, or null if they prove none. */
