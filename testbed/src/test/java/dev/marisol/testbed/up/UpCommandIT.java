@@ -87,7 +87,7 @@ class UpCommandIT {
           .contains("store-0-1 died");
       assertThat(runCommand(0, "status"))
           .contains(
-              "store-0-1 cannot use its data directory: bookings.log belongs to store-0-2",
+              "store-0-1 cannot use its data directory: raft.log belongs to store-0-2",
               "move DIR/data/store-0-1 away");
     }
   }
