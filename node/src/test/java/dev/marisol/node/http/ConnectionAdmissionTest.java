@@ -19,6 +19,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On real sockets, since the kernel does the refusing. */
 @Timeout(60)
@@ -55,6 +58,18 @@ class ConnectionAdmissionTest {
         Thread.sleep(10);
       }
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @ExpectedToFail(
+      value = "The kernel refuses a connection before its path is known.",
+      withExceptions = AssertionError.class)
+  void answersEveryHealthCheckOnANewConnectionWhileOutOfCpu() throws Exception {
+    InetSocketAddress address = listen(MILLISECONDS.toNanos(STALL_MILLIS / 3));
+    serviceMillis = 5;
+
+    assertThat(countAnswersAfterStall(address)).isEqualTo(QUEUED_COUNT);
   }
 
   @Test
@@ -144,7 +159,7 @@ class ConnectionAdmissionTest {
   }
 
   private static Socket sendRequest(Socket socket) throws IOException {
-    socket.getOutputStream().write("GET /unknown HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
+    socket.getOutputStream().write("GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
     return socket;
   }
 
