@@ -48,6 +48,7 @@ final class AdaptiveLimit {
   private final LimitVerifier verifier = new LimitVerifier();
   private final List<LatencySample> baseline = new ArrayList<>();
   private final List<LatencySample> trial = new ArrayList<>();
+  private final SlowStart slowStart;
   private int limit;
   private int baselineLimit;
 
@@ -71,23 +72,46 @@ final class AdaptiveLimit {
     this.limit = bounds.initial();
     this.baselineLimit = limit;
     this.reachedNanos = nowNanos;
+    this.slowStart = new SlowStart(nowNanos);
   }
 
   int getLimit() {
-    return Math.min(limit, verifier.getLimit());
+    return Math.min(limit, Math.min(verifier.getLimit(), slowStart.getLimit()));
   }
 
   boolean isProvisional() {
-    return fallbackLimit > 0;
+    return fallbackLimit > 0 || slowStart.isRunning();
   }
 
   int getFallbackLimit() {
-    return fallbackLimit;
+    return Math.max(fallbackLimit, limit);
+  }
+
+  /** If this returns true, call {@link #endSlowStart} after {@link SlowStart#DURATION_NANOS}. */
+  boolean tryBeginSlowStart(long serverQueueNanos, int runningCount, long nowNanos) {
+    return !bounds.isFixed()
+        && runningCount < limit
+        && slowStart.tryBegin(serverQueueNanos, runningCount, nowNanos);
+  }
+
+  void endSlowStart(int runningCount, long nowNanos) {
+    if (slowStart.hasCollapsed(runningCount)) {
+      recordContention(SlowStart.INITIAL_LIMIT / 4, nowNanos);
+      if (isVerificationDue(runningCount)) {
+        verifier.startExperiment(bounds.min(), limit, nowNanos);
+      }
+    }
+    slowStart.removeLimit();
+  }
+
+  private boolean isVerificationDue(int runningCount) {
+    return fallbackLimit > 0 && !verifier.isRunning() && runningCount >= limit;
   }
 
   void recordCompletion(LatencySample sample, int runningCount, long nowNanos) {
     sample.partition.kneeEstimator.scorePair(sample, nowNanos);
     verifier.recordCompletion(nowNanos);
+    slowStart.recordCompletion(nowNanos);
     verifyLimit(nowNanos);
     recordContention(detector.findContention(runningCount, nowNanos), nowNanos);
     startVerificationIfDue(sample.partition, runningCount, nowNanos);
@@ -119,7 +143,7 @@ final class AdaptiveLimit {
 
   /** A provisional limit is verified as soon as it can hold a request back. */
   private void startVerificationIfDue(Partition partition, int runningCount, long nowNanos) {
-    if (isProvisional() && !verifier.isRunning() && runningCount >= limit) {
+    if (isVerificationDue(runningCount)) {
       if (partition.kneeEstimator.findKnee() > 0) {
         // A knee compares nearly simultaneous requests, so a slowdown rarely causes one.
         endVerification();

@@ -86,6 +86,10 @@ final class GateQueue {
     partition.setPriority(context.priority());
     AdmissionRequest serverRequest = findServerRequest(request);
     partition.recordServerLoad(serverRequest.busyThreadShare());
+    if (limit.tryBeginSlowStart(
+        request.serverQueueNanos(), partitions.getWorkerCount(), nowNanos)) {
+      scheduler.schedule(SlowStart.DURATION_NANOS, this::endSlowStart);
+    }
     if (!isServerQueueShort(request)) {
       return refuseRequest(ShedReason.QUEUE_DELAY);
     }
@@ -366,6 +370,10 @@ final class GateQueue {
     permit.state = State.RELEASED;
     permit.controllerPermit.discard();
     return true;
+  }
+
+  private void endSlowStart() {
+    updateState(() -> limit.endSlowStart(partitions.getWorkerCount(), scheduler.nanoTime()));
   }
 
   private void expirePermit(GatePermit permit) {
