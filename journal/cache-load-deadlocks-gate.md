@@ -5,7 +5,7 @@ Found by a model tester. Transactions read a `LookAsideCache` whose loader used 
 
 **Cause.** The readers held every permit, and their load needed one. A wait in the cache suspended only the HTTP permit. Two gates that are entered in opposite order had the same fault.
 
-**Fix.** After 10 ms, `CurrentPermit.awaitResult` suspends every adaptive permit of the waiter. Suspending at once would hide every transaction with a Redis lookup from the
+**Fix.** After 10 ms, `CurrentPermit.suspendWhilePending` suspends every adaptive permit of the waiter. Suspending at once would hide every transaction with a Redis lookup from the
 gate's measurements. Giving the load its first reader's permit fails if that reader has none. A fixed limit is never exceeded, and can deadlock as a pool can.
 
 **Test.** `LookAsideCacheTest.readerDoesNotKeepAnAdaptiveGateFromItsLoader` and `WorkerGateTest.adaptiveGatesThatAreEnteredInOppositeOrderDoNotDeadlock`.
@@ -14,3 +14,5 @@ gate's measurements. Giving the load its first reader's permit fails if that rea
 
 A deadlock of `REQUIRES_NEW` transactions is the pool's own. After a surge, a pool of 10 answered none of 256 requests, with the library and without it.
 A pool of 250 answered all of them in both cases.
+
+**Second test round.** A model tester showed the deadlock with `getAsync().join()`. A timer now suspends the permits, so every kind of wait is covered.

@@ -14,3 +14,6 @@ the new value, and then the old one, for 10 of 10 keys.
 **Still open.** Skew adds to `maxStaleness`, and can reorder values that changed without `invalidate`. `ClockSkewTest.noAnswerIsOlderThanTheBound` is expected
 to fail. A reader cannot tell an old entry from a fast clock from a new entry from a correct one, since both have the same text. The same margin on every age would end all
 sharing for bounds up to 1 s. A real fix needs the server's clock, which the store's two functions do not give.
+
+**Second test round.** A model tester had three instances invalidate one key. They rejected and overwrote each other's reloads: 535 loads for 10 changes.
+`ReloadKeepingStore` now keeps up to 16,384 own reloads (`loadsOnceAfterAnInvalidationAlthoughAnotherProcessOverwritesTheEntry`).

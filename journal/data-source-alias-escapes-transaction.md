@@ -9,3 +9,5 @@ Found by a model tester. With `gate-data-sources` and one pool under two bean na
 **Test.** `StarterTest.poolWithTwoBeanNamesStaysOneDataSource`.
 
 **Cost.** The gate's meters have only the first name.
+
+**Second test round.** A model tester showed the same for code that holds the pool object itself. The proxy is now an `InfrastructureProxy`, so Spring binds the transaction to the pool.

@@ -11,3 +11,8 @@ for it or for a free worker, whichever comes first. The gate cannot see whether 
 **Tests.** `WorkerGateTest.parallelTasksOfOneRequestEachNeedAPermit` and `holderSharesItsWorkerWithOneTaskAtATime`.
 
 **Cost.** The tasks of a fan-out now queue, and can be shed. Not measured.
+
+**Second test round.** A model tester chained 25,000 tasks, each submitted from inside the previous one. They shared one worker, and its release overflowed the stack.
+Sharing now ends two levels down (`chainOfTasksSharesAWorkerToABoundedDepth`). Such a chain can still run three times the limit;
+`holderThatDoesNotWaitForItsTaskStaysWithinAFixedLimit` is expected to fail. A fixed gate also deadlocked if the task was submitted before its submitter entered
+(`taskUsesThePermitThatItsSubmitterAcquiredLater`).

@@ -9,3 +9,5 @@ Found by a model tester. In an overload of one such route, a fast one lost 55% a
 **Test.** `StarterTest.givesAFunctionalRouteItsOwnQueue` and `RouteTableTest`.
 
 **Cost.** None known; not measured.
+
+**Second test round.** A model tester showed that a functional `/**` with a negated predicate took every annotated route's requests. All routes are now sorted by specificity.

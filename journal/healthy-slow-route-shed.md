@@ -10,3 +10,6 @@ only if the route is over twice as slow as with idle threads, and is then verifi
 **Test.** `SharedThreadsTest.doesNotShedASlowRouteWithoutABottleneck`.
 
 **Cost.** `AdmissionRequest` has `busyThreadShare` in place of `isServerFull`. A CPU-bound service gets its first limit slightly later.
+
+**Second test round.** A model tester showed that one hung request cost the route the last tenth again. Hung requests now count only above a tenth of the running ones
+(`oneHungRequestDoesNotMakeASlowRouteStalled`).

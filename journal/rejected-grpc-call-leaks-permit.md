@@ -11,3 +11,5 @@ interceptor was never seen, and a `ShedException` in a stream or in `onError` be
 **Tests.** `InterceptorsTest.callThatAnInterceptorRejectsHoldsNoWorker`, `shedInsideAStreamGetsTheShedStatus` and `releasesTheWorkerOnEveryOutcome`.
 
 **Cost.** None known; not measured.
+
+**Second test round.** A model tester showed `UNKNOWN` for a shed in the body of a client-streaming method, which runs in `startCall` (`shedAtTheStartOfAClientStreamGetsTheShedStatus`).

@@ -71,13 +71,16 @@ public final class AdmissionInterceptor implements ServerInterceptor {
     }
     AdmissionRequest admission =
         ServerQueueTimer.createRequest(context, call.getMethodDescriptor().getFullMethodName());
+    ReleasingCall<RequestT, ReplyT> releasingCall = new ReleasingCall<>(call);
     try (RequestContext.Scope unused = context.attach()) {
-      ReleasingCall<RequestT, ReplyT> releasingCall = new ReleasingCall<>(call);
       ServerCall.Listener<RequestT> listener = next.startCall(releasingCall, headers);
       return new ContextListener<>(
           isUnary ? new GatedListener<>(listener, releasingCall, gate, admission) : listener,
           releasingCall,
           context);
+    } catch (RuntimeException e) {
+      releasingCall.refuseCallOrRethrow(e);
+      return new ServerCall.Listener<>() {};
     }
   }
 

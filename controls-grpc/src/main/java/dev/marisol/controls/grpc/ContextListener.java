@@ -2,7 +2,6 @@ package dev.marisol.controls.grpc;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ShedException;
-import dev.marisol.controls.admission.ShedReason;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.ServerCall;
 
@@ -57,12 +56,8 @@ final class ContextListener<RequestT> extends SimpleForwardingServerCallListener
     try {
       context.runTask(callback);
     } catch (RuntimeException e) {
-      ShedReason reason = ShedException.findReason(e);
-      if (reason == null) {
-        throw e;
-      }
+      call.refuseCallOrRethrow(e);
       isShed = true;
-      call.refuseCall(reason);
     }
   }
 }

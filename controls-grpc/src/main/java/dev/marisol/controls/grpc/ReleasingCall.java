@@ -46,6 +46,15 @@ final class ReleasingCall<RequestT, ReplyT> extends SimpleForwardingServerCall<R
     }
   }
 
+  /** Sheds the call if a shed caused {@code failure}. */
+  void refuseCallOrRethrow(RuntimeException failure) {
+    ShedReason reason = ShedException.findReason(failure);
+    if (reason == null) {
+      throw failure;
+    }
+    refuseCall(reason);
+  }
+
   boolean isClosed() {
     return isClosed;
   }

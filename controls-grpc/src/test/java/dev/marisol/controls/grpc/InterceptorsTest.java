@@ -68,6 +68,9 @@ class InterceptorsTest {
   private static final MethodDescriptor<String, String> STREAM =
       createMethod(MethodType.SERVER_STREAMING);
 
+  private static final MethodDescriptor<String, String> UPLOAD =
+      createMethod(MethodType.CLIENT_STREAMING);
+
   private final WorkerGate gate =
       WorkerGate.builder()
           .limit(ConcurrencyLimit.ofFixed(1))
@@ -126,6 +129,12 @@ class InterceptorsTest {
             .addService(
                 ServerServiceDefinition.builder("test")
                     .addMethod(UNARY, ServerCalls.asyncUnaryCall(this::handleRequest))
+                    .addMethod(
+                        UPLOAD,
+                        ServerCalls.asyncClientStreamingCall(
+                            observer -> {
+                              throw new ShedException(ShedReason.QUEUE_DELAY);
+                            }))
                     .addMethod(STREAM, ServerCalls.asyncServerStreamingCall(this::handleRequest))
                     .build())
             .intercept(new ValidatingInterceptor())
@@ -218,6 +227,15 @@ class InterceptorsTest {
         catchThrowable(
             ClientCalls.blockingServerStreamingCall(channel, STREAM, CallOptions.DEFAULT, "shed")
                 ::next);
+
+    assertThat(Status.fromThrowable(failure).getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+  }
+
+  @Test
+  void shedAtTheStartOfAClientStreamGetsTheShedStatus() {
+    Throwable failure =
+        catchThrowable(
+            () -> ClientCalls.blockingUnaryCall(channel, UPLOAD, CallOptions.DEFAULT, "part"));
 
     assertThat(Status.fromThrowable(failure).getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
   }

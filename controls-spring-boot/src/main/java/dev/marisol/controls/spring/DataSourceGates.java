@@ -13,16 +13,27 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.springframework.aop.RawTargetAccess;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.AopUtils;
+import org.springframework.aop.support.DefaultIntroductionAdvisor;
+import org.springframework.aop.support.DelegatingIntroductionInterceptor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.core.InfrastructureProxy;
 
 /**
  * Gives each {@link DataSource} bean a gate. Threads without a request context, such as migrations
  * and scheduled jobs, bypass it. The bean keeps its class unless that is final.
  */
 final class DataSourceGates implements BeanPostProcessor, MeterBinder {
+  /** Makes Spring bind a transaction to the pool, so code that holds the pool itself joins it. */
+  public interface GatedPool extends InfrastructureProxy, RawTargetAccess {
+    /** Redeclared, or Spring would replace the returned pool with its proxy. */
+    @Override
+    Object getWrappedObject();
+  }
+
   private final ObjectProvider<AdmissionProperties> properties;
   private final List<AdmissionMetrics> metrics = new CopyOnWriteArrayList<>();
 
@@ -63,6 +74,9 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
     ProxyFactory factory = new ProxyFactory(pool);
     factory.setProxyTargetClass(!Modifier.isFinal(pool.getClass().getModifiers()));
     factory.addAdvice(interceptor);
+    factory.addAdvisor(
+        new DefaultIntroductionAdvisor(
+            new DelegatingIntroductionInterceptor((GatedPool) () -> pool), GatedPool.class));
     return factory.getProxy();
   }
 

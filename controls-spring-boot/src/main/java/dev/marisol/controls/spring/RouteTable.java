@@ -45,16 +45,15 @@ record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
     return new RouteTable<>(extended, priorities.defaultValue());
   }
 
-  /** Returns a partition name for each route, in the order in which Spring matches them. */
+  /** Returns a partition name for each route, the most specific pattern first. */
   static RouteTable<String> createPartitions(
       Stream<RouterFunction<?>> routers, Stream<RequestMappingInfoHandlerMapping> mappings) {
     Map<RoutePattern, String> names = new LinkedHashMap<>();
-    routers
-        .flatMap(FunctionalRoutes::listRoutes)
-        .forEachOrdered(route -> names.put(route, route.getName()));
-    mappings
-        .flatMap(mapping -> mapping.getHandlerMethods().keySet().stream())
-        .flatMap(RouteTable::listRoutes)
+    Stream.concat(
+            routers.flatMap(FunctionalRoutes::listRoutes),
+            mappings
+                .flatMap(mapping -> mapping.getHandlerMethods().keySet().stream())
+                .flatMap(RouteTable::listRoutes))
         .sorted(RoutePattern.BY_SPECIFICITY)
         .forEachOrdered(route -> names.put(route, route.getName()));
     return new RouteTable<>(names, AdmissionRequest.DEFAULT_PARTITION);

@@ -7,6 +7,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.http.server.PathContainer;
 import org.springframework.util.AntPathMatcher;
+import org.springframework.web.servlet.function.RequestPredicates;
+import org.springframework.web.servlet.function.RouterFunctions;
+import org.springframework.web.servlet.function.ServerResponse;
 import org.springframework.web.servlet.mvc.method.RequestMappingInfo;
 import org.springframework.web.servlet.mvc.method.annotation.RequestMappingHandlerMapping;
 
@@ -20,7 +23,8 @@ class RouteTableTest {
     "/a/b/map.png, /**/*.png",
     "/a, /**"
   })
-  void partitionsAntPatterns(String path, String expectedPartition) throws NoSuchMethodException {
+  void partitionsAntPatternsBesideAFunctionalFallback(String path, String expectedPartition)
+      throws NoSuchMethodException {
     var options = new RequestMappingInfo.BuilderConfiguration();
     options.setPathMatcher(new AntPathMatcher());
     var mapping = new RequestMappingHandlerMapping();
@@ -31,7 +35,11 @@ class RouteTableTest {
         this,
         Object.class.getMethod("toString"));
 
-    RouteTable<String> table = RouteTable.createPartitions(Stream.empty(), Stream.of(mapping));
+    var fallback =
+        RouterFunctions.route(
+            RequestPredicates.path("/**").and(RequestPredicates.path("/fares/**").negate()),
+            request -> ServerResponse.ok().build());
+    RouteTable<String> table = RouteTable.createPartitions(Stream.of(fallback), Stream.of(mapping));
 
     assertThat(
             table.valuesByRoute().keySet().stream()

@@ -34,6 +34,7 @@ import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.http.ResponseEntity;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
@@ -267,6 +268,9 @@ class StarterTest {
 
       assertThat(gates.postProcessAfterInitialization(gated, "alias")).isSameAs(gated);
       assertThat(gates.postProcessAfterInitialization(pool, "other")).isSameAs(gated);
+      TransactionSynchronizationManager.bindResource(gated, "connection");
+      assertThat(TransactionSynchronizationManager.unbindResourceIfPossible(pool))
+          .isEqualTo("connection");
     }
   }
 

@@ -2,13 +2,12 @@ package dev.marisol.controls.admission;
 
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RequestContext.Scope;
+import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.Timer;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,33 +95,33 @@ public final class CurrentPermit {
   }
 
   /**
-   * Waits up to {@code timeoutNanos} for work that has a limit of its own. That work may need a
-   * gate that the current request is in, so a wait of over 10 ms takes the request out of all
-   * adaptive limits.
+   * Takes the current request out of all adaptive limits, from 10 ms after this call until {@code
+   * result} completes. Use it for work that has a limit of its own, and may need a gate that the
+   * request is in.
    */
-  public static <T> T awaitResult(Future<T> result, long timeoutNanos)
-      throws InterruptedException, ExecutionException, TimeoutException {
+  public static void suspendWhilePending(CompletableFuture<?> result, Scheduler scheduler) {
+    if (result.isDone()) {
+      return;
+    }
     Holdings current = CURRENT.get();
-    if (current.permits().isEmpty() && current.inherited().isEmpty()) {
-      return timeoutNanos == Long.MAX_VALUE
-          ? result.get()
-          : result.get(timeoutNanos, TimeUnit.NANOSECONDS);
+    List<GatePermit> permits =
+        Stream.concat(current.permits().stream(), streamInherited(current))
+            .filter(held -> held instanceof GatePermit && !held.isClosed() && !held.queue.isFixed())
+            .map(GatePermit.class::cast)
+            .toList();
+    if (permits.isEmpty()) {
+      return;
     }
-    try {
-      return result.get(Math.min(timeoutNanos, SUSPENSION_DELAY_NANOS), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException stillPending) {
-      List<GatePermit> permits =
-          Stream.concat(current.permits().stream(), streamInherited(current))
-              .filter(GatePermit.class::isInstance)
-              .map(GatePermit.class::cast)
-              .toList();
-      permits.forEach(permit -> permit.queue.addSuspensions(permit, 1));
-      try {
-        return result.get(Math.max(0, timeoutNanos) - SUSPENSION_DELAY_NANOS, TimeUnit.NANOSECONDS);
-      } finally {
-        permits.forEach(permit -> permit.queue.addSuspensions(permit, -1));
-      }
-    }
+    Timer timer =
+        scheduler.schedule(
+            SUSPENSION_DELAY_NANOS,
+            () -> permits.forEach(permit -> suspendUntilDone(permit, result)));
+    var unused = result.whenComplete((value, failure) -> timer.cancel());
+  }
+
+  private static void suspendUntilDone(GatePermit permit, CompletableFuture<?> result) {
+    permit.queue.addSuspensions(permit, 1);
+    var unused = result.whenComplete((value, failure) -> permit.queue.addSuspensions(permit, -1));
   }
 
   /** Counts {@code permit} as the current request's until it is released. */
@@ -158,14 +157,9 @@ public final class CurrentPermit {
         .orElse(null);
   }
 
-  /**
-   * A submitter that acquires a permit later may wait for its task, or work beside it. A fixed
-   * limit does not allow the latter.
-   */
+  /** A submitter may acquire its permit later, and then wait for its task. */
   private static Stream<SharedPermit> streamInherited(Holdings holdings) {
-    return Stream.concat(
-        holdings.submitterPermits().stream().filter(held -> !held.queue.isFixed()),
-        holdings.inherited().stream());
+    return Stream.concat(holdings.submitterPermits().stream(), holdings.inherited().stream());
   }
 
   private static Scope attachHoldings(Holdings holdings) {

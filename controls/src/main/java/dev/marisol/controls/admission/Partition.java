@@ -66,9 +66,10 @@ final class Partition {
     return (limit * weight - 1) / totalWeight + 1;
   }
 
-  /** Returns the age of its oldest running or hung request, or 0. */
+  /** Returns the age of its oldest request, or 0. Hung ones count unless they are few. */
   long getOldestAgeNanos(long nowNanos) {
-    Set<GatePermit> permits = hungPermits.isEmpty() ? runningPermits : hungPermits;
+    Set<GatePermit> permits =
+        hungPermits.size() <= runningPermits.size() / 10 ? runningPermits : hungPermits;
     return permits.isEmpty() ? 0 : nowNanos - permits.iterator().next().arrivalNanos;
   }
 

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("CollectionUndefinedEquality") // A CompletableFuture equals only itself.
 abstract class SharedPermit implements Permit {
+  /** A task may pass the worker on once more. A longer chain of tasks needs another worker. */
+  private static final int MAX_DEPTH = 2;
+
   final GateQueue queue;
+  private final int depth;
 
   /** The decisions of tasks that also wait in the gate's queue. */
   private final Set<CompletableFuture<Permit>> waiters = new LinkedHashSet<>();
@@ -22,6 +26,11 @@ abstract class SharedPermit implements Permit {
   private volatile boolean isClosed;
 
   SharedPermit(GateQueue queue) {
+    this(queue, 0);
+  }
+
+  private SharedPermit(GateQueue queue, int depth) {
+    this.depth = depth;
     this.queue = queue;
   }
 
@@ -79,7 +88,7 @@ abstract class SharedPermit implements Permit {
   }
 
   private synchronized boolean tryReserveWorker() {
-    boolean isFree = !hasChild && !isClosed;
+    boolean isFree = !hasChild && !isClosed && depth < MAX_DEPTH;
     hasChild |= isFree;
     return isFree;
   }
@@ -119,7 +128,7 @@ abstract class SharedPermit implements Permit {
     private final SharedPermit parent;
 
     ChildPermit(SharedPermit parent) {
-      super(parent.queue);
+      super(parent.queue, parent.depth + 1);
       this.parent = parent;
     }
 

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
@@ -81,6 +80,7 @@ public final class WorkerGate implements AdmissionStatistics {
     if (!isLimited) {
       return awaitDecision(decision);
     }
+    CurrentPermit.suspendWhilePending(decision, scheduler);
     Permit suspension = CurrentPermit.suspend();
     boolean isGranted = false;
     try {
@@ -216,13 +216,13 @@ public final class WorkerGate implements AdmissionStatistics {
   private static Permit awaitDecision(CompletableFuture<Permit> decision)
       throws InterruptedException {
     try {
-      return CurrentPermit.awaitResult(decision, Long.MAX_VALUE);
+      return decision.get();
     } catch (InterruptedException e) {
       if (!decision.cancel(/* mayInterruptIfRunning= */ false)) {
         decision.join().discard();
       }
       throw e;
-    } catch (ExecutionException | TimeoutException e) {
+    } catch (ExecutionException e) {
       throw new AssertionError("a gate never completes a decision exceptionally", e);
     }
   }

@@ -64,6 +64,10 @@ final class FreshnessFloors<K> {
         && entry.currentAtNanos() + STORE_RESOLUTION_NANOS - latestValues.getFloorNanos(key) >= 0;
   }
 
+  boolean wasInvalidatedAfter(K key, long timeNanos) {
+    return invalidations.getFloorNanos(key) - timeNanos > 0;
+  }
+
   /** Returns a key under which only reads with the same floor share their work. */
   Object getSharingKey(K key) {
     long floorNanos = getFloorNanos(key);

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
   private static final Pattern HEADER = Pattern.compile("([0-9]{1,15}):([0-9]{1,15}):");
-  private static final long MAX_CLOCK_SKEW_MILLIS = 1000;
+  static final long MAX_CLOCK_SKEW_MILLIS = 1000;
 
   private static final int MAX_TRACKED_WRITE_COUNT = 16_384;
 

@@ -1,6 +1,7 @@
 package dev.marisol.controls.cache;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
@@ -80,7 +81,7 @@ public final class LookAsideCache<K, V> {
               ? shared.contexts().minTimeoutNanos()
               : context.deadline().getRemainingNanos();
       try (Permit unused = CurrentPermit.suspend()) {
-        return CurrentPermit.awaitResult(entry, timeoutNanos).value();
+        return entry.get(timeoutNanos, NANOSECONDS).value();
       }
     } catch (TimeoutException timeout) {
       throw new ShedException(ShedReason.DEADLINE_EXPIRED);
@@ -157,6 +158,7 @@ public final class LookAsideCache<K, V> {
             reportJoinedRead(CacheEvent.MISS);
           }
         });
+    CurrentPermit.suspendWhilePending(entry, shared.scheduler());
     return entry;
   }
 

@@ -245,7 +245,8 @@ public final class LookAsideCacheBuilder<K, V> {
             scheduler, maxStalenessNanos, maxTrackedKeyCount, !store.followsChanges());
     StalenessBound<K> bound = new StalenessBound<>(maxStalenessNanos, floors);
     // From the innermost store outward.
-    CacheStore<K, V> stores = store;
+    CacheStore<K, V> stores =
+        store instanceof KeyValueCacheStore ? new ReloadKeepingStore<>(store, floors) : store;
     if (storeTimeoutNanos.isPresent()) {
       stores = new TimeoutCacheStore<>(stores, storeTimeoutNanos.getAsLong(), scheduler, listener);
     }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +80,16 @@ class SharedThreadsTest {
 
     long shedCount = Stream.of(ShedReason.values()).mapToLong(gate::getShedCount).sum();
     assertThat(shedCount).isLessThan(pageCount / 200);
+  }
+
+  @Test
+  void oneHungRequestDoesNotMakeASlowRouteStalled() {
+    connections = new Pool(THREAD_COUNT);
+    queryNanos = 570e6;
+    var unused = gate.acquireAsync(new AdmissionRequest(RequestContext.DEFAULT, "query", 0));
+    offerLoad(120 * SECOND);
+
+    assertThat(gate.getShedCount(ShedReason.QUEUE_FULL)).isLessThan(pageCount / 200);
   }
 
   /** Offers {@code routeRate} requests/s to each route. */

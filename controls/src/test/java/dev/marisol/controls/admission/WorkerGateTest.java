@@ -25,6 +25,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class WorkerGateTest {
@@ -143,15 +146,16 @@ class WorkerGateTest {
     assertThat(gate.getRunningCount() + gate.getWaitingCount()).isZero();
   }
 
-  @Test
-  void taskUsesTheAdaptivePermitThatItsSubmitterAcquiredLater() throws Exception {
-    WorkerGate adaptive =
-        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void taskUsesThePermitThatItsSubmitterAcquiredLater(int maxLimit) throws Exception {
+    WorkerGate full =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, maxLimit)).scheduler(clock).build();
     List<Runnable> tasks = new ArrayList<>();
     try (RequestContext.Scope unused = CurrentPermit.attach(UntrackedPermit.GRANTED)) {
       RequestContext.wrapExecutor(tasks::add)
-          .execute(() -> assertThat(adaptive.acquireAsync(DEFAULT)).isDone());
-      adaptive.acquireOrThrow();
+          .execute(() -> assertThat(full.acquireAsync(DEFAULT)).isDone());
+      full.acquireOrThrow();
       tasks.get(0).run();
     }
   }
@@ -159,8 +163,7 @@ class WorkerGateTest {
   @Test
   @Timeout(20)
   void adaptiveGatesThatAreEnteredInOppositeOrderDoNotDeadlock() throws Exception {
-    WorkerGate.Builder builder =
-        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock);
+    WorkerGate.Builder builder = WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10));
     WorkerGate first = builder.build();
     WorkerGate second = builder.build();
     Permit otherRequest = second.acquire(DEFAULT);
@@ -196,6 +199,29 @@ class WorkerGateTest {
     }
 
     assertThat(shared.getRunningCount() + shared.getWaitingCount()).isZero();
+  }
+
+  @Test
+  void chainOfTasksSharesAWorkerToABoundedDepth() {
+    assertThat(countNestedGrants(100)).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void holderThatDoesNotWaitForItsTaskStaysWithinAFixedLimit() {
+    assertThat(countNestedGrants(2)).isOne();
+  }
+
+  /** Each task acquires a permit, submits the next task, and keeps the permit. */
+  private int countNestedGrants(int taskCount) {
+    try (RequestContext.Scope unused = RequestContext.captureRequest().get()) {
+      Permit permit = taskCount == 0 ? null : gate.acquireAsync(DEFAULT).getNow(null);
+      if (permit == null) {
+        return 0;
+      }
+      CurrentPermit.recordPermit(permit);
+      return 1 + countNestedGrants(taskCount - 1);
+    }
   }
 
   private static CompletableFuture<Permit> acquireInTask(WorkerGate target) {

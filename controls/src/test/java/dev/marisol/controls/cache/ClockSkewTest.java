@@ -40,6 +40,16 @@ class ClockSkewTest {
   }
 
   @Test
+  void loadsOnceAfterAnInvalidationAlthoughAnotherProcessOverwritesTheEntry() {
+    cache.invalidate("a");
+    clock.advance(Duration.ofMillis(20));
+    cache.get("a");
+    createStore(500).put("a", oldEntry);
+
+    assertThat(cache.get("a")).isEqualTo("load 1");
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void noAnswerIsOlderThanTheBound() {
     createStore(500).put("a", oldEntry);

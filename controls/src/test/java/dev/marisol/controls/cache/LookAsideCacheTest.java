@@ -158,6 +158,10 @@ class LookAsideCacheTest {
             .build();
 
     assertThat(gate.<String, RuntimeException>runCall(() -> gated.get("a"))).isEqualTo("1");
+    assertThat(
+            gate.<String, RuntimeException>runCall(
+                () -> gated.getAsync("b", RequestContext.DEFAULT).join().value()))
+        .isEqualTo("1");
   }
 
   @Test

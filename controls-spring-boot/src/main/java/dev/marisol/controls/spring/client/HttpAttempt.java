@@ -19,11 +19,13 @@ final class HttpAttempt implements HttpRequest.BodyPublisher {
   private static final int MAX_VERIFIED_JDK = 25;
 
   private final HttpCall call;
+  private final ResendAllowance allowance;
   private final boolean refusesResend;
   private final HttpRequest.BodyPublisher body;
   private volatile boolean mayBeSent;
 
-  HttpAttempt(HttpCall call, HttpClient client) {
+  HttpAttempt(HttpCall call, HttpClient client, ResendAllowance allowance) {
+    this.allowance = allowance;
     refusesResend =
         client.version() == HttpClient.Version.HTTP_1_1
             && client.followRedirects() == HttpClient.Redirect.NEVER
@@ -36,7 +38,7 @@ final class HttpAttempt implements HttpRequest.BodyPublisher {
 
   @Override
   public long contentLength() {
-    if (mayBeSent && refusesResend) {
+    if (mayBeSent && refusesResend && !allowance.tryAcquireResend()) {
       // The JDK's client resends a GET after a lost connection, outside the retry budget.
       throw new UncheckedIOException(new IOException("the connection closed before the response"));
     }
@@ -51,6 +53,7 @@ final class HttpAttempt implements HttpRequest.BodyPublisher {
   }
 
   HttpReply classifyResponse(HttpResponse<byte[]> response) {
+    allowance.recordResponse();
     HttpReply reply = HttpReply.fromResponse(response);
     // A redirect that keeps the method, such as 307, says that the request was not executed.
     boolean isSameMethod = response.request().method().equals(call.getRequest().method());

@@ -38,6 +38,7 @@ final class HttpStacks {
       };
 
   private final HttpClient client;
+  private final ResendAllowance allowance = new ResendAllowance();
   private final List<OriginClient> replicas;
   private final @Nullable Client<HttpCall, HttpReply> balancer;
   private final CallFilter<HttpCall, HttpReply> retries;
@@ -45,7 +46,7 @@ final class HttpStacks {
 
   HttpStacks(HttpClient client, RetryBudget budget, List<URI> origins) {
     this.client = client;
-    replicas = origins.stream().map(origin -> new OriginClient(client, origin)).toList();
+    replicas = origins.stream().map(origin -> new OriginClient(client, origin, allowance)).toList();
     balancer = replicas.size() < 2 ? null : createBalancer(replicas);
     retries = createRetries(RetryExecutor.builder(budget, Scheduler.SYSTEM));
     hedgedRetries =
@@ -58,7 +59,7 @@ final class HttpStacks {
     // A server may answer 409 to the hedge of a write whose Idempotency-Key is in progress.
     return balancer != null && replicas.stream().anyMatch(replica -> replica.servesUri(uri))
         ? stack.add(call.isReadOnly() ? hedgedRetries : retries).build(balancer)
-        : stack.add(retries).build(new OriginClient(client, uri));
+        : stack.add(retries).build(new OriginClient(client, uri, allowance));
   }
 
   private static CallFilter<HttpCall, HttpReply> createRetries(RetryExecutor.Builder executor) {

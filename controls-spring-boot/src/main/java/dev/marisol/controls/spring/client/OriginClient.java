@@ -21,9 +21,11 @@ final class OriginClient implements Client<HttpCall, HttpReply> {
 
   private final HttpClient client;
   private final String origin;
+  private final ResendAllowance allowance;
   private volatile long reconnectNanos = System.nanoTime();
 
-  OriginClient(HttpClient client, URI uri) {
+  OriginClient(HttpClient client, URI uri, ResendAllowance allowance) {
+    this.allowance = allowance;
     this.client = client;
     origin = getOrigin(uri);
   }
@@ -47,7 +49,7 @@ final class OriginClient implements Client<HttpCall, HttpReply> {
       listener.onReply(HttpReply.PROTOCOL.createRefusal(Outcome.SHED));
       return;
     }
-    HttpAttempt attempt = new HttpAttempt(call.request(), client);
+    HttpAttempt attempt = new HttpAttempt(call.request(), client, allowance);
     CompletableFuture<HttpResponse<byte[]>> exchange =
         client.sendAsync(createAttempt(call, attempt), HttpResponse.BodyHandlers.ofByteArray());
     call.request().addExchange(exchange);

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.http.HttpMethod;
 import org.springframework.web.client.RestClient;
 
@@ -83,7 +84,7 @@ class FailoverRequestFactoryTest {
       if (status == ENDLESS_BODY) {
         exchange.sendResponseHeaders(200, 0);
         exchange.getResponseBody().flush();
-      } else if (status == DISCONNECTING) {
+      } else if (status == DISCONNECTING || firstStatuses.remove(DISCONNECTING)) {
         exchange.close();
       } else if (status != SILENT) {
         // A response in two writes would wait for a delayed ACK.
@@ -269,6 +270,26 @@ class FailoverRequestFactoryTest {
     }
 
     assertThat(server.requests).hasSize(22);
+  }
+
+  @Test
+  void readOnADroppedKeepAliveConnectionNeedsNoCredit() throws IOException {
+    Server server = new Server(200);
+    RestClient client = createClient(server);
+    sendRequests(client, "GET", 1);
+    server.firstStatuses.add(DISCONNECTING);
+
+    assertThat(sendRequests(client, "GET", 1)).containsExactly(200);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resendOfTheCallersOwnClientNeedsCredit() throws IOException {
+    Server server = new Server(DISCONNECTING);
+
+    var unused = catchThrowable(() -> sendRequests(createRedirectingClient(server), "GET", 1));
+
+    assertThat(server.requests).hasSize(1);
   }
 
   @Test
