@@ -9,6 +9,9 @@ Ignoring it would be wrong, since the other holder of an acknowledged booking ma
 The receiver saves it and passes its gate again. No entry is ever replaced that way, so a member with a diverged log, or one behind the sender's
 snapshot, gets nothing. If that holds for all of them, the shard waits and names the disk. The Spin model has the new step.
 
+The first version took the prefix from the lists of terms, which a version 1 snapshot cuts short. It extended a diverged log in `FOREIGN` seed 4001737.
+The sender now compares the entry itself, as Raft does; `StoreSpaceTest.fullDiskSendsNoEntriesToDivergedLog` shows it.
+
 **Test.** `StoreSpaceTest.restartsWhenLongestLogIsOnFullDisk`. `StoreRecoveryTest.lossOfUncommittedEntryDoesNotBlockElection` used the hang
 as its set-up. It now kills the holder before it sends, and still fails without the rule that it covers.
 

@@ -9,9 +9,11 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.disk.Version1Files;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +74,30 @@ class StoreSpaceTest {
     shard.bookSeats(shard.waitForLeader(), 121, 1);
     shard.getDisk(0).setCapacityBytes(Long.MAX_VALUE);
     shard.waitForBookingCount(0, 122);
+  }
+
+  /**
+   * A version 1 snapshot lists no earlier term, so the sender's history cannot show the divergence.
+   */
+  @Test
+  void fullDiskSendsNoEntriesToDivergedLog() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    assertThat(shard.waitForLeader()).isZero();
+    shard.bookSeats(0, 0, 30);
+    shard.isolate(0);
+    shard.callAll(0, IntStream.range(100, 130).mapToObj(SimulatedShard::createRequest).toList());
+    shard.bookSeats(shard.waitForLeader(), 30, 40);
+    shard.runForMillis(200);
+    shard.invariants.recordConversionToVersion1();
+    shard.restartAll(shard.copyDisks().stream().map(Version1Files::convertFiles).toList());
+    IntStream.of(1, 2).forEach(replica -> shard.getDisk(replica).setCapacityBytes(0));
+    shard.healLinks();
+    shard.runForMillis(3000);
+    IntStream.of(1, 2).forEach(replica -> shard.getDisk(replica).setCapacityBytes(Long.MAX_VALUE));
+    shard.waitForLeader();
+    shard.waitForBookingCount(1, 70);
+    assertThat(shard.getLedger(0).getHash(Long.MAX_VALUE))
+        .isEqualTo(shard.getLedger(1).getHash(Long.MAX_VALUE));
   }
 
   @Test

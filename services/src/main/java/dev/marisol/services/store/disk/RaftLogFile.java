@@ -56,6 +56,17 @@ public final class RaftLogFile {
     return List.copyOf(entries);
   }
 
+  /**
+   * Returns the entries after {@code position}, or none unless it is that of an entry or the
+   * snapshot.
+   */
+  public List<LogEntry> listEntriesAfter(LogPosition position) {
+    long skippedCount = position.index() - snapshot.position().index();
+    return position.equals(snapshot.position()) || hasEntryAt(position)
+        ? List.copyOf(entries.subList((int) skippedCount, entries.size()))
+        : List.of();
+  }
+
   public LogPosition getLastPosition() {
     return entries.isEmpty() ? snapshot.position() : getPosition(entries.size() - 1);
   }
@@ -173,10 +184,7 @@ public final class RaftLogFile {
   /** Replaces the log up to {@code newSnapshot}, and the rest too unless it follows from there. */
   void setSnapshot(Snapshot newSnapshot) {
     long coveredCount = newSnapshot.position().index() - snapshot.position().index();
-    boolean matches =
-        coveredCount > 0
-            && coveredCount <= entries.size()
-            && getPosition((int) coveredCount - 1).equals(newSnapshot.position());
+    boolean matches = hasEntryAt(newSnapshot.position());
     entries.subList(0, matches ? (int) coveredCount : entries.size()).clear();
     snapshot = newSnapshot;
     termStarts.removeIf(start -> !matches || start.index() <= newSnapshot.position().index());
@@ -192,6 +200,13 @@ public final class RaftLogFile {
     entries.forEach(this::writeEntry);
     writtenCommitIndex = 0;
     sync();
+  }
+
+  private boolean hasEntryAt(LogPosition position) {
+    long entryOffset = position.index() - snapshot.position().index() - 1;
+    return entryOffset >= 0
+        && entryOffset < entries.size()
+        && getPosition((int) entryOffset).equals(position);
   }
 
   private LogPosition getPosition(int entryOffset) {

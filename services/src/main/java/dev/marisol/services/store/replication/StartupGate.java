@@ -207,11 +207,10 @@ final class StartupGate {
       History other = received.reply().history();
       LogPosition previous = other.position();
       List<LogEntry> entries =
-          directory.getLog().getEntries().stream()
-              .dropWhile(entry -> entry.getIndex() != previous.index() + 1)
+          directory.getLog().listEntriesAfter(previous).stream()
               .limit(ReplicationCodec.MAX_BATCH_SIZE)
               .toList();
-      if (!entries.isEmpty() && !history.lacksEntry(previous) && !history.contradicts(other)) {
+      if (!entries.isEmpty() && !history.contradicts(other)) {
         context
             .members()
             .send(member, new LogSuffix(received.reply().incarnation(), previous, entries));
