@@ -27,6 +27,9 @@ record RefillBound(CacheLayout caches) {
   /** Even when the near caches are lost too, recovery takes no longer than this or the window. */
   private static final double COLD_START_SECONDS = 60;
 
+  /** Restarted booking nodes have lost their popularity counts, so some fills go to rare keys. */
+  private static final double COLD_FILL_EFFICIENCY = 0.9;
+
   /**
    * Returns {@code capacity} or less.
    *
@@ -74,9 +77,8 @@ record RefillBound(CacheLayout caches) {
                 + GOODPUT_SIGMAS * Math.sqrt(PROMISED_GOODPUT * (1 - PROMISED_GOODPUT) / rate));
     double goodput = bookingShare + (1 - bookingShare) * readGoodput;
     rate = model.findMaxRate(new RefillModel.Goal(goodput, windowSeconds, nearEntryCount), rate);
-    rate =
-        model.findMaxRate(
-            new RefillModel.Goal(goodput, Math.max(windowSeconds, COLD_START_SECONDS), 0), rate);
+    double coldSeconds = COLD_FILL_EFFICIENCY * Math.max(windowSeconds, COLD_START_SECONDS);
+    rate = model.findMaxRate(new RefillModel.Goal(goodput, coldSeconds, 0), rate);
     return MODEL_MARGIN * rate / PROMISED_LOAD_SHARE / rateFactor;
   }
 

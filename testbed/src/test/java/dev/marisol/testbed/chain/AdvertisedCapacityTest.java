@@ -11,6 +11,7 @@ import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdvertisedCapacityTest {
   private static final String CHAIN =
@@ -19,16 +20,29 @@ class AdvertisedCapacityTest {
       duration: 1s
       topology: {gateways: 1, booking_nodes: 2, cache_nodes: 2, store_shards: 1}
       """;
+  private static final String FLUSH = "faults: [{at: 5s, type: flush, target: [booking, cache]}]";
+  private static final String RESTART =
+      "faults: [{at: 5s, type: restart, target: [booking, cache], duration: 1s}]";
 
   @TempDir Path outputDirectory;
 
   @Test
   void eightyPercentOfItRecoversFromEmptyCachesAndAllOfItDoesNot() throws Exception {
-    double capacity =
-        simulateSlowRefill(45_000).periods().preTrigger().get(Figure.ADVERTISED_CAPACITY) / 0.1;
+    double capacity = measureUnscaledCapacity(RESTART);
 
-    assertThat(simulateSlowRefill(0.8 * capacity).verdict()).isEqualTo(Verdict.RECOVERED);
-    assertThat(simulateSlowRefill(capacity).verdict()).isEqualTo(Verdict.DEGRADED);
+    assertThat(simulateSlowRefill(0.8 * capacity, FLUSH).verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(simulateSlowRefill(0.8 * capacity, RESTART).verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(simulateSlowRefill(capacity, RESTART).verdict()).isEqualTo(Verdict.DEGRADED);
+  }
+
+  /** This seed's estimate is 22% above the mean of eight seeds. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void eightyPercentOfItRecoversDespiteTheSamplingErrorOfASmallChain() throws Exception {
+    String keys = "seed: 3\n" + RESTART;
+
+    assertThat(simulateSlowRefill(0.8 * measureUnscaledCapacity(keys), keys).verdict())
+        .isEqualTo(Verdict.RECOVERED);
   }
 
   @Test
@@ -66,15 +80,20 @@ class AdvertisedCapacityTest {
         .isBetween(0.7 * answeredRate, 1.1 * answeredRate);
   }
 
-  private RunResult simulateSlowRefill(double unscaledRate) throws Exception {
+  private double measureUnscaledCapacity(String keys) throws Exception {
+    return simulateSlowRefill(45_000, keys).periods().preTrigger().get(Figure.ADVERTISED_CAPACITY)
+        / 0.1;
+  }
+
+  private RunResult simulateSlowRefill(double unscaledRate, String keys) throws Exception {
     return simulateChain(
         """
         workload: {rate: %d}
         cache: {ttl: 10m}
         store: {capacity: 1200}
-        faults: [{at: 5s, type: flush, target: [booking, cache]}]
+        %s
         """
-            .formatted(Math.round(unscaledRate)));
+            .formatted(Math.round(unscaledRate), keys));
   }
 
   private RunResult simulateChain(String keys) throws Exception {

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.chain;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.Figure;
@@ -209,6 +210,30 @@ class AvoidableLossTest {
         """);
 
     assertThat(result.periods().duringTrigger().get(Figure.GOODPUT)).isGreaterThan(0.6);
+  }
+
+  /**
+   * The first second reads about 790 distinct keys, and the store can load 400 within their
+   * timeout.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void leastPossibleLossCountsTheRefillOfEmptiedCaches() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 15s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 100, days: 20}
+        workload: {rate: 1000, booking_share: 0, train_skew: 0, day_skew: 0}
+        store: {capacity: 200}
+        faults:
+          - {at: 5s, type: flush, target: [cache, booking]}
+        """);
+
+    assertThat(requireNonNull(result.minLoss()).lostRequests()).isPositive();
   }
 
   /** Applies the tolerance of {@code marisol search}. */

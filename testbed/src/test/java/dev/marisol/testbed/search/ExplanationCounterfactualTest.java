@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests explanations by removing the causes that they name, or the others, and running again. */
 class ExplanationCounterfactualTest {
@@ -104,6 +105,17 @@ class ExplanationCounterfactualTest {
 
   @Test
   void recoversFromSearchedCollapsesWithoutNamedCausesOrWithNamedControls() throws Exception {
+    assertThat(listInsufficientExplanations(FIRST_SEED, COLLAPSE_COUNT)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void recoversFromSlowRefillWithoutNamedCauses() throws Exception {
+    assertThat(listInsufficientExplanations(1_000_011, 1)).isEmpty();
+  }
+
+  private List<String> listInsufficientExplanations(int firstSeed, int expectedCollapseCount)
+      throws Exception {
     Scenario chain =
         assign(
                 ScenarioDocument.load("steady"),
@@ -126,8 +138,8 @@ class ExplanationCounterfactualTest {
             EnumSet.of(FaultPattern.INDEPENDENT));
     List<String> failures = new ArrayList<>();
     int collapseCount = 0;
-    for (long seed = FIRST_SEED;
-        collapseCount < COLLAPSE_COUNT && seed < FIRST_SEED + 20L * COLLAPSE_COUNT;
+    for (long seed = firstSeed;
+        collapseCount < expectedCollapseCount && seed < firstSeed + 20L * expectedCollapseCount;
         seed++) {
       ScenarioDocument document = generator.createDocument(generator.drawIncident(seed));
       RunResult result = simulate(document, "off");
@@ -158,8 +170,12 @@ class ExplanationCounterfactualTest {
                 + counterfactual.invalidReasons());
       }
     }
-    assertThat(collapseCount).isEqualTo(COLLAPSE_COUNT);
-    assertThat(failures).isEmpty();
+    if (collapseCount != expectedCollapseCount) {
+      throw new IllegalStateException(
+          "expected %d collapses from seed %d, found %d"
+              .formatted(expectedCollapseCount, firstSeed, collapseCount));
+    }
+    return failures;
   }
 
   /** No fill is lost if the store serves only queries whose caller still waits. */

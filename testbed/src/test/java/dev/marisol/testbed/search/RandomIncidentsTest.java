@@ -70,6 +70,25 @@ class RandomIncidentsTest {
     assertThat(results).noneMatch(RandomIncidentsTest::exceedsBaselineLoss);
   }
 
+  /** The CPU limits are drawn to be at most 90% used, from an estimate that is too low here. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void drawnChainIsHealthyBeforeItsFirstFault(@TempDir Path directory) throws Exception {
+    IncidentGenerator generator =
+        new IncidentGenerator(
+            ScenarioDocument.parse("scale: 1", "chain").resolve(),
+            EnumSet.allOf(Variation.class),
+            EnumSet.of(FaultType.FLUSH),
+            EnumSet.of(FaultPattern.INDEPENDENT));
+
+    Trial trial =
+        new IncidentRunner(generator, new SimulatedRunner(), ControlSet.ON, null, directory)
+            .runIncident(generator.drawIncident(8_101_491));
+
+    assertThat(trial.result().problems())
+        .noneMatch(problem -> problem.contains("before the trigger"));
+  }
+
   /** Independent faults without CPU limits, on chains up to 75% busy. */
   @Test
   void controlsKeepTheirPromisesAndDoNoWorseThanNone(@TempDir Path directory) throws Exception {

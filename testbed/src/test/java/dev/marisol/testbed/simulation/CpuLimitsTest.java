@@ -7,6 +7,7 @@ import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.OverloadCause;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -14,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The costs are high and fixed here, so that low rates saturate a node after any calibration. */
@@ -98,6 +100,31 @@ class CpuLimitsTest {
 
     assertThat(result.periods().last().get(Figure.GATEWAY_CPU_CORES))
         .isCloseTo(0.2, withinPercentage(2));
+  }
+
+  /** At their shipped size and calibrated costs. The fault comes sooner, to save time. */
+  @ParameterizedTest
+  @CsvSource({
+    "gateway-cpu, on, RECOVERED",
+    "gateway-cpu, off, COLLAPSED",
+    "store-cpu, on, RECOVERED",
+    "store-cpu, off, COLLAPSED",
+    "http1-gateway-pause, on, RECOVERED"
+  })
+  void shippedScenarioHasItsExpectedVerdict(String name, String controls, Verdict expected)
+      throws Exception {
+    Scenario scenario =
+        ScenarioDocument.load(name)
+            .withAssignment("faults.0.at=3s")
+            .withAssignment("duration=1s")
+            .withAssignment("recovery_window=8s")
+            .resolve();
+
+    RunResult result =
+        SmallScenarios.simulateAndCheck(scenario, controls, directory, SimulationHooks.NONE);
+
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.violatesSafety()).isFalse();
   }
 
   private RunResult simulate(String controls, String... assignments) throws Exception {
