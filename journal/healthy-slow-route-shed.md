@@ -10,6 +10,7 @@ only if the route is over twice as slow as with idle threads, and is then verifi
 **Test.** `SharedThreadsTest.doesNotShedASlowRouteWithoutABottleneck`.
 
 **Cost.** `AdmissionRequest` has `busyThreadShare` in place of `isServerFull`. A CPU-bound service gets its first limit slightly later.
+On a busy machine, `benchmarks/run` gave it 329 and 326 answers/s for seeds 1 and 2, against 305 and 344 in 0.3.0. One run of each other service was in or above its published range.
 
 **Second test round.** A model tester showed that one hung request cost the route the last tenth again. Hung requests now count only above a tenth of the running ones
 (`oneHungRequestDoesNotMakeASlowRouteStalled`).

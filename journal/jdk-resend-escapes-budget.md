@@ -12,5 +12,6 @@ HTTP/1.1 up to JDK 25, without redirects or an authenticator. The default client
 **Cost.** A GET on a connection that the server has just closed as idle needs credit for its retry.
 
 **Second test round.** A model tester showed that a quiet caller then failed on every dropped keep-alive connection. `ResendAllowance` frees one resend a second
-(`readOnADroppedKeepAliveConnectionNeedsNoCredit`). Other clients still resend without credit, since a redirect or an upgrade also reads the length again;
-`resendOfTheCallersOwnClientNeedsCredit` is expected to fail.
+(`readOnADroppedKeepAliveConnectionNeedsNoCredit`). A client that prefers HTTP/2 is covered until a server speaks it.
+Other clients still resend without credit, since a redirect, an authentication or a refused stream also reads the length again;
+`resendOfAClientThatFollowsRedirectsNeedsCredit` is expected to fail.

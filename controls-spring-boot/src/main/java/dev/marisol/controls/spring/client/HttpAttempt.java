@@ -27,7 +27,8 @@ final class HttpAttempt implements HttpRequest.BodyPublisher {
   HttpAttempt(HttpCall call, HttpClient client, ResendAllowance allowance) {
     this.allowance = allowance;
     refusesResend =
-        client.version() == HttpClient.Version.HTTP_1_1
+        (client.version() == HttpClient.Version.HTTP_1_1
+                || (call.isReadOnly() && !allowance.hasSeenHttp2()))
             && client.followRedirects() == HttpClient.Redirect.NEVER
             && client.authenticator().isEmpty()
             && client.getClass().getModule().equals(HttpClient.class.getModule())
@@ -53,7 +54,7 @@ final class HttpAttempt implements HttpRequest.BodyPublisher {
   }
 
   HttpReply classifyResponse(HttpResponse<byte[]> response) {
-    allowance.recordResponse();
+    allowance.recordResponse(response.version());
     HttpReply reply = HttpReply.fromResponse(response);
     // A redirect that keeps the method, such as 307, says that the request was not executed.
     boolean isSameMethod = response.request().method().equals(call.getRequest().method());

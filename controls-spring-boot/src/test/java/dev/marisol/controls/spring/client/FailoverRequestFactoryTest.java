@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.http.HttpMethod;
@@ -259,10 +260,14 @@ class FailoverRequestFactoryTest {
     assertThat(first.requests.size() + second.requests.size()).isBetween(201, 220);
   }
 
-  @Test
-  void everyResendAfterALostConnectionSpendsTheBudget() throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+  void everyResendAfterALostConnectionSpendsTheBudget(HttpClient.Version version)
+      throws IOException {
     Server server = new Server(DISCONNECTING);
-    RestClient client = createClient(server);
+    HttpClient http = HttpClient.newBuilder().version(version).build();
+    RestClient client =
+        createClient(FailoverRequestFactory.builder(budget).httpClient(http), server);
 
     for (int index = 0; index < 20; index++) {
       assertThatThrownBy(() -> sendRequests(client, "GET", 1))
@@ -284,7 +289,7 @@ class FailoverRequestFactoryTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void resendOfTheCallersOwnClientNeedsCredit() throws IOException {
+  void resendOfAClientThatFollowsRedirectsNeedsCredit() throws IOException {
     Server server = new Server(DISCONNECTING);
 
     var unused = catchThrowable(() -> sendRequests(createRedirectingClient(server), "GET", 1));
