@@ -10,6 +10,7 @@ Once a waiter has expired, an experiment without a sign of improvement ends afte
 stopped shedding through earlier changes to the gate.
 
 **Failed attempts.** An uncensored mean gave that healthy service 1.9 standard deviations. Ending on the censored mean alone withdrew true limits of a route with hits and misses.
+Verifying the limit of a known knee too took the worst of 16 tenfold slowdowns from 0.91 of the capacity to 0.43, so a knee still counts as evidence.
 
 **Test.** `HealthyServiceTest.doesNotConfirmALimitFromAHeavyTail` pins both seeds. Services with repeated slowdowns again reach a concurrency of 2,000, not 500.
 

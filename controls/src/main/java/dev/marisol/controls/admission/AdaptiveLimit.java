@@ -96,7 +96,7 @@ final class AdaptiveLimit {
 
   void endSlowStart(int runningCount, long nowNanos) {
     if (slowStart.hasCollapsed(runningCount)) {
-      recordContention(SlowStart.INITIAL_LIMIT / 4, nowNanos);
+      recordContention(SlowStart.SEARCH_CONCURRENCY, nowNanos);
       if (isVerificationDue(runningCount)) {
         verifier.startExperiment(bounds.min(), limit, nowNanos);
       }

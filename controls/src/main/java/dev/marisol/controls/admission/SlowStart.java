@@ -13,6 +13,9 @@ final class SlowStart {
   /** Above the default thread count of Tomcat and Jetty. Each completion adds one. */
   static final int INITIAL_LIMIT = 256;
 
+  /** Where the search starts after a collapse. Its rounds are shorter below the knee than above. */
+  static final int SEARCH_CONCURRENCY = 24;
+
   /** A server is saturated if a request has recently waited this long for a thread. */
   private static final long MIN_SERVER_QUEUE_NANOS = 10_000_000;
 

@@ -12,9 +12,11 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gate sheds under a new limit only once less concurrency has lowered the latency. */
 class LimitVerifierTest {
@@ -27,6 +29,7 @@ class LimitVerifierTest {
   private final Random random = new Random(1);
   private final List<CompletableFuture<Permit>> decisions = new ArrayList<>();
   private DoubleSupplier latencySeconds = () -> computeRampLatency(1);
+  private Supplier<RequestContext> contextFactory = () -> RequestContext.DEFAULT;
   private boolean isHung;
 
   @ParameterizedTest
@@ -39,6 +42,17 @@ class LimitVerifierTest {
 
     assertThat(getShedCount()).isZero();
     assertThat(gate.getWaitingCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The experiment delays requests past their deadlines",
+      withExceptions = AssertionError.class)
+  void shedsNothingInARampThatLeavesLittleSpareTime() {
+    contextFactory =
+        () -> RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofMillis(450)));
+
+    shedsNothingInARampOfTheServiceTime(1, 2);
   }
 
   @Test
@@ -128,7 +142,7 @@ class LimitVerifierTest {
   }
 
   private void submitRequest() {
-    CompletableFuture<Permit> decision = gate.acquireAsync(RequestContext.DEFAULT);
+    CompletableFuture<Permit> decision = gate.acquireAsync(contextFactory.get());
     decisions.add(decision);
     var unused = decision.thenAccept(this::scheduleCompletion);
   }
