@@ -26,7 +26,7 @@ variants:
   - name: "throttle, restart, release in steps"
     controls: "off"
     set:
-      # Goodput returns to 100%, and collapses again when the refilled entries expire.
+      # Goodput reaches about 80%, and collapses again in the last step.
       # A refused rider retries three times, so admitting 20% of attempts serves 59% of requests.
       actions:
         - {at: 45s, type: throttle, admit: 0, duration: 11s}

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The attempts of these tests pass gateway-0, booking-0, cache-0 and store-0-0, which leads its
@@ -462,6 +463,19 @@ class ExemptionTest extends RunTest {
     addSamples("booking-1", time -> new long[4]);
     addFault(FaultType.DELAY, "booking-1", null, 15_000, 5000, 1, 100);
     run.addFailedRead(15_500, 200, Outcome.SHED);
+
+    assertCounts(0, 1);
+  }
+
+  /** The record does not say which booking node an attempt used. This one used its home node. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void addsNoDelayOfBookingNodeThatOnlyOtherAttemptsUsed() {
+    run.metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER", "REQUESTS");
+    addSamples("booking-0", time -> new long[] {0, time * MILLISECOND, 0, time});
+    addSamples("booking-1", time -> new long[] {0, 0, 0, time});
+    addFault(FaultType.DELAY, "booking-1", null, 15_000, 5000, 1, 100);
+    run.addFailedRead(18_000, 200, Outcome.SHED);
 
     assertCounts(0, 1);
   }

@@ -7,6 +7,7 @@ import static dev.marisol.checker.result.PromiseStatus.PASS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
@@ -128,6 +129,21 @@ class VerdictTest extends RunTest {
         .singleElement()
         .asString()
         .startsWith("bookings are too rare to judge (2 of the last 3");
+  }
+
+  @Test
+  void statesNoSlowdownFactorForAShardThatServedNothing() {
+    run.hasStoreSamples = false;
+    run.metricNames = List.of("SERVED", "BUSY_NANOS");
+    for (long second = 0; second <= 40; second++) {
+      long stalledSeconds = Math.max(0, Math.min(5, second - 11));
+      long[] values = {100 * (second - stalledSeconds), (second + stalledSeconds) * SECOND / 2};
+      run.addEvent(new Event.NodeSample(second * SECOND, 7, 0, values));
+    }
+    shedReads(12_000, 15_000);
+
+    assertThat(run.checkRun().explanation().formatLines())
+        .anyMatch(line -> line.contains("store-1 was saturated."));
   }
 
   @Test

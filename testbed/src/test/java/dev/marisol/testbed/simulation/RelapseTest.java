@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RelapseTest {
   @Test
@@ -30,5 +32,18 @@ class RelapseTest {
             ScenarioDocument.parse(yaml, "test").resolve(), "off", directory, SimulationHooks.NONE);
 
     assertThat(result.verdict()).isIn(Verdict.COLLAPSED, Verdict.DEGRADED);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void runLastsUntilEntriesWithALongTtlExpire() {
+    Scenario scenario =
+        ScenarioDocument.parse(
+                "{cache: {ttl: 6m}, actions: [{at: 9s, type: throttle, admit: 0.1, duration: 9s}]}",
+                "test")
+            .resolve();
+
+    assertThat(scenario.getMeasuredDuration(scenario.getTriggerEnd()))
+        .isGreaterThan(scenario.cache().ttl());
   }
 }

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the search against a formula whose boundaries are known exactly. */
 class SweepTest {
@@ -131,11 +132,23 @@ class SweepTest {
   @ParameterizedTest
   @ValueSource(ints = {21_000, 26_000, 31_000, 35_000})
   void findsAVulnerableRangeBetweenTwoStableSamples(int firstVulnerableRate) throws Exception {
+    assertFindsVulnerableRange(firstVulnerableRate, 1.05);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void findsAVulnerableRangeThatIsNarrowerThanTheResolution() throws Exception {
+    assertFindsVulnerableRange(31_000, 1.001);
+  }
+
+  private void assertFindsVulnerableRange(int firstVulnerableRate, double widthRatio)
+      throws Exception {
     PointClassifier classifier =
         (scenario, controls, mayStopEarly) -> {
           double rate = scenario.workload().rateProfile().getRate(0);
           boolean collapses =
-              rate > 40_000 || (rate > firstVulnerableRate && rate < 1.05 * firstVulnerableRate);
+              rate > 40_000
+                  || (rate > firstVulnerableRate && rate < widthRatio * firstVulnerableRate);
           return createOutcome(collapses ? Region.VULNERABLE : Region.STABLE, mayStopEarly, 0);
         };
     SweepPlan plan =
