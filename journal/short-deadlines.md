@@ -8,6 +8,9 @@ event counts only for its own level and shorter ones.
 
 Ignoring all timeouts under the default would have been simpler, but a service whose callers all have a short one would then never see an overload.
 
+A second model tester showed that this let reads displace bookings again, if all bookings had a timeout of 750 ms. So critical requests whose timeout a fifth of all
+arrivals share do lower the limit of every read (`criticalRequestsWithAShortTimeoutPrecedeOthersIfTheyAreMuchOfTheLoad`).
+
 The tests are `criticalRequestWithAShortTimeoutShedsNoOtherRequest` and `shedsOfShortTimeoutsLeaveOtherRequestsTheirBurstLimit` in `AdmissionControllerTest`.
 
 Cost: 240 more longs for each controller. The backlog in replies is that of the default timeout, so if every rider sends a shorter one, the shard sheds fills

@@ -113,6 +113,7 @@ public final class AdmissionController implements AdmissionStatistics {
     if (slackNanos <= 0) {
       return remainingNanos <= 0 ? ShedReason.DEADLINE_EXPIRED : ShedReason.DEADLINE_UNREACHABLE;
     }
+    policy.recordArrival(priority, deadline);
     // Even an idle worker is soon needed for critical work that is being shed.
     if (priority.equals(Priority.BACKGROUND) && policy.isCriticalOverloaded(deadline)) {
       return ShedReason.QUEUE_DELAY;

@@ -3,6 +3,7 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
+import java.util.Arrays;
 
 /**
  * Decides whether a request may join a queue with a given wait. Not thread-safe.
@@ -25,6 +26,11 @@ final class ShedPolicy {
   /** The ratio of the timeouts of two adjacent levels of an {@link Episode}. */
   private static final double LEVEL_RATIO = 1.25;
 
+  /** Critical requests that are this share of the arrivals are not one client's exception. */
+  private static final double PREVALENT_SHARE = 0.2;
+
+  private static final int MAX_ARRIVAL_COUNT = 1024;
+
   private final QueueDelayLimit limit;
   private final Episode rankedOverload;
 
@@ -34,6 +40,11 @@ final class ShedPolicy {
   private final Episode downstreamOverload;
   private final Episode hedgeOverload;
   private final Episode crowding;
+
+  /** By level, the critical requests among the last {@link #arrivalCount}. */
+  private final int[] criticalCounts = new int[Episode.LEVEL_COUNT];
+
+  private int arrivalCount;
 
   /** The priority level of the latest event of {@link #rankedOverload}. */
   private int overloadedPriorityLevel;
@@ -47,13 +58,23 @@ final class ShedPolicy {
     this.crowding = new Episode(clock, CROWDING_GAP_NANOS);
   }
 
+  void recordArrival(Priority priority, Deadline deadline) {
+    if (priority.isCritical()) {
+      criticalCounts[getLevel(deadline)]++;
+    }
+    if (++arrivalCount == MAX_ARRIVAL_COUNT) {
+      arrivalCount /= 2;
+      Arrays.setAll(criticalCounts, level -> criticalCounts[level] / 2);
+    }
+  }
+
   void recordDownstreamOverload(Deadline deadline) {
     downstreamOverload.recordEvent(getLevel(deadline));
   }
 
   /** Records that a critical request was refused only because other work was waiting. */
   void recordCrowding(Deadline deadline) {
-    crowding.recordEvent(getLevel(deadline));
+    crowding.recordEvent(getDisplacedLevel(deadline));
   }
 
   boolean isCrowded(Deadline deadline) {
@@ -75,7 +96,8 @@ final class ShedPolicy {
   /** Where critical work has no room, ranked work has none either. */
   void recordFullQueue(Priority priority, Deadline deadline) {
     if (!priority.equals(Priority.BACKGROUND)) {
-      rankedOverload.recordEvent(getLevel(deadline));
+      rankedOverload.recordEvent(
+          priority.isCritical() ? getDisplacedLevel(deadline) : getLevel(deadline));
       overloadedPriorityLevel = priority.level();
     }
     if (priority.isCritical()) {
@@ -140,6 +162,15 @@ final class ShedPolicy {
     return isChanging
         ? overloadLimitNanos
         : Math.max(overloadLimitNanos, burstLimitNanos - drainedNanos);
+  }
+
+  /** Returns the first level whose ranked work must make room for a critical request. */
+  private int getDisplacedLevel(Deadline deadline) {
+    int level = getLevel(deadline);
+    return Arrays.stream(criticalCounts, level, criticalCounts.length).sum()
+            > PREVALENT_SHARE * arrivalCount
+        ? 0
+        : level;
   }
 
   private int getLevel(Deadline deadline) {

@@ -109,6 +109,22 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void criticalRequestsWithAShortTimeoutPrecedeOthersIfTheyAreMuchOfTheLoad() {
+    for (int count = 0; count < 100; count++) {
+      controller.acquire(Priority.CRITICAL, clock.createDeadline(ofMillis(250))).discard();
+    }
+    startRequest();
+    for (int count = 0; count < 150; count++) {
+      assertThat(acquire(ofSeconds(1)).isGranted()).isTrue();
+    }
+
+    assertThat(
+            controller.acquire(Priority.CRITICAL, clock.createDeadline(ofMillis(250))).isGranted())
+        .isFalse();
+    assertThat(acquire(ofSeconds(1)).isGranted()).isFalse();
+  }
+
+  @Test
   void shedsOfShortTimeoutsLeaveOtherRequestsTheirBurstLimit() {
     Queue<Permit> permits = new ArrayDeque<>(List.of(startRequest()));
     for (int step = 0; step < 2000; step++) {

@@ -13,6 +13,7 @@ import dev.marisol.services.protocol.StatusMessage.ReadPopularity;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -67,7 +68,7 @@ final class LoadSurvey {
   }
 
   /**
-   * Returns the queries per second of all shards if each were the slowest, or 0 if no replica is
+   * Returns the queries per second of all shards if each were the busiest, or 0 if no replica is
    * serving.
    */
   double getStoreCapacity() {
@@ -75,9 +76,9 @@ final class LoadSurvey {
         * listNodes(Tier.STORE)
             .mapToObj(nodeIndex -> loads[nodeIndex])
             .filter(load -> load.arrivalRate() > 0 && load.capacity() > 0)
-            .mapToDouble(LoadReport::capacity)
-            .min()
-            .orElse(0);
+            .max(Comparator.comparingDouble(load -> load.arrivalRate() / load.capacity()))
+            .map(LoadReport::capacity)
+            .orElse(0.0);
   }
 
   List<RefillBound.RatedReport> listPopularityReports() {

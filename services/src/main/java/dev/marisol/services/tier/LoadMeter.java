@@ -14,6 +14,9 @@ public final class LoadMeter {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(250);
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(1400);
 
+  /** Below this, much of a loop's time goes to polls and pings, which do not grow with load. */
+  private static final double MIN_LOOP_UTILIZATION = 0.5;
+
   private record Totals(
       long timeNanos,
       long requestCount,
@@ -79,8 +82,11 @@ public final class LoadMeter {
       long servedCount = newest.servedCount() - oldest.servedCount();
       if (servedCount > 0 && newest.busyNanos() > oldest.busyNanos()) {
         capacity = 1e9 * servedCount / (newest.busyNanos() - oldest.busyNanos());
+        long loopBusyNanos = newest.loopBusyNanos() - oldest.loopBusyNanos();
         cpuCapacity =
-            1e9 * servedCount / Math.max(0, newest.loopBusyNanos() - oldest.loopBusyNanos());
+            loopBusyNanos > MIN_LOOP_UTILIZATION * spanNanos
+                ? 1e9 * servedCount / loopBusyNanos
+                : Double.POSITIVE_INFINITY;
       }
     }
     samples.add(newest);

@@ -9,6 +9,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
+import java.util.Comparator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -43,6 +44,32 @@ class AdvertisedCapacityTest {
 
     assertThat(simulateSlowRefill(0.8 * measureUnscaledCapacity(keys), keys).verdict())
         .isEqualTo(Verdict.RECOVERED);
+  }
+
+  @Test
+  void isNotLoweredByTheFixedCpuCostOfAQuietShard() throws Exception {
+    Figures second =
+        CheckedSimulation.runAndCheck(
+                """
+        scale: 1
+        duration: 1s
+        recovery_window: 60s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 3}
+        inventory: {trains: 200, days: 1}
+        workload: {rate: 500, booking_share: 0.02, train_skew: 2}
+        cache: {ttl: 1h}
+        store: {capacity: 3000, cpu: 1}
+        """,
+                "on",
+                SimulationHooks.NONE,
+                outputDirectory)
+            .timeline()
+            .subList(5, 60)
+            .stream()
+            .min(Comparator.comparingDouble(figures -> figures.get(Figure.ADVERTISED_CAPACITY)))
+            .orElseThrow();
+
+    assertThat(second.get(Figure.ADVERTISED_CAPACITY)).isGreaterThan(0.8 * 3000);
   }
 
   @Test
