@@ -7,7 +7,7 @@ and resold 50 of 50 seats. One start with a wrong `--scale` made the directory r
 
 **Fix.** `ClusterData` reads the layout from the headers of the replicas' files, and refuses replicas that this host
 would not run, or a shard that has served and has no files. The layout files are written once the chain is about to
-serve. A first start on one host that fails deletes the files that it created.
+serve. Deleting the files of a failed first start was [tried and undone](failed-start-deleted-data.md).
 
 **Test.** `DirectoriesIT`.
 

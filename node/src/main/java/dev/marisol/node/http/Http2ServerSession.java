@@ -426,7 +426,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     hasRecentRequest = true;
     exchange.isHead = request.isHead();
     long startNanos = connection.estimateStartNanos(request, isLastFrame);
-    if (loop.getLagNanos() <= ArrivalEstimator.MAX_NORMAL_LAG_NANOS) {
+    if (!connection.isInputDelayed()) {
       dispatcher.dispatch(request, startNanos, /* isHttp1= */ false, exchange);
       return;
     }

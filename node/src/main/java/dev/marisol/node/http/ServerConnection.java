@@ -24,6 +24,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private final ConnectionTable table;
   private final ReadScheduler scheduler;
   private final ArrivalEstimator arrivals;
+  private final long acceptNanos;
+  private final long acceptLagNanos;
   private @Nullable Session session;
   private boolean hasInput;
   private boolean isInputDiscarded;
@@ -34,6 +36,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private long suspendedNanos;
   private long resumedNanos = Long.MIN_VALUE;
 
+  private boolean isInputDelayed;
   private int executingCount;
   private long bufferedBytes;
 
@@ -59,7 +62,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     this.batcher = batcher;
     this.table = table;
     this.scheduler = scheduler;
-    arrivals = new ArrivalEstimator(loop.nanoTime());
+    acceptNanos = loop.nanoTime();
+    acceptLagNanos = loop.getLagNanos();
+    arrivals = new ArrivalEstimator(acceptNanos);
     channel.closeFuture().addListener(closed -> table.remove(this));
   }
 
@@ -80,6 +85,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     } catch (ProblemException reportedByHandler) {
       return arrivals.estimateStartNanos(isLast);
     }
+  }
+
+  /** Returns whether the current read may have waited long enough for a client to time out. */
+  boolean isInputDelayed() {
+    return isInputDelayed;
   }
 
   /** Sets whether the session has room for more input. */
@@ -155,6 +165,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     boolean wasSuspended = wasSuspended();
     long previousPollNanos = wasSuspended ? suspendedNanos : loop.getPreviousPollNanos();
     long lagNanos = wasSuspended ? nowNanos - suspendedNanos : loop.getLagNanos();
+    if (!hasInput && previousPollNanos <= acceptNanos) {
+      // The connection waited for the iteration that accepted it, and is read in the next.
+      lagNanos = Math.max(lagNanos, acceptLagNanos);
+    }
+    isInputDelayed =
+        (wasSuspended ? loop.getLagNanos() : lagNanos) > ArrivalEstimator.MAX_NORMAL_LAG_NANOS;
     InputState state =
         arrivals.mayInputBeOld(nowNanos, lagNanos, previousPollNanos)
             ? InputState.readFrom(channel)

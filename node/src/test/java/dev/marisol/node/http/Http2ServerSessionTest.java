@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,10 +62,14 @@ class Http2ServerSessionTest {
     private final Socket socket;
     private final DataInputStream input;
 
-    Client(InetSocketAddress address, String settings) throws IOException {
+    Client(InetSocketAddress address) throws IOException {
       socket = new Socket(address.getAddress(), address.getPort());
       input = new DataInputStream(socket.getInputStream());
       writeBytes(encodeText("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"));
+    }
+
+    Client(InetSocketAddress address, String settings) throws IOException {
+      this(address);
       exchangeFrames(new Frame(SETTINGS, 0, 0, settings));
     }
 
@@ -375,6 +380,30 @@ class Http2ServerSessionTest {
     try (Client client = new Client(gateway.address, "")) {
       assertThat(client.exchangeFrames(Frame.createGet(1, "/healthz")))
           .endsWith(new Frame(DATA, END_STREAM, 1, encodeText("{\"status\":\"ok\"}")));
+    }
+  }
+
+  @Test
+  void datesTheBacklogOfAConnectionThatWasOpenedDuringAStall() throws Exception {
+    Semaphore stallStart = new Semaphore(0);
+    Semaphore stallEnd = new Semaphore(0);
+    gateway.loop.execute(
+        () -> {
+          stallStart.release();
+          stallEnd.acquireUninterruptibly();
+        });
+    stallStart.acquire();
+    try (Client client = new Client(gateway.address)) {
+      client.writeBytes(new Frame(SETTINGS, 0, 0, "").encode());
+      client.writeBytes(Frame.createGet(1, "/v1/trains/0/days/0/availability").encode());
+      Thread.sleep(500);
+      client.writeBytes(Frame.createGet(3, "/healthz").encode());
+      stallEnd.release();
+
+      assertThat(gateway.calls.take().context().deadline().getElapsedNanos())
+          .isGreaterThan(450_000_000);
+    } finally {
+      stallEnd.release();
     }
   }
 

@@ -13,6 +13,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -120,15 +123,27 @@ public final class ClusterData {
     }
   }
 
-  /** Deletes the replicas' files if there were none. The chain must not have taken a booking. */
-  void undoFirstStart() throws IOException {
-    if (replicas.isEmpty()) {
-      for (StoredReplica created : StoredReplica.listReplicas(dataDirectory)) {
-        for (Path file : StoredReplica.listFiles(dataDirectory.resolve(created.name()))) {
-          Files.delete(file);
-        }
-      }
+  /** Returns those of {@code localNodes} that are replicas with files. */
+  Set<Integer> listNodesWithFiles(Topology topology, List<Integer> localNodes) {
+    List<String> storedNames = replicas.stream().map(StoredReplica::name).toList();
+    return localNodes.stream()
+        .filter(node -> storedNames.contains(topology.getNodeName(node)))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the shards that {@code localNodes} have served, and now have no files of. */
+  Set<Integer> listLostShards(Topology topology, List<Integer> localNodes) {
+    Set<Integer> shards = new TreeSet<>();
+    if (recordedLayout.isPresent()) {
+      localNodes.stream()
+          .filter(node -> topology.getTier(node) == Tier.STORE)
+          .map(topology::getShard)
+          .forEach(shards::add);
+      listNodesWithFiles(topology, localNodes).stream()
+          .map(topology::getShard)
+          .forEach(shards::remove);
     }
+    return shards;
   }
 
   private static void requireLayout(

@@ -27,6 +27,7 @@ sealed interface HostMessage {
    * The state of a host.
    *
    * @param nodes those that have a process
+   * @param nodesWithFiles the replicas whose directories held files when the host started
    * @param awaitedFaultIds the faults that this host has sent, and that may still be applied
    */
   record Report(
@@ -35,10 +36,12 @@ sealed interface HostMessage {
       List<NodeReport> nodes,
       NodeStates states,
       Controls controls,
+      Set<Integer> nodesWithFiles,
       Set<Long> awaitedFaultIds)
       implements HostMessage {
     public Report {
       nodes = List.copyOf(nodes);
+      nodesWithFiles = Set.copyOf(nodesWithFiles);
       awaitedFaultIds = Set.copyOf(awaitedFaultIds);
       requireNonNull(states, "states");
       requireNonNull(controls, "controls");
@@ -50,7 +53,12 @@ sealed interface HostMessage {
       controls.checkBounds(hosts, hostsByNode);
       int metricCount = Metric.values().length;
       for (int node :
-          Stream.concat(states.streamNodes(), nodes.stream().map(NodeReport::node)).toList()) {
+          Stream.of(
+                  states.streamNodes(),
+                  nodesWithFiles.stream(),
+                  nodes.stream().map(NodeReport::node))
+              .flatMap(stream -> stream)
+              .toList()) {
         checkRange("node", node, 0, hostsByNode.size() - 1);
         checkRange("host of node " + node, hostsByNode.get(node), host, host);
       }

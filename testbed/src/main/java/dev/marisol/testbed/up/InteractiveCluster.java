@@ -28,6 +28,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +51,6 @@ public final class InteractiveCluster {
   private final LivePage page;
   private final @Nullable HostList hosts;
 
-  /** With several hosts, a replica can save bookings before its own host serves. */
-  private volatile boolean mayHaveSavedBookings;
-
   /** Creates a cluster with its data in {@code path}, or with {@code hosts}, this host's share. */
   public InteractiveCluster(
       Scenario scenario,
@@ -60,7 +59,6 @@ public final class InteractiveCluster {
       Path path,
       PrintWriter out) {
     this.hosts = hosts;
-    mayHaveSavedBookings = hosts != null;
     this.scenario = scenario;
     this.controls = controls;
     this.path = path;
@@ -85,15 +83,14 @@ public final class InteractiveCluster {
       try (ProcessGroup group =
               new ProcessGroup(path, ClusterDirectory.ADDRESS_FILES, this::handleEvent);
           ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path)) {
-        Thread shutdownHook =
-            new Thread(() -> stopOnSignal(group, directory, data), "stop-cluster");
+        Thread shutdownHook = new Thread(() -> stopOnSignal(group, directory), "stop-cluster");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try {
           startCluster(directory, data, layout, ports, group, cluster);
           group.runOnLoop(CompletableFuture::new);
         } finally {
-          Runtime.getRuntime().removeShutdownHook(shutdownHook);
-          stopNodes(group, data);
+          removeShutdownHook(shutdownHook);
+          group.killProcesses();
         }
       }
     }
@@ -109,7 +106,14 @@ public final class InteractiveCluster {
       throws IOException, InterruptedException {
     Topology topology = scenario.topology();
     OtherHosts otherHosts =
-        hosts == null ? OtherHosts.NONE : new NetworkedHosts(hosts, topology, layout, group);
+        hosts == null
+            ? OtherHosts.NONE
+            : new NetworkedHosts(
+                hosts,
+                topology,
+                layout,
+                group,
+                data.listNodesWithFiles(topology, layout.listLocalNodes()));
     FaultInjector injector =
         new FaultInjector(
             scenario.topology(),
@@ -128,6 +132,20 @@ public final class InteractiveCluster {
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
     }
+    Set<Integer> lostShards = data.listLostShards(topology, layout.listLocalNodes());
+    Optional<Integer> emptyShard =
+        group.runOnLoop(
+            () ->
+                Futures.limitTime(
+                    group.getLoop(),
+                    STARTUP_TIMEOUT,
+                    "the wait for a host with files of the shards " + lostShards,
+                    otherHosts.findShardWithoutFiles(lostShards)));
+    if (emptyShard.isPresent()) {
+      throw new BadRequestException(
+          "no host has files of store-%d; restore them, or to start that shard without its bookings, delete %s on every host"
+              .formatted(emptyShard.get(), DataLayout.FILE_NAME));
+    }
     group.runOnLoop(
         () ->
             Futures.limitTime(
@@ -145,7 +163,6 @@ public final class InteractiveCluster {
         .waitUntilServing(
             scenario, ShadowTrains.deriveFrom(layout.token()), otherHosts::isChainServing);
     group.getDirectory().requireAtPath();
-    mayHaveSavedBookings = true;
     data.recordLayout(scenario, layout.listLocalNodes());
     group.runOnLoop(
         () ->
@@ -214,17 +231,19 @@ public final class InteractiveCluster {
     }
   }
 
-  /** Acknowledged bookings are already synced, so SIGKILL is a clean stop. */
-  private void stopNodes(ProcessGroup group, ClusterData data) throws IOException {
-    group.killProcesses();
-    if (!mayHaveSavedBookings && group.getDirectory().isAtPath()) {
-      data.undoFirstStart();
+  private static void removeShutdownHook(Thread hook) throws InterruptedException {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException shuttingDown) {
+      // The hook has ended the nodes, which is no failure, and it halts the JVM.
+      hook.join();
     }
   }
 
-  private void stopOnSignal(ProcessGroup group, ClusterDirectory directory, ClusterData data) {
+  /** Acknowledged bookings are already synced, so SIGKILL is a clean stop. */
+  private void stopOnSignal(ProcessGroup group, ClusterDirectory directory) {
     try {
-      stopNodes(group, data);
+      group.killProcesses();
       directory.deleteAddresses();
     } catch (IOException exception) {
       out.println("cannot clean up " + path + ": " + exception);

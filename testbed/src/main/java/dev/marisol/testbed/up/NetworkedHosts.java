@@ -48,6 +48,7 @@ final class NetworkedHosts implements OtherHosts {
   private final Topology topology;
   private final ClusterLayout layout;
   private final ProcessGroup group;
+  private final Set<Integer> nodesWithFiles;
   private final HostLinks<HostMessage> links;
   private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
@@ -55,7 +56,13 @@ final class NetworkedHosts implements OtherHosts {
   private boolean acceptsRequests;
   private volatile boolean isChainServing;
 
-  NetworkedHosts(HostList hosts, Topology topology, ClusterLayout layout, ProcessGroup group) {
+  NetworkedHosts(
+      HostList hosts,
+      Topology topology,
+      ClusterLayout layout,
+      ProcessGroup group,
+      Set<Integer> nodesWithFiles) {
+    this.nodesWithFiles = nodesWithFiles;
     this.hosts = hosts;
     this.topology = topology;
     this.layout = layout;
@@ -86,6 +93,28 @@ final class NetworkedHosts implements OtherHosts {
   @Override
   public void acceptRequests() {
     acceptsRequests = true;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Integer>> findShardWithoutFiles(Set<Integer> shards) {
+    return Futures.waitUntil(
+            group.getLoop(),
+            () ->
+                shards.stream()
+                    .allMatch(
+                        shard ->
+                            hasFilesElsewhere(shard)
+                                || streamOtherReplicas(shard)
+                                    .allMatch(node -> findReport(node).isPresent())))
+        .thenCompose(
+            known -> {
+              Optional<Integer> lostShard =
+                  shards.stream().filter(shard -> !hasFilesElsewhere(shard)).findFirst();
+              // Before this host exits, the others need the time to read its report.
+              return Futures.sleep(
+                      group.getLoop(), lostShard.isPresent() ? SILENCE_TIMEOUT.toNanos() : 0)
+                  .thenApply(elapsed -> lostShard);
+            });
   }
 
   @Override
@@ -163,6 +192,26 @@ final class NetworkedHosts implements OtherHosts {
                             .map(topology::getNodeName)
                             .collect(Collectors.joining(", "))))
         .toList();
+  }
+
+  private boolean hasFilesElsewhere(int shard) {
+    return streamOtherReplicas(shard)
+        .anyMatch(
+            node ->
+                findReport(node)
+                    .filter(report -> report.isServing() || report.nodesWithFiles().contains(node))
+                    .isPresent());
+  }
+
+  private IntStream streamOtherReplicas(int shard) {
+    return IntStream.range(0, topology.replicas())
+        .map(replica -> topology.getStoreIndex(shard, replica))
+        .filter(node -> layout.hostsByNode().get(node) != layout.hostIndex());
+  }
+
+  private Optional<Report> findReport(int node) {
+    return Optional.ofNullable(reportsByHost.get(layout.hostsByNode().get(node)))
+        .map(ReceivedReport::report);
   }
 
   private Set<Integer> findOtherHosts(Set<Integer> nodes) {
@@ -267,6 +316,7 @@ final class NetworkedHosts implements OtherHosts {
         nodes,
         console.getFaults().getLocalStates(),
         console.getLatestControls(),
+        nodesWithFiles,
         awaitedFaultIds);
   }
 

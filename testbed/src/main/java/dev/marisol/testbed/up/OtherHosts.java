@@ -2,6 +2,7 @@ package dev.marisol.testbed.up;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,6 +15,11 @@ interface OtherHosts {
   default void startReports(ClusterConsole console) {}
 
   default void acceptRequests() {}
+
+  /** Completes with one of {@code shards} that no other host has files of, once that is known. */
+  default CompletableFuture<Optional<Integer>> findShardWithoutFiles(Set<Integer> shards) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /** Completes with a line for each host or node that switches later, or fails if a node died. */
   default CompletableFuture<String> forwardControls(

@@ -7,6 +7,7 @@ import dev.marisol.testbed.MarisolProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.BeforeAll;
@@ -110,6 +111,62 @@ class DirectoriesIT {
 
     assertThat(runRefusedUp(file.toString(), "--scale=0.1", TOPOLOGY)).contains(name);
     assertThat(file).hasContent("{\"format_version\": 1}");
+  }
+
+  @Test
+  void refusesToStartShardWhoseFilesEveryHostHasLost() throws Exception {
+    try (PortLease ports = new PortLease()) {
+      int basePort = ports.acquirePorts(3 + 3 * 6);
+      for (boolean hasFiles : List.of(true, false)) {
+        try (MarisolProcess first = startHost(0, basePort);
+            MarisolProcess second = startHost(1, basePort);
+            MarisolProcess third = startHost(2, basePort)) {
+          for (MarisolProcess host : List.of(first, second, third)) {
+            MarisolProcess.waitUntil(
+                "a refusal or a start",
+                () -> !host.getHandle().isAlive() || host.readOutput().contains("Serving"));
+            assertThat(host.readOutput())
+                .contains(hasFiles ? "Serving" : "no host has files of store-0");
+          }
+          for (MarisolProcess host : List.of(first, second, third)) {
+            host.getHandle().destroy();
+            assertThat(host.waitForExit()).isEqualTo(hasFiles ? 0 : 2);
+          }
+        }
+        for (int hostIndex = 0; hostIndex < 3; hostIndex++) {
+          PathUtils.deleteDirectory(output.resolve(hostIndex + "/data"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void interruptedStartDeletesNoFileThatAppearedMeanwhile() throws Exception {
+    try (MarisolProcess up = startUp("--scale=0.1", TOPOLOGY)) {
+      up.waitForOutput("Starting");
+      LiveChain.sendSignal("STOP", up.getHandle().pid());
+      PathUtils.copyDirectory(backup.resolve("data"), output.resolve("restored"));
+      Files.move(output.resolve("data"), output.resolve("replaced"));
+      Files.move(output.resolve("restored"), output.resolve("data"));
+      up.getHandle().destroy();
+      LiveChain.sendSignal("CONT", up.getHandle().pid());
+      up.waitForExit();
+    }
+
+    assertThat(StoredReplica.listFiles(output.resolve("data/store-0-0"))).hasSize(2);
+  }
+
+  private MarisolProcess startHost(int hostIndex, int basePort) throws IOException {
+    return new MarisolProcess(
+        Files.createTempDirectory(temporaryDirectory, "host"),
+        "up",
+        "--scale=0.1",
+        TOPOLOGY.replace("store_shards: 2, replicas: 1", "store_shards: 1"),
+        "--hosts=127.0.0.1,127.0.0.1,127.0.0.1",
+        "--bind=127.0.0.1",
+        "--host-index=" + hostIndex,
+        "--base-port=" + basePort,
+        "--output=" + output.resolve(Integer.toString(hostIndex)));
   }
 
   private void restoreData() throws IOException {

@@ -31,7 +31,7 @@ class HostMessageTest {
             List.of("failure"),
             List.of(new NodeStates.FaultSummary(7, "pause cache", false)));
     return List.of(
-        new Report(1, true, List.of(node), states, controls, Set.of(7L)),
+        new Report(1, true, List.of(node), states, controls, Set.of(node.node()), Set.of(7L)),
         controls,
         new FaultKeys(7, "kill cache", Map.of("type", "kill"), false));
   }
