@@ -127,6 +127,7 @@ final class BenchmarkCommand implements Callable<Integer> {
         ScenarioDocument sized =
             simulated ? seeded : overrides.sizeForMachine(seeded, spec.commandLine().getOut());
         List<Variant> variants = Variant.readVariants(sized);
+        ControlLists.requireEffect(spec.commandLine(), variants);
         if (variants.isEmpty()) {
           runs.addAll(planScenario(sized.resolve(), controlSets));
         }

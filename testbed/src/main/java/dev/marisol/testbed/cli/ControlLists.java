@@ -4,6 +4,7 @@ import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
+import dev.marisol.testbed.scenario.Variant;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -22,6 +23,17 @@ final class ControlLists {
       return ControlSet.parse(name);
     } catch (IllegalArgumentException e) {
       throw new CommandLine.TypeConversionException(e.getMessage());
+    }
+  }
+
+  /** Refuses a {@code --controls} that none of {@code variants} would use. */
+  static void requireEffect(CommandLine command, List<Variant> variants) {
+    if (command.getParseResult().hasMatchedOption("--controls")
+        && !variants.isEmpty()
+        && variants.stream().allMatch(variant -> variant.controls() != null)) {
+      throw new ParameterException(
+          command,
+          "--controls has no effect, since every variant names its own; add --set 'variants=[]' to run without them");
     }
   }
 

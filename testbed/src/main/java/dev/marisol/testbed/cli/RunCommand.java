@@ -125,14 +125,7 @@ final class RunCommand implements Callable<Integer> {
     if (!document.hasService()) {
       ControlLists.validateSets(spec.commandLine(), controlSets, document.resolve(), simulated);
     }
-    List<Variant> variants = Variant.readVariants(document);
-    if (spec.commandLine().getParseResult().hasMatchedOption("--controls")
-        && !variants.isEmpty()
-        && variants.stream().allMatch(variant -> variant.controls() != null)) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--controls has no effect, since every variant names its own; add --set 'variants=[]' to run without them");
-    }
+    ControlLists.requireEffect(spec.commandLine(), Variant.readVariants(document));
     List<PlannedRun> runs = PlannedRun.planRuns(document, controlSets);
     for (PlannedRun run : runs) {
       serviceOptions.checkScenario(run.scenario());

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.cluster;
 
 import dev.marisol.testbed.fault.DiskImage;
+import dev.marisol.testbed.run.PinnedDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -31,6 +33,7 @@ public final class NodeDisks implements Closeable {
 
   private final Path rootDirectory;
   private final Map<String, List<SavedFile>> savedFilesByNode = new ConcurrentHashMap<>();
+  private final Map<String, Optional<String>> lockKeysByNode = new ConcurrentHashMap<>();
   private final Queue<FileChannel> openChannels = new ConcurrentLinkedQueue<>();
 
   NodeDisks(Path clusterDirectory) {
@@ -43,6 +46,30 @@ public final class NodeDisks implements Closeable {
 
   Path getDataDirectory(String nodeName) {
     return rootDirectory.resolve(nodeName);
+  }
+
+  /** Records which directory a replica that has just started holds. */
+  void recordLockFile(String nodeName) {
+    lockKeysByNode.put(nodeName, findLockKey(nodeName));
+  }
+
+  /**
+   * Returns whether a replica's directory was replaced after {@link #recordLockFile}, or one of its
+   * files is missing or empty. The replica itself notices only when it next writes. Reads only file
+   * attributes.
+   */
+  boolean hasLostFiles(String nodeName) {
+    return !findLockKey(nodeName).equals(lockKeysByNode.get(nodeName))
+        || Stream.of("raft.log", "bookings.log")
+            .anyMatch(name -> getDataDirectory(nodeName).resolve(name).toFile().length() == 0);
+  }
+
+  private Optional<String> findLockKey(String nodeName) {
+    try {
+      return Optional.of(PinnedDirectory.readKey(getDataDirectory(nodeName).resolve(".lock")));
+    } catch (IOException unreadable) {
+      return Optional.empty();
+    }
   }
 
   /** Saves the present contents of a running replica's files. */

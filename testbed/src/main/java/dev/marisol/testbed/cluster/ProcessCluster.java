@@ -240,6 +240,11 @@ public final class ProcessCluster implements ClusterControl, Closeable {
         process -> group.runBlocking(() -> disks.saveDisk(topology.getNodeName(node)), onSaved));
   }
 
+  @Override
+  public boolean hasLostFiles(int node) {
+    return processesByNode.containsKey(node) && disks.hasLostFiles(topology.getNodeName(node));
+  }
+
   /** Frees the saved disks. */
   @Override
   public void close() throws IOException {
@@ -312,6 +317,9 @@ public final class ProcessCluster implements ClusterControl, Closeable {
         NodeProtocol.LAUNCH.encode(launch),
         () -> {
           applyToLimiter(node, limiter -> limiter.setLimit(conditions.cpuLimit()));
+          if (topology.getTier(node) == Tier.STORE) {
+            disks.recordLockFile(name);
+          }
           onReady.run();
         });
     process.readEvents(

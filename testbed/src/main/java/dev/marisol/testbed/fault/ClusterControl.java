@@ -53,4 +53,9 @@ public interface ClusterControl {
 
   /** Copies a store replica's disk, as its {@link DiskImage#SAVED} image. */
   void saveDisk(int node, Runnable onSaved);
+
+  /** Returns whether something other than a fault has removed the files of a running replica. */
+  default boolean hasLostFiles(int node) {
+    return false;
+  }
 }

@@ -189,9 +189,13 @@ public final class FaultInjector {
     return isInTransition(node) || nodes.get(node).hasUnconfirmedCommand();
   }
 
-  /** Returns whether a replica of this host has caught up since its disk was last damaged. */
+  /**
+   * Returns whether a replica of this host has its files, and has caught up since its disk was last
+   * damaged.
+   */
   public boolean hasIntactDisk(int node) {
-    return samples.hasRecoveredAfter(node, nodes.get(node).getLastDamageNanos());
+    return samples.hasRecoveredAfter(node, nodes.get(node).getLastDamageNanos())
+        && !cluster.hasLostFiles(node);
   }
 
   private ActiveFault startFault(

@@ -69,13 +69,16 @@ public final class MachineSizing {
     if (shardCount > original.topology().storeShards()) {
       return Optional.empty();
     }
+    Field root = document.getRootField();
+    boolean hasDefaultCount = ScenarioDocument.isDefault(root.get("topology").get("store_shards"));
     ScenarioDocument match =
-        original.inventory().trains() == trains
-                && ScenarioDocument.isDefault(
-                    document.getRootField().get("topology").get("store_shards"))
-            ? document
-            : null;
+        original.inventory().trains() == trains && hasDefaultCount ? document : null;
     ScenarioShrinker shrinker = new ScenarioShrinker(document, List.of());
+    // Releases differ in the default count, and in how variants and CPU limits affect sizing.
+    boolean acceptsAnyCount =
+        hasDefaultCount
+            || !root.get("variants").readList().isEmpty()
+            || shrinker.findLimitingKey().isPresent();
     for (double factor : FACTORS) {
       if (hasScale
           || factor * original.scale() < ScenarioReader.MIN_SCALE
@@ -85,7 +88,9 @@ public final class MachineSizing {
         break;
       }
       ScenarioDocument candidate = shrinker.shrinkChain(factor);
-      if (candidate.resolve().inventory().trains() == trains) {
+      Scenario reduced = candidate.resolve();
+      if (reduced.inventory().trains() == trains
+          && (acceptsAnyCount || reduced.topology().storeShards() == shardCount)) {
         match = shrinker.restoreHitRatio(candidate);
       }
     }

@@ -107,7 +107,13 @@ public final class ControlClient {
 
   private long readClock(HttpRequest request) throws IOException, InterruptedException {
     try {
-      return Long.parseLong(readBody(client.send(request, HttpResponse.BodyHandlers.ofString())));
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      if (response.body().equals("line is not a ControlRequest")) {
+        throw new BadRequestException(
+            "the cluster in %s runs another version of marisol; stop it with SIGTERM and run marisol up again"
+                .formatted(directory));
+      }
+      return Long.parseLong(readBody(response));
     } catch (ConnectException | NumberFormatException killed) {
       throw new BadRequestException(describeNoCluster(), killed);
     } catch (HttpTimeoutException timeout) {

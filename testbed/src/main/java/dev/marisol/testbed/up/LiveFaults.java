@@ -202,7 +202,7 @@ final class LiveFaults {
         DiskGuard.listBlockingReplicas(scenario.topology(), fault.targets(), states.intact());
     if (!blockingReplicas.isEmpty()) {
       throw new BadRequestException(
-          "disk must be keep: %s may hold the only copy of a booking. Down, silent or not caught up: %s"
+          "disk must be keep: %s may hold the only copy of a booking. Down, silent, without files or not caught up: %s"
               .formatted(
                   nodes.joinNames(collectTargets(fault)), nodes.joinNames(blockingReplicas)));
     }

@@ -79,6 +79,24 @@ class OutputInUseTest {
   }
 
   @Test
+  void benchmarkRefusesControlsThatNoVariantWouldUse() throws IOException {
+    Path scenario =
+        Files.writeString(
+            directory.resolve("tonight.yaml"),
+            """
+            scale: 0.02
+            duration: 1s
+            recovery_window: 1s
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
+            workload: {rate: 2000}
+            variants: [{name: protected, controls: 'on'}]
+            """);
+
+    assertThat(runRefusedCommand("benchmark " + scenario + " --simulate --controls=off --seeds=1"))
+        .contains("--controls has no effect");
+  }
+
+  @Test
   void archivingOtherResultsMovesAnEarlierReport() throws IOException {
     Files.createFile(directory.resolve("junit.xml"));
     try (LockedDirectory output = LockedDirectory.acquire(directory)) {

@@ -23,6 +23,16 @@ class MachineSizingTest {
   }
 
   @Test
+  void storedLayoutReplacesExplicitShardCountOnlyAsSizingWould() {
+    Machine machine = new Machine(32, 128 * GIBIBYTE);
+    ScenarioDocument document =
+        ScenarioDocument.load("steady").withAssignment("topology.store_shards=3");
+
+    assertThat(MachineSizing.shrinkToLayout(document, machine, false, 280, 2)).isPresent();
+    assertThat(MachineSizing.shrinkToLayout(document, machine, false, 280, 1)).isEmpty();
+  }
+
+  @Test
   void predictsTheHitRatioOfAFullCacheWithUniformKeys() {
     Scenario scenario =
         ScenarioDocumentTest.parseScenario(

@@ -32,6 +32,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands on one chain of three hosts, which each test leaves running. Host N has store-0-N. */
 @Timeout(180)
@@ -141,6 +143,18 @@ class LiveCommandsIT {
   @Test
   void refusesToEmptyDiskWhileAnotherReplicaIsDown() throws Exception {
     first.injectFault(0, "kill store-0-1");
+    try {
+      assertThat(first.injectFault(2, "restart store-0-2 --duration=1ms --disk=empty"))
+          .contains("only copy", "store-0-1");
+    } finally {
+      first.injectFault(0, "restart store-0-1 --duration=1ms --wait");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store-0-1", "store-0-1/raft.log"})
+  void refusesToEmptyDiskWhileIdleReplicaLacksItsFiles(String removedPath) throws Exception {
+    PathUtils.delete(getHost(1).directory().resolve("data").resolve(removedPath));
     try {
       assertThat(first.injectFault(2, "restart store-0-2 --duration=1ms --disk=empty"))
           .contains("only copy", "store-0-1");
