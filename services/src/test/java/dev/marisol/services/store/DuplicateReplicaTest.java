@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.Environment;
@@ -13,18 +14,21 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DuplicateReplicaTest {
-  @Test
-  void processAtAnotherAddressNeverLeads() throws IOException {
-    Topology topology = new Topology(2, 0, 0, 1, 3);
-    SimulatedShard shard = new SimulatedShard(1, topology, 0, SimulatedShard.SNAPSHOT_INTERVAL);
+  private final Topology topology = new Topology(2, 0, 0, 1, 3);
+  private final SimulatedShard shard =
+      new SimulatedShard(1, topology, 0, SimulatedShard.SNAPSHOT_INTERVAL);
+  private final List<ReplicaStatus> statuses = new ArrayList<>();
+
+  @BeforeEach
+  void startDuplicate() throws IOException {
     assertThat(shard.waitForLeader()).isZero();
     SimulatedNode oldMachine = shard.world.getNode(1);
     oldMachine.getDisk().restoreFiles(shard.getDisk(1).copyFiles());
     Environment.Replication environment = oldMachine.startWithReplication().replication();
-    List<ReplicaStatus> statuses = new ArrayList<>();
     Replica duplicate =
         new Replica(
             ReplicaIdentity.of(topology, SimulatedShard.INVENTORY, topology.getStoreIndex(0, 1)),
@@ -37,7 +41,24 @@ class DuplicateReplicaTest {
     environment.loop().execute(duplicate::start);
     shard.runForMillis(2000);
     assertThat(duplicate.isRecovered()).isTrue();
+  }
 
+  @Test
+  void processAtAnotherAddressDoesNotBlockElectionOverSlowLinks() {
+    for (int replica = 0; replica < shard.replicaCount; replica++) {
+      shard.getNode(replica).setDelay(MILLISECONDS.toNanos(30));
+    }
+    shard.runForMillis(1000);
+    shard.getNode(0).kill();
+    int leader = shard.waitForLeader();
+    for (int rider = 0; rider < 20; rider++) {
+      shard.bookSeats(leader, rider, 1);
+    }
+    assertThat(statuses).allMatch(status -> status.leader() == null);
+  }
+
+  @Test
+  void processAtAnotherAddressNeverLeads() {
     shard.getNode(1).pause();
     shard.getNode(0).kill();
     shard.runForMillis(3000);

@@ -16,7 +16,7 @@ import java.util.Map;
  * successor, and the gate has learned of the promise.
  */
 final class RestartDetector {
-  private final Map<Member, Long> incarnations = new HashMap<>();
+  private final ProbeSenders probeSenders = new ProbeSenders();
   private final Map<Member, Long> generations = new HashMap<>();
   private final Runnable onNewEpoch;
   private long generation;
@@ -38,7 +38,7 @@ final class RestartDetector {
 
   /** Must precede the reply to {@code probe}. */
   void recordProbe(Probe probe) {
-    if (replaceValue(incarnations, new Member(probe.sender()), probe.incarnation())) {
+    if (probeSenders.addSender(probe)) {
       generation++;
       beginEpoch();
     }
@@ -46,7 +46,8 @@ final class RestartDetector {
 
   /** Must precede any use of the response that carries {@code memberGeneration}. */
   void recordGeneration(Member member, long memberGeneration) {
-    if (replaceValue(generations, member, memberGeneration)) {
+    Long previous = generations.put(member, memberGeneration);
+    if (previous == null || previous != memberGeneration) {
       beginEpoch();
     }
   }
@@ -54,11 +55,5 @@ final class RestartDetector {
   private void beginEpoch() {
     epoch++;
     onNewEpoch.run();
-  }
-
-  /** Returns whether {@code value} is the first for {@code member}, or differs from its last. */
-  private static boolean replaceValue(Map<Member, Long> values, Member member, long value) {
-    Long previous = values.put(member, value);
-    return previous == null || previous != value;
   }
 }
