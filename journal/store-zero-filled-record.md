@@ -6,6 +6,7 @@ Found by a model tester. A write that was torn inside a record, in a file that h
 
 **Fix.** An invalid record is torn if only zeros follow from any of its bytes on, which is the same evidence as a file that ends there.
 Zeros before later data still count as corruption, since they look the same as a lost sector of acknowledged bookings.
+That accepted too much, and [was narrowed](store-zeroed-sector.md).
 
 **Test.** `DataDirectoryTest.onlyReplicaDropsRecordThatIsZeroFilledFromAnyOffset`.
 

@@ -22,7 +22,11 @@ public interface Storage {
   /** Appends to a file, creating it if needed. A crash before {@link #sync} may lose the bytes. */
   void append(String name, byte[] bytes) throws IOException;
 
-  /** Makes the file and all bytes appended to it durable. */
+  /**
+   * Makes the file and all bytes appended to it durable.
+   *
+   * @throws FileChangedException if the file must be replaced, as {@link #append} may also report
+   */
   void sync(String name) throws IOException;
 
   /**

@@ -3,9 +3,12 @@ package dev.marisol.runtime.file;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
+import dev.marisol.runtime.FileChangedException;
 import dev.marisol.runtime.Storage;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
@@ -40,20 +43,35 @@ public final class FileStorage implements Storage, Closeable {
   private static final String TEMPORARY_FILE = ".replacement";
   private static final Pattern FILE_NAME = Pattern.compile("[\\w-][\\w.-]*");
 
-  private final Path directory;
-  private final FileChannel lockChannel;
+  private record FileState(@Nullable Object key, long size) {}
 
-  /** No other file can have this key while {@link #lockChannel} is open. */
-  private final @Nullable Object lockFileKey;
+  /** No other file can have {@code key} while {@code channel} is open. */
+  private record OpenFile(FileChannel channel, @Nullable Object key) {
+    static OpenFile of(FileChannel channel, Path path) throws IOException {
+      return new OpenFile(channel, readState(path).key());
+    }
+
+    boolean isAt(Path path) throws IOException {
+      FileState state = findState(path);
+      return state != null && Objects.equals(key, state.key());
+    }
+  }
+
+  private final Path directory;
+  private final OpenFile openDirectory;
+  private OpenFile lockFile;
+
+  /** The state in which the last successful write left each file. */
+  private final Map<String, FileState> writtenStates = new HashMap<>();
 
   private final Map<String, ByteArrayOutputStream> unsyncedBytes = new HashMap<>();
   private final Map<String, FileChannel> appendChannels = new HashMap<>();
   private volatile long addedLatencyNanos;
 
-  private FileStorage(Path directory, FileChannel lockChannel) throws IOException {
+  private FileStorage(Path directory) throws IOException {
     this.directory = directory;
-    this.lockChannel = lockChannel;
-    this.lockFileKey = readLockFileKey(directory);
+    this.lockFile = lockDirectory(directory, CREATE);
+    this.openDirectory = OpenFile.of(FileChannel.open(directory, READ), directory);
   }
 
   /**
@@ -63,13 +81,9 @@ public final class FileStorage implements Storage, Closeable {
    */
   public static FileStorage open(Path directory) throws IOException {
     createDirectoryDurably(directory.toAbsolutePath());
-    FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
-    if (lockChannel.tryLock() == null) {
-      lockChannel.close();
-      throw new IOException("data directory " + directory + " is in use by another process");
-    }
+    FileStorage storage = new FileStorage(directory);
     Files.deleteIfExists(directory.resolve(TEMPORARY_FILE));
-    return new FileStorage(directory, lockChannel);
+    return storage;
   }
 
   @Override
@@ -99,12 +113,18 @@ public final class FileStorage implements Storage, Closeable {
   public void sync(String name) throws IOException {
     FileChannel channel = openForAppend(name);
     ByteArrayOutputStream bytes = unsyncedBytes.remove(name);
+    FileState previous = requireNonNull(writtenStates.get(name));
     if (bytes != null) {
       waitForAddedLatency();
+      if (channel.size() != previous.size()) {
+        throw new FileChangedException(name);
+      }
       bytes.writeTo(Channels.newOutputStream(channel));
+      writtenStates.put(name, new FileState(previous.key(), previous.size() + bytes.size()));
     }
     channel.force(false);
     verifyDirectory();
+    verifyFile(name);
   }
 
   @Override
@@ -118,6 +138,7 @@ public final class FileStorage implements Storage, Closeable {
       }
       channel.truncate(size).force(true);
     }
+    recordState(name);
   }
 
   @Override
@@ -143,6 +164,7 @@ public final class FileStorage implements Storage, Closeable {
       }
       throw failure;
     }
+    recordState(name);
     syncDirectory(directory);
   }
 
@@ -157,7 +179,8 @@ public final class FileStorage implements Storage, Closeable {
     for (String name : List.copyOf(appendChannels.keySet())) {
       closeFile(name);
     }
-    lockChannel.close();
+    openDirectory.channel().close();
+    lockFile.channel().close();
   }
 
   private void waitForAddedLatency() {
@@ -170,7 +193,14 @@ public final class FileStorage implements Storage, Closeable {
   private FileChannel openForAppend(String name) throws IOException {
     FileChannel channel = appendChannels.get(name);
     if (channel == null) {
-      channel = openChannel(resolveFile(name), CREATE, APPEND);
+      if (writtenStates.containsKey(name)) {
+        verifyDirectory();
+        verifyFile(name);
+        channel = openChannel(resolveFile(name), APPEND);
+      } else {
+        channel = openChannel(resolveFile(name), CREATE, APPEND);
+        recordState(name);
+      }
       appendChannels.put(name, channel);
       syncDirectory(directory);
     }
@@ -190,22 +220,66 @@ public final class FileStorage implements Storage, Closeable {
     return channel;
   }
 
+  /** Takes the lock again if only its file is gone, as after a cleanup of old files. */
   private void verifyDirectory() throws IOException {
-    boolean isLockedDirectory;
-    try {
-      isLockedDirectory = Objects.equals(lockFileKey, readLockFileKey(directory));
-    } catch (NoSuchFileException removed) {
-      isLockedDirectory = false;
+    Path lockPath = directory.resolve(LOCK_FILE);
+    if (lockFile.isAt(lockPath)) {
+      return;
     }
-    if (!isLockedDirectory) {
+    if (Files.exists(lockPath) || !openDirectory.isAt(directory) || hasChangedFile()) {
       throw new IOException(
           "data directory %s or its %s was removed or replaced; restart the process"
               .formatted(directory, LOCK_FILE));
     }
+    OpenFile deletedLockFile = lockFile;
+    lockFile = lockDirectory(directory, CREATE_NEW);
+    deletedLockFile.channel().close();
   }
 
-  private static @Nullable Object readLockFileKey(Path directory) throws IOException {
-    return Files.readAttributes(directory.resolve(LOCK_FILE), BasicFileAttributes.class).fileKey();
+  private void verifyFile(String name) throws IOException {
+    if (isChanged(name)) {
+      throw new FileChangedException(name);
+    }
+  }
+
+  private boolean hasChangedFile() throws IOException {
+    for (String name : writtenStates.keySet()) {
+      if (isChanged(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isChanged(String name) throws IOException {
+    return !Objects.equals(writtenStates.get(name), findState(directory.resolve(name)));
+  }
+
+  private void recordState(String name) throws IOException {
+    writtenStates.put(name, readState(directory.resolve(name)));
+  }
+
+  private static OpenFile lockDirectory(Path directory, OpenOption creation) throws IOException {
+    Path path = directory.resolve(LOCK_FILE);
+    FileChannel channel = FileChannel.open(path, creation, WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException("data directory " + directory + " is in use by another process");
+    }
+    return OpenFile.of(channel, path);
+  }
+
+  private static FileState readState(Path path) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    return new FileState(attributes.fileKey(), attributes.size());
+  }
+
+  private static @Nullable FileState findState(Path path) throws IOException {
+    try {
+      return readState(path);
+    } catch (NoSuchFileException missing) {
+      return null;
+    }
   }
 
   private void closeFile(String name) throws IOException {

@@ -3,8 +3,10 @@ package dev.marisol.runtime.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,33 @@ class FileStorageTest {
         assertThat(current.listFiles()).containsExactly("log");
         assertThat(current.readFile("log")).containsExactly(2);
       }
+    }
+  }
+
+  @Test
+  void locksDirectoryAgainAfterLockFileIsDeleted() throws IOException {
+    try (FileStorage storage = FileStorage.open(directory)) {
+      storage.replaceFile("log", new byte[] {1});
+      storage.append("log", new byte[] {2});
+      Files.delete(directory.resolve(".lock"));
+      storage.sync("log");
+      assertThat(storage.readFile("log")).containsExactly(1, 2);
+      assertThatThrownBy(() -> FileStorage.open(directory))
+          .isInstanceOf(OverlappingFileLockException.class);
+    }
+  }
+
+  @Test
+  void doesNotLockDirectoryAgainAfterAnotherOwnerWroteToIt() throws IOException {
+    try (FileStorage old = FileStorage.open(directory)) {
+      old.replaceFile("log", new byte[] {1});
+      Files.delete(directory.resolve(".lock"));
+      try (FileStorage other = FileStorage.open(directory)) {
+        other.replaceFile("log", new byte[] {2});
+      }
+      Files.delete(directory.resolve(".lock"));
+      assertThatIOException().isThrownBy(() -> old.replaceFile("log", new byte[] {3}));
+      assertThat(directory.resolve(".lock")).doesNotExist();
     }
   }
 

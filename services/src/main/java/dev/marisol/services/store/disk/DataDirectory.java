@@ -125,11 +125,20 @@ public final class DataDirectory {
     String damage = findDamage(isLogIntact);
     if (damage != null) {
       if (identity.replicaCount() == 1) {
-        throw new DataDirectoryException(damage + ", and the shard has no other replica");
+        throw new DataDirectoryException(
+            damage + ", and the shard has no other replica" + describeAmbiguousZeros());
       }
       LOGGER.warn("{}; the rest will be copied from the shard's leader", damage);
     }
     log.listRequests(ledger.getLastLogIndex(), log.getCommitIndex()).forEach(ledger::bookSeat);
+  }
+
+  private String describeAmbiguousZeros() {
+    return logFile.hasAmbiguousZeros()
+        ? (". %s ends in zeros, which are an interrupted write or lost sectors of acknowledged"
+                + " bookings. To start without whatever they held, truncate it to %d bytes")
+            .formatted(RaftLogFile.NAME, logFile.countBytes())
+        : "";
   }
 
   /** Returns a description of the damage, or null if there is none. */

@@ -1,13 +1,17 @@
 package dev.marisol.services.store.disk;
 
+import dev.marisol.runtime.FileChangedException;
 import dev.marisol.services.store.ledger.BookingFormat;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.ledger.SavedBooking;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Saves a ledger in {@code bookings.log}. It never holds a second copy, in memory or on disk. */
 final class LedgerFile {
   private static final int MAX_BOOKINGS_PER_WRITE = 16_384;
+  private static final Logger LOGGER = LoggerFactory.getLogger(LedgerFile.class);
 
   private final RecordFile file;
   private final BookingLedger ledger;
@@ -54,17 +58,28 @@ final class LedgerFile {
 
   /** Writes the bookings after the synced prefix again, since only the page cache may have them. */
   void rewriteTail() throws IOException {
-    if (savedCount > 0 && file.exists()) {
+    if (savedCount > 0 && file.hasBytes(savedBytes)) {
       file.truncateTo(savedBytes);
     } else {
       savedCount = 0;
       file.beginRewrite();
     }
-    saveBookings();
+    appendUnsavedBookings();
   }
 
   /** Makes the whole ledger durable. After a failure, {@link #rewriteTail} must come next. */
   void saveBookings() throws IOException {
+    try {
+      appendUnsavedBookings();
+    } catch (FileChangedException change) {
+      LOGGER.warn(
+          "{}; rewriting {} bookings from memory", change.getMessage(), ledger.countBookings());
+      savedCount = 0;
+      rewriteTail();
+    }
+  }
+
+  private void appendUnsavedBookings() throws IOException {
     do {
       int endIndex = Math.min(ledger.countBookings(), savedCount + MAX_BOOKINGS_PER_WRITE);
       for (int index = savedCount; index < endIndex; index++) {

@@ -1,5 +1,6 @@
 package dev.marisol.services.store.disk;
 
+import dev.marisol.runtime.FileChangedException;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.disk.LogEntryFormat.NewTerm;
 import io.microraft.model.log.LogEntry;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The term, the vote, the commit index, the latest snapshot and the entries after it, in memory and
@@ -24,6 +27,7 @@ public final class RaftLogFile {
   private static final byte ENTRY_RECORD = 3;
   private static final byte SNAPSHOT_RECORD = 4;
   private static final byte COMMIT_RECORD = 5;
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftLogFile.class);
 
   private final RecordFile file;
   private final List<LogEntry> entries = new ArrayList<>();
@@ -124,7 +128,12 @@ public final class RaftLogFile {
     if (!isSynced()) {
       writeCommit();
     }
-    file.sync();
+    try {
+      file.sync();
+    } catch (FileChangedException change) {
+      LOGGER.warn("{}; rewriting {} entries from memory", change.getMessage(), entries.size());
+      compact();
+    }
   }
 
   /** Loads the valid prefix of the file, and returns false if the file is corrupt. */

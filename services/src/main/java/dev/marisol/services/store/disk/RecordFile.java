@@ -4,12 +4,16 @@ import dev.marisol.runtime.Storage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file of checksummed records, the first of which is the {@link ReplicaIdentity}. A record is its
@@ -18,12 +22,19 @@ import java.util.zip.CRC32C;
  */
 final class RecordFile {
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
+  private static final int SECTOR_BYTES = 512;
+
+  /** The largest write of one booking: its log entry and a commit index. */
+  private static final int MAX_SINGLE_WRITE_BYTES = 129;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordFile.class);
 
   private final Storage storage;
   private final String name;
   private final ReplicaIdentity identity;
   private ByteBuf unsyncedRecords = Unpooled.buffer();
   private boolean rewriting;
+  private boolean hasAmbiguousZeros;
   private volatile long syncedBytes;
 
   RecordFile(Storage storage, String name, ReplicaIdentity identity) {
@@ -60,18 +71,27 @@ final class RecordFile {
     long offset = 0;
     try (InputStream input = storage.openFile(name)) {
       ByteBuf prefix = Unpooled.wrappedBuffer(new byte[PREFIX_BYTES]);
-      while (input.readNBytes(prefix.array(), 0, PREFIX_BYTES) == PREFIX_BYTES) {
+      ByteBuf previousPayload = Unpooled.EMPTY_BUFFER;
+      int prefixSize;
+      while ((prefixSize = input.readNBytes(prefix.array(), 0, PREFIX_BYTES)) > 0) {
+        if (prefixSize < PREFIX_BYTES) {
+          logDroppedTail(offset, prefixSize);
+          break;
+        }
         int length = prefix.getInt(0);
         if (length <= 0 || prefix.getInt(4) != computeChecksum(prefix, 0, 4)) {
-          return offset > 0 && isZeroFilled(prefix, input);
+          return tryDropZeroFilledTail(offset, previousPayload, prefix, input);
         }
         ByteBuf payload = Unpooled.wrappedBuffer(input.readNBytes(length));
         if (payload.readableBytes() < length) {
+          logDroppedTail(offset, (long) PREFIX_BYTES + payload.readableBytes());
           break;
         }
         if (prefix.getInt(8) != computeChecksum(payload, 0, length)) {
-          return offset > 0 && isZeroFilled(payload, input);
+          return tryDropZeroFilledTail(
+              offset, previousPayload, Unpooled.copiedBuffer(prefix, payload), input);
         }
+        previousPayload = payload;
         long endOffset = offset + PREFIX_BYTES + length;
         if (offset == 0) {
           identity.verifyHeader(name, payload);
@@ -87,6 +107,23 @@ final class RecordFile {
     }
     // The header is written atomically, so it cannot be torn.
     return offset > 0;
+  }
+
+  /**
+   * Returns whether {@link #readRecords} ended at zeros that may have been several synced writes.
+   */
+  boolean hasAmbiguousZeros() {
+    return hasAmbiguousZeros;
+  }
+
+  /** Returns whether the file exists and has at least {@code size} bytes. */
+  boolean hasBytes(long size) throws IOException {
+    try (InputStream input = storage.openFile(name)) {
+      input.skipNBytes(size);
+      return true;
+    } catch (NoSuchFileException | EOFException missingBytes) {
+      return false;
+    }
   }
 
   /** Drops the buffered records and those past {@code size}, which must be the end of a record. */
@@ -153,14 +190,44 @@ final class RecordFile {
   }
 
   /**
-   * Returns whether only zeros follow from some byte of {@code invalidPart} on. A file system may
-   * extend a file before all of the data reaches the disk.
+   * Returns whether the invalid {@code record} at {@code offset} and {@code rest} are a torn write.
+   * A file system may extend a file before the data reaches the disk, which leaves zeros. So does
+   * the loss of synced sectors. Zeros therefore count as torn only if the tail is no longer than
+   * one booking's write, or if they begin with the record and after other data of their sector.
    */
-  private static boolean isZeroFilled(ByteBuf invalidPart, InputStream rest) throws IOException {
-    int value = invalidPart.getUnsignedByte(invalidPart.writerIndex() - 1);
-    while (value == 0) {
-      value = rest.read();
+  private boolean tryDropZeroFilledTail(
+      long offset, ByteBuf previousPayload, ByteBuf record, InputStream rest) throws IOException {
+    int zeroCount = countTrailingZeros(record);
+    if (offset == 0 || zeroCount == 0) {
+      return false;
     }
-    return value < 0;
+    long tailBytes = record.writerIndex();
+    for (int value = rest.read(); value >= 0; value = rest.read()) {
+      if (value != 0) {
+        return false;
+      }
+      tailBytes++;
+    }
+    long sectorOffset = offset % SECTOR_BYTES;
+    // The leading bytes of a valid length are zeros too, so all of it must lie in the sector.
+    boolean isUnwrittenAppend =
+        zeroCount == record.writerIndex()
+            && countTrailingZeros(previousPayload) < sectorOffset
+            && sectorOffset + Integer.BYTES <= SECTOR_BYTES;
+    hasAmbiguousZeros = tailBytes > MAX_SINGLE_WRITE_BYTES && !isUnwrittenAppend;
+    if (!hasAmbiguousZeros) {
+      logDroppedTail(offset, tailBytes);
+    }
+    return !hasAmbiguousZeros;
+  }
+
+  private void logDroppedTail(long offset, long byteCount) {
+    LOGGER.warn(
+        "{} ends in a torn write: ignoring {} bytes from offset {}", name, byteCount, offset);
+  }
+
+  private static int countTrailingZeros(ByteBuf buffer) {
+    int endIndex = buffer.writerIndex();
+    return endIndex - 1 - buffer.forEachByteDesc(0, endIndex, value -> value == 0);
   }
 }

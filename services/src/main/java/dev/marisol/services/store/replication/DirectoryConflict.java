@@ -56,7 +56,8 @@ public enum DirectoryConflict {
     if (this == UNWRITABLE) {
       return ("%1$s does not vote or serve: its data directory %2$s, and DIR/logs/%1$s.log has the"
               + " error. If the disk is full, free 4 MiB for each replica, and room for new bookings."
-              + " The replica tries again every second")
+              + " The replica tries again every second. If the directory was removed or replaced,"
+              + " restart the replica")
           .formatted(name, cause);
     }
     if (this == LOG_LOST) {

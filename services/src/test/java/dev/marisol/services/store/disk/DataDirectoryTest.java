@@ -1,9 +1,11 @@
 package dev.marisol.services.store.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.runtime.Storage;
+import dev.marisol.runtime.file.FileStorage;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -13,6 +15,8 @@ import io.microraft.model.impl.log.DefaultLogEntryOrBuilder;
 import io.microraft.model.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +25,11 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoryTest {
   private static final Inventory INVENTORY = new Inventory(10, 10, 100);
@@ -99,7 +105,7 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 100_000})
+  @ValueSource(ints = {0, 21})
   void onlyReplicaDropsRecordThatIsZeroFilledFromAnyOffset(int extraBytes) throws IOException {
     SimulatedDisk disk = createDisk(UNREPLICATED);
     int intactSize = disk.readFile(RaftLogFile.NAME).length;
@@ -109,9 +115,79 @@ class DataDirectoryTest {
     byte[] bytes = disk.readFile(RaftLogFile.NAME);
     int entryEnd = intactSize + 12 + ByteBuffer.wrap(bytes).getInt(intactSize);
     for (int offset = intactSize; offset < entryEnd; offset++) {
-      disk.replaceFile(
-          RaftLogFile.NAME, Arrays.copyOf(Arrays.copyOf(bytes, offset), entryEnd + extraBytes));
+      writeZeroFilledLog(disk, bytes, offset, entryEnd + extraBytes);
       assertThat(loadPosition(disk, UNREPLICATED).index()).isEqualTo(LAST_INDEX);
+    }
+  }
+
+  /** Some of the sectors begin with a record, and the others inside one. */
+  @Test
+  void onlyReplicaRefusesZeroedSectorOfSeveralSyncs() throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    appendEntries(disk, 4000, 1);
+    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    for (int offset = 512; offset + 512 <= bytes.length; offset += 512) {
+      writeZeroFilledLog(disk, bytes, offset, offset + 512);
+      assertThatThrownBy(() -> DataDirectory.load(disk, UNREPLICATED), "offset %d", offset)
+          .hasMessageContainingAll("acknowledged bookings", "truncate");
+    }
+  }
+
+  @Test
+  void onlyReplicaDropsLargeWriteThatIsAllZeros() throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    writeZeroFilledLog(disk, bytes, bytes.length, 100_000);
+    assertThat(loadPosition(disk, UNREPLICATED).index()).isEqualTo(LAST_INDEX);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The file equals one that has lost sectors of acknowledged bookings",
+      withExceptions = AssertionError.class)
+  void onlyReplicaDropsLargeWriteThatIsPartlyZeros() throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    appendEntries(disk, 1, 20);
+    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    writeZeroFilledLog(disk, bytes, 512, bytes.length);
+    assertThatCode(() -> DataDirectory.load(disk, UNREPLICATED)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void rewritesShortenedLedgerAfterFailedWrite() throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    DataDirectory directory = DataDirectory.load(disk, UNREPLICATED);
+    byte[] ledgerBytes = disk.readFile(DataDirectory.LEDGER_NAME);
+    disk.truncateFile(DataDirectory.LEDGER_NAME, ledgerBytes.length - 1);
+    directory.reloadLog().rewriteFiles(3, directory.getLog().getLastPosition());
+    assertThat(disk.readFile(DataDirectory.LEDGER_NAME)).isEqualTo(ledgerBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bookings.log, true, 1", "bookings.log, true, 3", "bookings.log, false, 3",
+    "raft.log, true, 1", "raft.log, true, 3", "raft.log, false, 3"
+  })
+  void rewritesFileThatIsDeletedOrShortenedWhileInUse(
+      String name, boolean isDeleted, int faultIndex, @TempDir Path path) throws IOException {
+    try (FileStorage storage = FileStorage.open(path)) {
+      DataDirectory directory = DataDirectory.load(storage, UNREPLICATED);
+      directory.rewriteFiles(2, LogPosition.EMPTY);
+      for (int index = 1; index <= LAST_INDEX; index++) {
+        if (index == faultIndex && isDeleted) {
+          Files.delete(path.resolve(name));
+        } else if (index == faultIndex) {
+          byte[] bytes = storage.readFile(name);
+          Files.write(path.resolve(name), Arrays.copyOf(bytes, bytes.length - 1));
+        }
+        directory.getLog().appendEntry(createEntry(2, index));
+        directory.getLog().sync();
+        directory.getLedger().bookSeat(index, createRequest(index));
+        directory.saveLedger();
+      }
+      DataDirectory reloaded = DataDirectory.load(storage, UNREPLICATED);
+      assertThat(reloaded.getLog().getEntries()).hasSize(LAST_INDEX);
+      assertThat(reloaded.getLedger().countBookings()).isEqualTo(LAST_INDEX);
     }
   }
 
@@ -187,6 +263,22 @@ class DataDirectoryTest {
     SimulatedDisk disk = createDisk(REPLICATED);
     disk.replaceFile(RaftLogFile.NAME, contents);
     assertThat(loadPosition(disk, REPLICATED)).isEqualTo(LogPosition.EMPTY);
+  }
+
+  private static void appendEntries(Storage disk, int syncCount, int entriesPerSync)
+      throws IOException {
+    RaftLogFile log = DataDirectory.load(disk, UNREPLICATED).getLog();
+    for (int count = 1; count <= syncCount * entriesPerSync; count++) {
+      log.appendEntry(createEntry(3, LAST_INDEX + count));
+      if (count % entriesPerSync == 0) {
+        log.sync();
+      }
+    }
+  }
+
+  private static void writeZeroFilledLog(Storage disk, byte[] bytes, int zeroOffset, int size)
+      throws IOException {
+    disk.replaceFile(RaftLogFile.NAME, Arrays.copyOf(Arrays.copyOf(bytes, zeroOffset), size));
   }
 
   private static LogPosition loadPosition(Storage disk, ReplicaIdentity identity)
