@@ -123,27 +123,36 @@ public final class ClusterData {
     }
   }
 
-  /** Returns those of {@code localNodes} that are replicas with files. */
+  /** Returns those of {@code localNodes} that are replicas with a log whose header is valid. */
   Set<Integer> listNodesWithFiles(Topology topology, List<Integer> localNodes) {
-    List<String> storedNames = replicas.stream().map(StoredReplica::name).toList();
     return localNodes.stream()
-        .filter(node -> storedNames.contains(topology.getNodeName(node)))
+        .filter(node -> hasLog(topology.getNodeName(node)))
         .collect(Collectors.toSet());
   }
 
-  /** Returns the shards that {@code localNodes} have served, and now have no files of. */
+  /** Returns the shards that {@code localNodes} have served, and now have no valid files of. */
   Set<Integer> listLostShards(Topology topology, List<Integer> localNodes) {
-    Set<Integer> shards = new TreeSet<>();
-    if (recordedLayout.isPresent()) {
-      localNodes.stream()
-          .filter(node -> topology.getTier(node) == Tier.STORE)
-          .map(topology::getShard)
-          .forEach(shards::add);
-      listNodesWithFiles(topology, localNodes).stream()
-          .map(topology::getShard)
-          .forEach(shards::remove);
-    }
+    Set<Integer> shards =
+        localNodes.stream()
+            .filter(node -> topology.getTier(node) == Tier.STORE)
+            .filter(
+                node ->
+                    recordedLayout.isPresent()
+                        || findReplica(topology.getNodeName(node)).isPresent())
+            .map(topology::getShard)
+            .collect(Collectors.toCollection(TreeSet::new));
+    listNodesWithFiles(topology, localNodes).stream()
+        .map(topology::getShard)
+        .forEach(shards::remove);
     return shards;
+  }
+
+  private Optional<StoredReplica> findReplica(String name) {
+    return replicas.stream().filter(replica -> replica.name().equals(name)).findFirst();
+  }
+
+  private boolean hasLog(String replicaName) {
+    return findReplica(replicaName).filter(StoredReplica::hasLog).isPresent();
   }
 
   private static void requireLayout(
@@ -178,16 +187,20 @@ public final class ClusterData {
    */
   private void checkShard(Topology topology, String shardName, List<String> share) {
     List<String> names = listReplicaNames(topology, shardName);
+    if (!share.containsAll(names) || names.stream().anyMatch(this::hasLog)) {
+      return;
+    }
+    boolean hasInvalidFiles = names.stream().map(this::findReplica).anyMatch(Optional::isPresent);
     boolean hasDirectory = names.stream().map(dataDirectory::resolve).anyMatch(Files::isDirectory);
     boolean hasRun = recordedLayout.isPresent() || (!replicas.isEmpty() && !hasDirectory);
-    if (hasRun
-        && share.containsAll(names)
-        && replicas.stream().map(StoredReplica::name).noneMatch(names::contains)) {
+    if (hasRun || hasInvalidFiles) {
       throw new BadRequestException(
-          "%s has no files of %s; restore them, or to start that shard without its bookings, delete %s and create the directory %s"
+          "%s has no %s of %s; restore them, or to start that shard without its bookings, delete %s%s and create the directory %s"
               .formatted(
                   dataDirectory,
+                  hasInvalidFiles ? "valid files" : "files",
                   shardName,
+                  hasInvalidFiles ? "its files and " : "",
                   path.resolve(DataLayout.FILE_NAME),
                   dataDirectory.resolve(names.get(0))));
     }

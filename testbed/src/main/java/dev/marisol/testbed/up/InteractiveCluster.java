@@ -143,7 +143,7 @@ public final class InteractiveCluster {
                     otherHosts.findShardWithoutFiles(lostShards)));
     if (emptyShard.isPresent()) {
       throw new BadRequestException(
-          "no host has files of store-%d; restore them, or to start that shard without its bookings, delete %s on every host"
+          "no host has files of store-%d; restore them, or to start that shard without its bookings, delete %s and any damaged files of the shard on every host"
               .formatted(emptyShard.get(), DataLayout.FILE_NAME));
     }
     group.runOnLoop(

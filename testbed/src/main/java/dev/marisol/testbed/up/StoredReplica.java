@@ -15,8 +15,10 @@ import java.util.stream.Stream;
  * A replica's directory that holds files.
  *
  * @param layout the layout in the header of its files, unless every header is damaged
+ * @param hasLog whether {@code raft.log} has a valid header. It is created first and atomically, so
+ *     a replica with files but no log has lost data
  */
-record StoredReplica(String name, Optional<DataLayout> layout) {
+record StoredReplica(String name, Optional<DataLayout> layout, boolean hasLog) {
   private static final int MAX_HEADER_BYTES = 4096;
 
   /** Returns the replicas' directories in {@code parent} that hold files, by name. */
@@ -25,7 +27,9 @@ record StoredReplica(String name, Optional<DataLayout> layout) {
     for (Path directory : listEntries(parent, "store-[0-9]+-[0-9]")) {
       List<Path> files = listFiles(directory);
       if (!files.isEmpty()) {
-        replicas.add(new StoredReplica(directory.getFileName().toString(), readLayout(files)));
+        boolean hasLog = readLayout(listEntries(directory, "raft\\.log")).isPresent();
+        replicas.add(
+            new StoredReplica(directory.getFileName().toString(), readLayout(files), hasLog));
       }
     }
     return replicas;

@@ -20,6 +20,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutputInUseTest {
+  private static final String SMALL_SCENARIO =
+      """
+            scale: 0.02
+            duration: 1s
+            recovery_window: 1s
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
+            workload: {rate: 2000}
+            """;
+
   @TempDir Path directory;
 
   @Test
@@ -59,12 +68,8 @@ class OutputInUseTest {
     Path scenario =
         Files.writeString(
             directory.resolve("tonight.yaml"),
-            """
-            scale: 0.02
-            duration: 1s
-            recovery_window: 1s
-            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
-            workload: {rate: 2000}
+            SMALL_SCENARIO
+                + """
             expect: {controls_on: {max_lost_requests: 0}}
             variants:
               - {name: outage, set: {faults: [{at: 3s, type: pause, target: store, duration: 3s}]}}
@@ -83,12 +88,8 @@ class OutputInUseTest {
     Path scenario =
         Files.writeString(
             directory.resolve("tonight.yaml"),
-            """
-            scale: 0.02
-            duration: 1s
-            recovery_window: 1s
-            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
-            workload: {rate: 2000}
+            SMALL_SCENARIO
+                + """
             variants: [{name: protected, controls: 'on'}]
             """);
 

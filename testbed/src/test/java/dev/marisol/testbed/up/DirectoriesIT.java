@@ -63,6 +63,17 @@ class DirectoriesIT {
   }
 
   @Test
+  void reopensDataAloneWithTheOriginalCommand() throws Exception {
+    restoreData();
+
+    try (MarisolProcess up = startUp("--scale=0.1", TOPOLOGY)) {
+      up.waitForOutput("Serving");
+      up.getHandle().destroy();
+      assertThat(up.waitForExit()).isZero();
+    }
+  }
+
+  @Test
   void refusesDataOfReplicasThatMoveToAnotherHost() throws Exception {
     restoreData();
     try (PortLease ports = new PortLease()) {
@@ -102,6 +113,19 @@ class DirectoriesIT {
     PathUtils.deleteDirectory(output.resolve("data"));
     PathUtils.copyFileToDirectory(backup.resolve("data-layout.json"), output);
     assertThat(runRefusedUp("--scale=0.1", TOPOLOGY)).contains("has no files of store-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".log", "raft.log"})
+  void refusesToStartShardWhoseFilesAreEmpty(String suffix) throws Exception {
+    restoreData();
+    for (Path file : StoredReplica.listFiles(output.resolve("data/store-1-0"))) {
+      if (file.toString().endsWith(suffix)) {
+        Files.write(file, new byte[0]);
+      }
+    }
+
+    assertThat(runRefusedUp("--scale=0.1", TOPOLOGY)).contains("has no valid files of store-1");
   }
 
   @ParameterizedTest
