@@ -99,7 +99,8 @@ final class ProcessLoad implements LoadControl {
         sumCounts(LoadCounts::requestCount),
         sumCounts(LoadCounts::answeredCount),
         sumCounts(LoadCounts::lostCount),
-        sumCounts(LoadCounts::earlyPendingCount));
+        sumCounts(LoadCounts::earlyPendingCount),
+        sumCounts(LoadCounts::earlyLostCount));
   }
 
   /** Returns the generators as a run of a user's service sees them. */

@@ -8,16 +8,22 @@ package dev.marisol.testbed.load;
  * @param lostCount requests that can no longer be answered in time
  * @param earlyPendingCount requests that are neither answered nor lost, and arrived over 1 s before
  *     the first fault
+ * @param earlyLostCount lost requests that arrived over 1 s before the first fault
  */
 public record LoadCounts(
-    long requestCount, long answeredCount, long lostCount, long earlyPendingCount) {
-  public static final LoadCounts NONE = new LoadCounts(0, 0, 0, 0);
+    long requestCount,
+    long answeredCount,
+    long lostCount,
+    long earlyPendingCount,
+    long earlyLostCount) {
+  public static final LoadCounts NONE = new LoadCounts(0, 0, 0, 0, 0);
 
   LoadCounts add(LoadCounts other) {
     return new LoadCounts(
         requestCount + other.requestCount,
         answeredCount + other.answeredCount,
         lostCount + other.lostCount,
-        earlyPendingCount + other.earlyPendingCount);
+        earlyPendingCount + other.earlyPendingCount,
+        earlyLostCount + other.earlyLostCount);
   }
 }

@@ -48,6 +48,7 @@ final class RiderClient {
   private long answeredCount;
   private long lostCount;
   private long earlyPendingCount;
+  private long earlyLostCount;
 
   /** Creates a client whose recorded times count from {@code originNanos}. */
   RiderClient(LoadPeriod.Context context, RiderHistoryWriter history, long originNanos) {
@@ -77,7 +78,8 @@ final class RiderClient {
   }
 
   LoadCounts getCounts() {
-    return new LoadCounts(requestCount, answeredCount, lostCount, earlyPendingCount);
+    return new LoadCounts(
+        requestCount, answeredCount, lostCount, earlyPendingCount, earlyLostCount);
   }
 
   boolean isIdle() {
@@ -170,6 +172,7 @@ final class RiderClient {
       } else if (attempt.last() || slackNanos < 0) {
         counted = true;
         lostCount++;
+        earlyLostCount += arrival.timeNanos() < earlyEndNanos ? 1 : 0;
       }
       if (counted && arrival.timeNanos() < earlyEndNanos) {
         earlyPendingCount--;

@@ -42,6 +42,7 @@ final class HealthGate {
   private final RateProfile profile;
   private final Supplier<Map<String, Long>> failureCounts;
   private final long endNanos;
+  private final boolean hasCommand;
   private final List<LoadCounts> countsBySecond = new ArrayList<>(List.of(LoadCounts.NONE));
   private final CompletableFuture<Void> passed = new CompletableFuture<>();
 
@@ -49,8 +50,10 @@ final class HealthGate {
       RunContext context,
       RateProfile profile,
       Duration firstFaultTime,
+      boolean hasCommand,
       Supplier<Map<String, Long>> failureCounts) {
     this.failureCounts = failureCounts;
+    this.hasCommand = hasCommand;
     this.profile = profile;
     this.context = context;
     endNanos = firstFaultTime.toNanos() - MARGIN_NANOS;
@@ -60,14 +63,16 @@ final class HealthGate {
    * Completes just before {@code firstFaultTime}, or once enough earlier requests are answered.
    * Fails as soon as the goodput is too low.
    *
+   * @param hasCommand whether a fault can wait for the earlier requests; a surge cannot
    * @param failureCounts the failed attempts of the measured period, by status
    */
   static CompletableFuture<Void> watchUntil(
       RunContext context,
       RateProfile profile,
       Duration firstFaultTime,
+      boolean hasCommand,
       Supplier<Map<String, Long>> failureCounts) {
-    HealthGate gate = new HealthGate(context, profile, firstFaultTime, failureCounts);
+    HealthGate gate = new HealthGate(context, profile, firstFaultTime, hasCommand, failureCounts);
     context.recorder().runAtStart(gate::scheduleCheck);
     return gate.passed;
   }
@@ -89,37 +94,50 @@ final class HealthGate {
 
     countsBySecond.add(end);
     long sentCount = end.requestCount() - start.requestCount();
-    double goodput = measureGoodput(start, end, 0);
-    if (isLast) {
-      decideBeforeFault(start, seconds, sentCount);
-    } else if (goodput < bound.minGoodput() && seconds == bound.seconds()) {
-      passed.completeExceptionally(createFailure(goodput, seconds, sentCount));
-    } else {
+    double answeredCount = (double) (end.answeredCount() - start.answeredCount());
+    double endedCount = answeredCount + (double) (end.lostCount() - start.lostCount());
+    double goodput = answeredCount / endedCount;
+    if (goodput < bound.minGoodput() && (isLast || seconds == bound.seconds())) {
+      passed.completeExceptionally(createFailure(goodput, seconds, sentCount, "fault"));
+    } else if (!isLast) {
       scheduleCheck();
-    }
-  }
-
-  /** A slow service and a hung one differ only in how their pending requests end, so this waits. */
-  private void decideBeforeFault(LoadCounts start, int seconds, long sentCount) {
-    LoadCounts end = context.load().getCounts();
-    double goodput = measureGoodput(start, end, 0);
-    if (goodput < BEFORE_FAULT.minGoodput()) {
-      passed.completeExceptionally(createFailure(goodput, seconds, sentCount));
-    } else if (measureGoodput(start, end, end.earlyPendingCount()) < BEFORE_FAULT.minGoodput()) {
-      context.loop().schedule(MARGIN_NANOS, () -> decideBeforeFault(start, seconds, sentCount));
+    } else if (hasCommand) {
+      waitForEarlyRequests(start, end, seconds);
     } else {
       passed.complete(null);
     }
   }
 
-  private static double measureGoodput(LoadCounts start, LoadCounts end, long furtherLostCount) {
-    double answered = (double) (end.answeredCount() - start.answeredCount());
-    return answered
-        / (answered + (double) (end.lostCount() - start.lostCount() + furtherLostCount));
+  /**
+   * A slow service and a hung one differ only in how the requests pending at {@code end} finish. No
+   * other request counts from then on, since the generators raise the load on schedule.
+   */
+  private void waitForEarlyRequests(LoadCounts start, LoadCounts end, int seconds) {
+    LoadCounts latest = context.load().getCounts();
+    long lostCount = end.lostCount() - start.lostCount();
+    double totalCount =
+        (double)
+            (end.answeredCount() - start.answeredCount() + lostCount + end.earlyPendingCount());
+    double maxAnsweredCount =
+        totalCount - (double) (lostCount + latest.earlyLostCount() - end.earlyLostCount());
+    double minAnsweredCount = maxAnsweredCount - (double) latest.earlyPendingCount();
+    if (maxAnsweredCount / totalCount < BEFORE_FAULT.minGoodput()) {
+      passed.completeExceptionally(
+          createFailure(
+              maxAnsweredCount / totalCount,
+              seconds,
+              end.requestCount() - start.requestCount(),
+              "fault's command"));
+    } else if (minAnsweredCount / totalCount < BEFORE_FAULT.minGoodput()) {
+      context.loop().schedule(MARGIN_NANOS, () -> waitForEarlyRequests(start, end, seconds));
+    } else {
+      passed.complete(null);
+    }
   }
 
   /** Distinguishes an unhealthy service from generators that fell behind their schedule. */
-  private IOException createFailure(double goodput, int seconds, long sentCount) {
+  private IOException createFailure(
+      double goodput, int seconds, long sentCount, String skippedStep) {
     long startNanos = (countsBySecond.size() - 1 - seconds) * SECOND_NANOS;
     double scheduledCount =
         LongStream.iterate(
@@ -136,13 +154,14 @@ final class HealthGate {
         String.format(
             Locale.ROOT,
             "%s before the trigger: %.1f%% of the requests of the last %d s were answered in time,"
-                + " and a run needs 99%%.%s No fault was run. %s",
+                + " and a run needs 99%%.%s No %s was run. %s",
             fellBehind ? "the load generators fell behind" : "the service is unhealthy",
             100 * goodput,
             seconds,
             failures.isEmpty()
                 ? ""
                 : " Failed attempts: " + ServiceResponse.describeCounts(failures) + ".",
+            skippedStep,
             suggestRemedy(failures));
     return fellBehind ? new IOException(message) : new UnhealthyServiceException(message, true);
   }

@@ -136,6 +136,7 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
                 context,
                 scenario.workload().rateProfile(),
                 scenario.getFirstFaultTime(),
+                scenario.faults().stream().anyMatch(Fault.Command.class::isInstance),
                 generators.failureCounts())
             .whenComplete(
                 (passed, failure) -> {
@@ -147,7 +148,10 @@ public final class ServiceUnderTest implements SystemUnderTest, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> runFault(int faultIndex, Fault fault) {
-    return healthy
+    // The generators apply a surge on schedule, so its record must not wait.
+    CompletableFuture<Void> admitted =
+        fault instanceof Fault.Command ? healthy : Futures.getCompleted();
+    return admitted
         .thenCompose(passed -> startFault(faultIndex, fault))
         .thenRun(
             () -> {

@@ -285,7 +285,7 @@ class LoadGeneratorTest {
     fixture.gateways.script = replyWith(SOLD_OUT);
     long requestCount = fixture.measureOneSecond().requestCount();
     assertThat(fixture.generator.getCounts())
-        .isEqualTo(new LoadCounts(requestCount, requestCount, 0, 0));
+        .isEqualTo(new LoadCounts(requestCount, requestCount, 0, 0, 0));
     assertThat(fixture.gateways.calls).hasSize((int) requestCount);
   }
 

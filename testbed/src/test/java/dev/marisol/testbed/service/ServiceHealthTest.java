@@ -8,6 +8,7 @@ import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.load.LoadCounts;
@@ -21,14 +22,17 @@ import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.RateProfile;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ServiceSpec;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -93,10 +97,12 @@ class ServiceHealthTest {
                   Math.round(RATE * seconds),
                   endedCount - lostCount,
                   lostCount,
-                  Math.max(0, earlyCount - endedCount));
+                  Math.max(0, earlyCount - endedCount),
+                  lostCount);
             });
     CompletableFuture<Void> passed =
-        HealthGate.watchUntil(context, RateProfile.constant(RATE), Duration.ofSeconds(10), Map::of);
+        HealthGate.watchUntil(
+            context, RateProfile.constant(RATE), Duration.ofSeconds(10), true, Map::of);
 
     recorder.startRecording(loop.nanoTime());
     world.runFor(Math.round(maxDecisionSeconds * 1e9));
@@ -110,14 +116,68 @@ class ServiceHealthTest {
     RunContext context =
         createContext(
             seconds ->
-                new LoadCounts(Math.round(RATE * seconds), Math.round(RATE * seconds) - 70, 70, 0));
+                new LoadCounts(
+                    Math.round(RATE * seconds), Math.round(RATE * seconds) - 70, 70, 0, 70));
     CompletableFuture<Void> passed =
-        HealthGate.watchUntil(context, RateProfile.constant(RATE), Duration.ofSeconds(16), Map::of);
+        HealthGate.watchUntil(
+            context, RateProfile.constant(RATE), Duration.ofSeconds(16), true, Map::of);
 
     recorder.startRecording(loop.nanoTime());
     world.runFor(SECONDS.toNanos(16));
 
     assertThat(passed).isCompletedExceptionally();
+  }
+
+  /** 30 slow requests are answered at 13 s, and a surge loses 100 requests/s from 10 s on. */
+  @ParameterizedTest
+  @CsvSource({"true, 13.2", "false, 10"})
+  void lossesOfASurgeDoNotMakeTheServiceUnhealthy(boolean hasCommand, double maxDecisionSeconds) {
+    RunContext context =
+        createContext(
+            seconds -> {
+              long requestCount = Math.round(RATE * seconds);
+              long lostCount = Math.max(0, requestCount - 10 * RATE);
+              long pendingCount = seconds > 8 && seconds < 13 ? 30 : 0;
+              return new LoadCounts(
+                  requestCount,
+                  requestCount - lostCount - pendingCount,
+                  lostCount,
+                  pendingCount,
+                  0);
+            });
+    CompletableFuture<Void> passed =
+        HealthGate.watchUntil(
+            context, RateProfile.constant(RATE), Duration.ofSeconds(10), hasCommand, Map::of);
+
+    recorder.startRecording(loop.nanoTime());
+    world.runFor(Math.round(maxDecisionSeconds * 1e9));
+
+    assertThat(passed).isCompleted();
+  }
+
+  @Test
+  void recordsASurgeOnScheduleWhileTheHealthIsUndecided(@TempDir Path directory) throws Exception {
+    Scenario scenario =
+        DOCUMENT
+            .withAssignment("faults=[{at: 10s, type: surge, factor: 2, duration: 1s}]")
+            .resolve();
+    ServiceUnderTest.Generators generators =
+        new ServiceUnderTest.Generators(Futures::getCompleted, Map::of);
+    try (ProcessGroup group = new ProcessGroup(directory, List.of(), event -> {});
+        ServiceUnderTest service =
+            new ServiceUnderTest(
+                scenario,
+                createContext(seconds -> LoadCounts.NONE),
+                group,
+                generators,
+                directory,
+                false)) {
+      recorder.startRecording(loop.nanoTime());
+      CompletableFuture<Void> ended = service.runFault(0, scenario.faults().get(0));
+      world.runFor(MILLISECONDS.toNanos(1100));
+
+      assertThat(ended).isCompleted();
+    }
   }
 
   @Test
