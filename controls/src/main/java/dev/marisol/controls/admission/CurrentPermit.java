@@ -36,6 +36,9 @@ public final class CurrentPermit {
   /** Longer than a lookup in a cache server, which should not free a connection's permit. */
   private static final long SUSPENSION_DELAY_NANOS = 10_000_000;
 
+  /** Pending work rarely needs an adapter's gate, so this delay only has to end a deadlock. */
+  private static final long ATTACHED_SUSPENSION_DELAY_NANOS = 1_000_000_000;
+
   private static final Permit NO_REQUEST = new NotifyingPermit(UntrackedPermit.GRANTED, () -> {});
 
   private static final ThreadLocal<Holdings> CURRENT =
@@ -89,15 +92,17 @@ public final class CurrentPermit {
     if (!(CURRENT.get().attached() instanceof GatePermit permit)) {
       return UntrackedPermit.GRANTED;
     }
+    permit.queue.ignoreLatency(permit);
     permit.queue.addSuspensions(permit, 1);
     return new NotifyingPermit(
         UntrackedPermit.GRANTED, () -> permit.queue.addSuspensions(permit, -1));
   }
 
   /**
-   * Takes the current request out of all adaptive limits, from 10 ms after this call until {@code
-   * result} completes. Use it for work that has a limit of its own, and may need a gate that the
-   * request is in.
+   * Takes the current request out of all adaptive limits, from 10 ms after this call (1 s for the
+   * attached permit) until {@code result} completes. Use it for work that has a limit of its own,
+   * and may need a gate that the request is in. The request's latency is still measured, since it
+   * may work in the meantime.
    */
   public static void suspendWhilePending(CompletableFuture<?> result, Scheduler scheduler) {
     if (result.isDone()) {
@@ -109,14 +114,14 @@ public final class CurrentPermit {
             .filter(held -> held instanceof GatePermit && !held.isClosed() && !held.queue.isFixed())
             .map(GatePermit.class::cast)
             .toList();
-    if (permits.isEmpty()) {
-      return;
+    for (GatePermit permit : permits) {
+      long delayNanos =
+          permit.equals(current.attached())
+              ? ATTACHED_SUSPENSION_DELAY_NANOS
+              : SUSPENSION_DELAY_NANOS;
+      Timer timer = scheduler.schedule(delayNanos, () -> suspendUntilDone(permit, result));
+      var unused = result.whenComplete((value, failure) -> timer.cancel());
     }
-    Timer timer =
-        scheduler.schedule(
-            SUSPENSION_DELAY_NANOS,
-            () -> permits.forEach(permit -> suspendUntilDone(permit, result)));
-    var unused = result.whenComplete((value, failure) -> timer.cancel());
   }
 
   private static void suspendUntilDone(GatePermit permit, CompletableFuture<?> result) {
@@ -145,16 +150,16 @@ public final class CurrentPermit {
         .anyMatch(held -> held.queue == queue && !held.isClosed());
   }
 
-  /** Returns the open permit of {@code queue} that the nearest ancestor of this task holds. */
-  static @Nullable SharedPermit findInheritedPermit(GateQueue queue) {
+  /** Returns the open permits of {@code queue} that this task's ancestors hold, nearest first. */
+  static List<SharedPermit> findInheritedPermits(GateQueue queue) {
     Holdings current = CURRENT.get();
     if (current.inherited().isEmpty() && current.submitterPermits().isEmpty()) {
-      return null;
+      return List.of();
     }
     return streamInherited(current)
         .filter(held -> held.queue == queue && !held.isClosed())
-        .findFirst()
-        .orElse(null);
+        .distinct()
+        .toList();
   }
 
   /** A submitter may acquire its permit later, and then wait for its task. */

@@ -86,8 +86,10 @@ final class GateQueue {
     partition.setPriority(context.priority());
     AdmissionRequest serverRequest = findServerRequest(request);
     partition.recordServerLoad(serverRequest.busyThreadShare());
-    if (limit.tryBeginSlowStart(
-        request.serverQueueNanos(), partitions.getWorkerCount(), nowNanos)) {
+    // A thread pool bounds a cold server already, and waiters would use up its threads.
+    if (serverRequest.busyThreadShare() == 0
+        && limit.tryBeginSlowStart(
+            request.serverQueueNanos(), partitions.getWorkerCount(), nowNanos)) {
       scheduler.schedule(SlowStart.DURATION_NANOS, this::endSlowStart);
     }
     if (!isServerQueueShort(request)) {
@@ -190,6 +192,8 @@ final class GateQueue {
           sample.isIgnored |= !isMeasured;
           permit.partition.slowdownDetector.recordEnd(sample);
           if (isMeasured) {
+            permit.partition.previousServiceNanos =
+                permit.partition.controller.getServiceTimeNanos();
             permit.controllerPermit.close();
             long nowNanos = scheduler.nanoTime();
             sample.latencyNanos = nowNanos - sample.startNanos;
@@ -224,6 +228,17 @@ final class GateQueue {
     lock.callLocked(() -> Objects.requireNonNull(permit.sample).isAsynchronous = true);
   }
 
+  /** Hides the latency of {@code permit} from the adaptive limit, if it can be suspended. */
+  void ignoreLatency(GatePermit permit) {
+    lock.callLocked(() -> Objects.requireNonNull(permit.sample).isIgnored |= canSuspend(permit));
+  }
+
+  private boolean canSuspend(GatePermit permit) {
+    return permit.state == State.RUNNING
+        && !bounds.isFixed()
+        && !permit.partition.hungPermits.contains(permit);
+  }
+
   /** Includes suspended and hung requests. */
   int getRunningCount() {
     return lock.callLocked(() -> runningCount);
@@ -236,11 +251,8 @@ final class GateQueue {
   void addSuspensions(GatePermit permit, int count) {
     updateState(
         () -> {
-          if (permit.state == State.RUNNING
-              && !bounds.isFixed()
-              && !permit.partition.hungPermits.contains(permit)) {
+          if (canSuspend(permit)) {
             permit.suspensionCount += count;
-            Objects.requireNonNull(permit.sample).isIgnored = true;
             partitions.setRunning(permit, permit.suspensionCount == 0);
           }
         });

@@ -23,6 +23,8 @@ final class Partition {
 
   private static final int CONTENDED_FACTOR = 2;
 
+  private static final long SERVICE_TIME_EXPIRY_NANOS = 5_000_000_000L;
+
   final AdmissionController controller;
   final PeakLatency peakLatency = new PeakLatency();
   final KneeEstimator kneeEstimator = new KneeEstimator();
@@ -38,6 +40,9 @@ final class Partition {
   final Set<GatePermit> hungPermits = new LinkedHashSet<>();
 
   long lastStartNanos;
+
+  /** The mean service time before the latest completion, or 0. */
+  long previousServiceNanos;
 
   /** The mean service time when there was last known to be no contention, or 0. */
   private long uncontendedNanos;
@@ -112,6 +117,16 @@ final class Partition {
   /** Returns its mean service time, or the time since its last start if that is longer. */
   long getLatencyNanos(long nowNanos) {
     return Math.max(controller.getServiceTimeNanos(), nowNanos - lastStartNanos);
+  }
+
+  /**
+   * Returns a mean service time that one slow request cannot raise. Returns 0 if no request waits
+   * or has started for {@link #SERVICE_TIME_EXPIRY_NANOS}, since only a new one can correct it.
+   */
+  long getConfirmedServiceNanos(long nowNanos) {
+    return waiters.isEmpty() && nowNanos - lastStartNanos > SERVICE_TIME_EXPIRY_NANOS
+        ? 0
+        : Math.min(previousServiceNanos, controller.getServiceTimeNanos());
   }
 
   int getRequestCount() {

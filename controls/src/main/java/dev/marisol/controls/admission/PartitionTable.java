@@ -136,7 +136,7 @@ final class PartitionTable {
     if (waitingCount == partition.waiters.size()) {
       return false;
     }
-    long serviceNanos = partition.controller.getServiceTimeNanos();
+    long serviceNanos = partition.getConfirmedServiceNanos(nowNanos);
     for (Partition other : activePartitions) {
       if (other != partition
           && !other.waiters.isEmpty()

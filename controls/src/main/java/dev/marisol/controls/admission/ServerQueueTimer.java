@@ -36,7 +36,9 @@ public final class ServerQueueTimer {
       long submitNanos = System.nanoTime();
       executor.execute(
           () -> {
-            double busyThreadShare = (double) busyCount.incrementAndGet() / threadCount;
+            double busyThreadCount = busyCount.incrementAndGet();
+            double busyThreadShare =
+                threadCount == Integer.MAX_VALUE ? 0 : busyThreadCount / threadCount;
             CURRENT.set(new Wait(System.nanoTime() - submitNanos, busyThreadShare));
             try {
               task.run();

@@ -1,6 +1,7 @@
 package dev.marisol.controls.admission;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,18 +42,28 @@ abstract class SharedPermit implements Permit {
     return isClosed;
   }
 
-  /** Returns a future of this permit's worker or of the gate's decision, whichever comes first. */
-  final CompletableFuture<Permit> acquireForTask(AdmissionRequest request) {
-    if (tryReserveWorker()) {
-      return CompletableFuture.completedFuture(new ChildPermit(this));
+  /**
+   * Returns a future of the worker of any of {@code ancestors} or of the decision of {@code queue},
+   * whichever comes first. The nearest ancestor may end while another still waits for the task.
+   */
+  static CompletableFuture<Permit> acquireForTask(
+      GateQueue queue, List<SharedPermit> ancestors, AdmissionRequest request) {
+    for (SharedPermit ancestor : ancestors) {
+      if (ancestor.tryReserveWorker()) {
+        return CompletableFuture.completedFuture(new ChildPermit(ancestor));
+      }
     }
     CompletableFuture<Permit> decision = queue.submitRequest(request);
+    ancestors.forEach(ancestor -> ancestor.addWaiter(decision));
+    return decision;
+  }
+
+  private void addWaiter(CompletableFuture<Permit> decision) {
     synchronized (this) {
       waiters.add(decision);
     }
     var unused = decision.whenComplete((permit, failure) -> removeWaiter(decision));
     grantToWaiter();
-    return decision;
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -110,13 +111,12 @@ public final class WorkerGate implements AdmissionStatistics {
   public CompletableFuture<Permit> acquireAsync(AdmissionRequest request) {
     boolean isExempt =
         request.context().priority().equals(Priority.EXEMPT) || CurrentPermit.holdsPermit(queue);
-    SharedPermit inherited = CurrentPermit.findInheritedPermit(queue);
+    List<SharedPermit> inherited = CurrentPermit.findInheritedPermits(queue);
     return switch (isExempt ? Mode.OFF : mode) {
-      case ENFORCE ->
-          inherited == null ? queue.submitRequest(request) : inherited.acquireForTask(request);
+      case ENFORCE -> SharedPermit.acquireForTask(queue, inherited, request);
       case OBSERVE_ONLY ->
           CompletableFuture.completedFuture(
-              inherited == null ? shadow.observeRequest(request) : UntrackedPermit.GRANTED);
+              inherited.isEmpty() ? shadow.observeRequest(request) : UntrackedPermit.GRANTED);
       case OFF -> CompletableFuture.completedFuture(UntrackedPermit.GRANTED);
     };
   }

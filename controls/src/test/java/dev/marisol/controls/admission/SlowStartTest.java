@@ -43,6 +43,35 @@ class SlowStartTest {
     assertThat(gate.getRunningCount()).isEqualTo(1000);
   }
 
+  @Test
+  void doesNotUseUpTheThreadsOfABoundedPool() {
+    for (int index = 0; index < 1000; index++) {
+      double busyThreadShare = Math.min(1, (gate.getWaitingCount() + 1) / 200.0);
+      var unused =
+          gate.acquireAsync(
+                  new AdmissionRequest(
+                      RequestContext.DEFAULT,
+                      "poll",
+                      SERVER_QUEUE_DELAY.toNanos(),
+                      busyThreadShare))
+              .thenAccept(gate::markAsynchronous);
+      clock.advance(Duration.ofMillis(1));
+    }
+
+    assertThat(gate.getRunningCount()).isEqualTo(1000);
+  }
+
+  @Test
+  void unboundedExecutorReportsNoThreadPool() {
+    ServerQueueTimer.wrapExecutor(Runnable::run)
+        .execute(
+            () ->
+                assertThat(
+                        ServerQueueTimer.createRequest(RequestContext.DEFAULT, "route")
+                            .busyThreadShare())
+                    .isZero());
+  }
+
   private void offerLoad(int requestCount, Duration serverQueueDelay, LongSupplier serviceMillis) {
     AdmissionRequest request =
         new AdmissionRequest(RequestContext.DEFAULT, "route", serverQueueDelay.toNanos());

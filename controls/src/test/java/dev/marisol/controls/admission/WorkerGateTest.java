@@ -13,6 +13,7 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -199,6 +201,92 @@ class WorkerGateTest {
     }
 
     assertThat(shared.getRunningCount() + shared.getWaitingCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void taskOfAnEndedTaskUsesThePermitOfItsRequest(boolean isChain) throws Exception {
+    try (Permit request = gate.acquire(DEFAULT);
+        RequestContext.Scope unusedRequest = CurrentPermit.attach(request);
+        RequestContext.Scope unusedTask = RequestContext.captureRequest().get()) {
+      Permit task = gate.acquireOrThrow();
+      var submitter = RequestContext.captureRequest();
+      Permit first;
+      try (RequestContext.Scope unused = submitter.get()) {
+        first = gate.acquireOrThrow();
+        submitter = isChain ? RequestContext.captureRequest() : submitter;
+      }
+      try (RequestContext.Scope unused = submitter.get()) {
+        CompletableFuture<Permit> second = gate.acquireAsync(DEFAULT);
+        task.close();
+        assertThat(second).isNotDone();
+        first.close();
+        assertThat(second).isCompletedWithValueMatching(Permit::isGranted);
+        second.get().close();
+      }
+    }
+
+    assertThat(gate.getRunningCount() + gate.getWaitingCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20, 100, 300})
+  void findsALimitForRequestsThatWorkBesideAPendingResult(long pendingMillis) {
+    assertOverloadIsLimited(
+        pendingMillis, 0, result -> CurrentPermit.suspendWhilePending(result, clock));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void findsALimitForRequestsThatBlockOnACacheMissFirst() {
+    assertOverloadIsLimited(
+        20,
+        20_000_000,
+        result -> {
+          var unused = result.thenRun(CurrentPermit.suspend()::close);
+        });
+  }
+
+  private void assertOverloadIsLimited(
+      long pendingMillis, long queryDelayNanos, Consumer<CompletableFuture<?>> suspender) {
+    WorkerGate adaptive = WorkerGate.builder().scheduler(clock).build();
+    long[] connectionFreeNanos = new long[8];
+    Arrays.fill(connectionFreeNanos, clock.nanoTime());
+    AtomicInteger queryCount = new AtomicInteger();
+    AtomicInteger timelyCount = new AtomicInteger();
+    Random random = new Random(1);
+    // 30 s at twice the capacity of 80 queries/s.
+    for (int index = 0; index < 4800; index++) {
+      long arrivalNanos = clock.nanoTime();
+      var unusedDecision =
+          adaptive
+              .acquireAsync(DEFAULT)
+              .thenAccept(
+                  permit -> {
+                    if (!permit.isGranted()) {
+                      return;
+                    }
+                    CompletableFuture<Boolean> result = new CompletableFuture<>();
+                    clock.schedule(1_000_000 * pendingMillis, () -> result.complete(true));
+                    try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
+                      suspender.accept(result);
+                    }
+                    int connection = queryCount.getAndIncrement() % connectionFreeNanos.length;
+                    long endNanos =
+                        Math.max(
+                                clock.nanoTime() + queryDelayNanos, connectionFreeNanos[connection])
+                            + 100_000_000;
+                    connectionFreeNanos[connection] = endNanos;
+                    clock.schedule(
+                        Math.max(endNanos - clock.nanoTime(), 1_000_000 * pendingMillis),
+                        permit::close);
+                    timelyCount.addAndGet(endNanos - arrivalNanos < 1_000_000_000 ? 1 : 0);
+                  });
+      clock.advance(Duration.ofNanos((long) (1e9 * random.nextExponential() / 160)));
+    }
+
+    assertThat(timelyCount).hasValueGreaterThan(2000);
+    assertThat(adaptive.getLimit()).isLessThan(100);
   }
 
   @Test
