@@ -8,6 +8,7 @@ one term: 20 seats were sold twice, and 20 bookings were lost.
 **Fix.** A member is the process that replies at its address. Each request carries its sender's incarnation, and a replica ignores it
 unless that incarnation gave the latest probe reply from that address. A mismatch starts a new probe, so a restarted member is known by the time
 its gate opens. Binding a vote to an incarnation was rejected on paper: the two machines could each get one of the other two votes.
+This left [blocked elections](store-duplicate-blocks-election.md) and [a split shard](store-duplicate-splits-shard.md).
 
 **Test.** `DuplicateReplicaTest`.
 

@@ -1,6 +1,7 @@
 package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.Environment;
@@ -13,11 +14,15 @@ import dev.marisol.services.store.replication.ReplicaTiming;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DuplicateReplicaTest {
+  private static final int DUPLICATE_NODE = 1;
+
   private final Topology topology = new Topology(2, 0, 0, 1, 3);
   private final SimulatedShard shard =
       new SimulatedShard(1, topology, 0, SimulatedShard.SNAPSHOT_INTERVAL);
@@ -26,7 +31,7 @@ class DuplicateReplicaTest {
   @BeforeEach
   void startDuplicate() throws IOException {
     assertThat(shard.waitForLeader()).isZero();
-    SimulatedNode oldMachine = shard.world.getNode(1);
+    SimulatedNode oldMachine = shard.world.getNode(DUPLICATE_NODE);
     oldMachine.getDisk().restoreFiles(shard.getDisk(1).copyFiles());
     Environment.Replication environment = oldMachine.startWithReplication().replication();
     Replica duplicate =
@@ -58,6 +63,37 @@ class DuplicateReplicaTest {
   }
 
   @Test
+  void replacedProcessFormsNoMajorityAfterPartition() {
+    replaceSecondReplica();
+    partitionThirdReplicaWithReplacedProcess();
+    assertThat(shard.findLeader()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a running process remembers which incarnations were superseded",
+      withExceptions = AssertionError.class)
+  void replacedProcessFormsNoMajorityWithRestartedReplica() {
+    replaceSecondReplica();
+    shard.restart(2, files -> files);
+    shard.runForMillis(3000);
+    partitionThirdReplicaWithReplacedProcess();
+    assertThat(shard.findLeader()).isZero();
+  }
+
+  @Test
+  void replacedProcessRejoinsOnceItHasItsAddressAgain() {
+    replaceSecondReplica();
+    shard.world.getNode(DUPLICATE_NODE).kill();
+    shard.redirectLink(0, 1, topology.getStoreIndex(0, 1));
+    shard.redirectLink(2, 1, topology.getStoreIndex(0, 1));
+    shard.healLinks();
+    shard.runForMillis(5000);
+    shard.getNode(2).kill();
+    shard.bookSeats(shard.waitForLeader(), 0, 1);
+  }
+
+  @Test
   void processAtAnotherAddressNeverLeads() {
     shard.getNode(1).pause();
     shard.getNode(0).kill();
@@ -66,5 +102,21 @@ class DuplicateReplicaTest {
     shard.getNode(1).resume();
     shard.bookSeats(shard.waitForLeader(), 0, 1);
     assertThat(statuses).allMatch(status -> status.leader() == null);
+  }
+
+  /** Cuts off replica 1, which keeps running, and gives its address to the duplicate. */
+  private void replaceSecondReplica() {
+    shard.isolate(1);
+    shard.redirectLink(0, 1, DUPLICATE_NODE);
+    shard.redirectLink(2, 1, DUPLICATE_NODE);
+    shard.runForMillis(5000);
+  }
+
+  private void partitionThirdReplicaWithReplacedProcess() {
+    shard.redirectLink(2, 1, topology.getStoreIndex(0, 1));
+    shard.healLink(1, 2);
+    shard.blockLink(0, 2);
+    shard.getNode(2).setBlockedDestinations(Set.of(DUPLICATE_NODE, topology.getStoreIndex(0, 0)));
+    shard.runUntil(() -> shard.findLeader() > 0, SECONDS.toNanos(5));
   }
 }

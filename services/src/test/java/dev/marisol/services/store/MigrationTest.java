@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens directories that the released versions wrote: 70 bookings in two terms, with a snapshot,
@@ -82,6 +83,26 @@ class MigrationTest {
           "recovery", 1000, () -> shard.getMetric(replica, Metric.STORE_RECOVERING) == 0);
     }
     assertAllBookingsExist(shard);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Earlier releases do not record which terms followed a start of the whole shard",
+      withExceptions = AssertionError.class)
+  void opensVersion1ShardWithDeposedLeaderAndLostDisk() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.bookSeats(shard.waitForLeader(), 0, 30);
+    shard.isolate(0);
+    shard.call(0, SimulatedShard.createRequest(BOOKING_COUNT));
+    shard.getNode(0).kill();
+    int successor = shard.waitForLeader();
+    shard.bookSeats(successor, 30, BOOKING_COUNT - 30);
+    List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
+    disks.replaceAll(Version1Files::convertFiles);
+    disks.set(successor, Map.of());
+    SimulatedShard upgraded = new SimulatedShard(2, 3);
+    upgraded.restartAll(disks);
+    assertAllBookingsExist(upgraded);
   }
 
   /** The random fault tests rely on the conversion. */

@@ -59,6 +59,7 @@ final class SimulatedShard {
   private final Metrics[] metrics;
   private final List<RpcClient> clients = new ArrayList<>();
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
+  private final List<Redirects> redirects = new ArrayList<>();
   private boolean hasControls;
   private long linkBytesPerSecond;
   private long maxLedgerBytes = LedgerLimit.DEFAULT_BYTES;
@@ -87,6 +88,7 @@ final class SimulatedShard {
     for (int replica = 0; replica < replicaCount; replica++) {
       clients.add(new RpcClient(clientEnvironment, getNodeIndex(replica)));
       blockedNodes.add(new HashSet<>());
+      redirects.add(new Redirects());
       start(replica);
     }
   }
@@ -114,7 +116,9 @@ final class SimulatedShard {
                         replica,
                         replication.loop(),
                         new ThrottledTransport(
-                            replication.transport(), replication.loop(), () -> linkBytesPerSecond)),
+                            redirects.get(replica).decorateTransport(replication.transport()),
+                            replication.loop(),
+                            () -> linkBytesPerSecond)),
                     new ReplicationCodec()),
                 replication.storage()));
     metrics[replica] = new Metrics();
@@ -184,6 +188,14 @@ final class SimulatedShard {
   void blockLink(int sender, int receiver) {
     blockedNodes.get(sender).add(getNodeIndex(receiver));
     getNode(sender).setBlockedDestinations(blockedNodes.get(sender));
+  }
+
+  /**
+   * Makes the new replication connections of {@code sender} to {@code receiver} reach {@code
+   * nodeIndex}.
+   */
+  void redirectLink(int sender, int receiver, int nodeIndex) {
+    redirects.get(sender).setTarget(getNodeIndex(receiver), nodeIndex);
   }
 
   /** See {@link HeldLinks}. */

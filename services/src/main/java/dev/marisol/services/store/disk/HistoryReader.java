@@ -1,5 +1,6 @@
 package dev.marisol.services.store.disk;
 
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.ledger.SavedBooking;
 import java.util.Collection;
@@ -52,8 +53,9 @@ final class HistoryReader {
 
   private boolean hasEntryOfLastBooking() {
     SavedBooking booking = ledger.getBooking(ledger.countBookings() - 1);
-    return log.listRequests(booking.logIndex() - 1, booking.logIndex())
-        .containsValue(booking.request());
+    return log.listRequests(booking.logIndex() - 1, booking.logIndex()).values().stream()
+        .anyMatch(
+            request -> request.withRequestId(BookSeat.NO_REQUEST_ID).equals(booking.request()));
   }
 
   private long previewHash(long index, long appliedIndex, LogPosition end) {

@@ -68,7 +68,8 @@ public enum DirectoryConflict {
     String repair =
         switch (this) {
           case UNDECIDED ->
-              "Stop the chain, move the directory that came from elsewhere out of DIR/data";
+              "Stop the chain, move the directory that came from elsewhere out of DIR/data (if none"
+                  + " did, move only one that holds bookings which a later term lacks)";
           case SKIPPED_ENTRIES ->
               "Stop the chain, move the directory that came from elsewhere out of DIR/data (only if"
                   + " none did, move DIR/data/"

@@ -9,17 +9,29 @@ import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.replication.ReplicationMessage.Reply;
+import dev.marisol.services.store.replication.ReplicationMessage.Superseded;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** The connections to the other members of the Raft group. */
+/**
+ * The connections to the other members of the Raft group.
+ *
+ * <p>An incarnation is superseded once another answers a request that was sent after its own reply.
+ * If it replies again, as a replaced machine may after a partition, it could complete a second
+ * majority. So it is ignored, and told to pass its start-up gate again.
+ */
 final class Members {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   private final Map<Member, RpcClient> clients = new LinkedHashMap<>();
+  private final Map<Member, Long> latestIncarnations = new HashMap<>();
+  private final RecentIncarnations superseded = new RecentIncarnations();
 
   /** Creates the clients. {@code onDisconnected} receives a member whose connection has failed. */
   Members(
@@ -53,8 +65,9 @@ final class Members {
    * Sends {@code request}. A reply returns on the connection of its request, so {@code onReply}
    * never gets the reply to another process. A failure is ignored, as every request is repeated.
    */
-  <T extends ReplicationMessage> void call(
+  <T extends Reply> void call(
       Member member, ReplicationMessage request, Class<T> replyType, Consumer<T> onReply) {
+    Long previous = latestIncarnations.get(member);
     getClient(member)
         .call(
             request,
@@ -62,7 +75,9 @@ final class Members {
             CALL_TIMEOUT_NANOS,
             ReplyHandler.of(
                 reply -> {
-                  if (replyType.isInstance(reply)) {
+                  if (replyType.isInstance(reply)
+                      && tryAcceptIncarnation(
+                          member, previous, replyType.cast(reply).incarnation())) {
                     onReply.accept(replyType.cast(reply));
                   }
                 },
@@ -76,6 +91,19 @@ final class Members {
 
   boolean isDisconnected(Member member) {
     return getClient(member).isDown();
+  }
+
+  /** {@code previous} is the incarnation that had last replied when the request was sent. */
+  private boolean tryAcceptIncarnation(Member member, @Nullable Long previous, long incarnation) {
+    if (superseded.hasIncarnation(member, incarnation)) {
+      send(member, new Superseded(incarnation));
+      return false;
+    }
+    if (previous != null && previous != incarnation) {
+      superseded.addIncarnation(member, previous);
+    }
+    latestIncarnations.put(member, incarnation);
+    return true;
   }
 
   private RpcClient getClient(Member member) {

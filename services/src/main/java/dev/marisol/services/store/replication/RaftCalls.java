@@ -74,6 +74,11 @@ final class RaftCalls {
 
   void sendResponse(Responder responder, Result result) {
     responder.reply(
-        new Response(restarts.getGeneration(), node.state().term(), store.getSyncNanos(), result));
+        new Response(
+            incarnation,
+            restarts.getGeneration(),
+            node.state().term(),
+            store.getSyncNanos(),
+            result));
   }
 }

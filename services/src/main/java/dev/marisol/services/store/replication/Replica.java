@@ -14,6 +14,7 @@ import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.Request;
+import dev.marisol.services.store.replication.ReplicationMessage.Superseded;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -184,6 +185,8 @@ public final class Replica {
       if (session != null && session.tryAppendAndStop(suffix)) {
         retryDelayTicks = 0;
       }
+    } else if (message instanceof Superseded superseded) {
+      restartIncarnation(superseded.incarnation());
     } else if (message instanceof Request request) {
       if (session != null
           && gate != null
@@ -192,6 +195,19 @@ public final class Replica {
       }
     } else if (session != null) {
       session.receiveRequest(message, responder);
+    }
+  }
+
+  private void restartIncarnation(long incarnation) {
+    if (gate == null || gate.getIncarnation() != incarnation) {
+      return;
+    }
+    LOGGER.warn(
+        "another process has run as {}; passing the start-up gate again", context.identity());
+    if (session != null) {
+      session.stop();
+    } else {
+      gate = createGate();
     }
   }
 

@@ -20,6 +20,7 @@ import dev.marisol.services.store.replication.ReplicationMessage.Result;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotProgress;
 import dev.marisol.services.store.replication.ReplicationMessage.StepDown;
+import dev.marisol.services.store.replication.ReplicationMessage.Superseded;
 import dev.marisol.services.store.replication.ReplicationMessage.TakeOver;
 import dev.marisol.services.store.replication.ReplicationMessage.Vote;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -48,6 +49,7 @@ public final class ReplicationCodec implements MessageCodec {
   private static final byte PROBE_REPLY = 2;
   private static final byte LOG_SUFFIX = 8;
   private static final byte REQUEST = 9;
+  private static final byte SUPERSEDED = 10;
 
   private static final byte VOTE = 0;
   private static final byte APPEND_SUCCESS = 1;
@@ -63,9 +65,12 @@ public final class ReplicationCodec implements MessageCodec {
     } else if (message instanceof Append append) {
       RaftMessageFormat.writeMessage(append.request(), output.writeByte(APPEND));
       output.writeBoolean(append.hasQuorum());
+    } else if (message instanceof Superseded superseded) {
+      output.writeByte(SUPERSEDED).writeLong(superseded.incarnation());
     } else if (message instanceof Response response) {
       output
           .writeByte(RESPONSE)
+          .writeLong(response.incarnation())
           .writeLong(response.generation())
           .writeInt(response.term())
           .writeLong(response.syncNanos());
@@ -111,11 +116,17 @@ public final class ReplicationCodec implements MessageCodec {
       case APPEND ->
           new Append(readMessage(AppendEntriesRequest.class, input), input.readBoolean());
       case RESPONSE ->
-          new Response(input.readLong(), input.readInt(), input.readLong(), readResult(input));
+          new Response(
+              input.readLong(),
+              input.readLong(),
+              input.readInt(),
+              input.readLong(),
+              readResult(input));
       case SNAPSHOT_OFFER -> readOffer(input);
       case REQUEST_VOTE ->
           new RequestVote(
               input.readByte(), input.readInt(), LogPosition.readFrom(input), input.readBoolean());
+      case SUPERSEDED -> new Superseded(input.readLong());
       case STEP_DOWN -> new StepDown(input.readByte(), input.readInt());
       case TAKE_OVER -> new TakeOver(input.readInt(), LogPosition.readFrom(input));
       case LOG_SUFFIX ->

@@ -14,10 +14,18 @@ import java.util.List;
 
 /**
  * What the replicas of a shard exchange. {@link Probe} is answered by {@link ProbeReply}, {@link
- * StepDown}, {@link LogSuffix} and {@link TakeOver} by nothing, and the other requests by {@link
- * Response}.
+ * StepDown}, {@link LogSuffix}, {@link Superseded} and {@link TakeOver} by nothing, and the other
+ * requests by {@link Response}.
  */
 sealed interface ReplicationMessage extends Message {
+  /** A reply, which comes from the process at a member's address. */
+  sealed interface Reply extends ReplicationMessage {
+    long incarnation();
+  }
+
+  /** Another process has replied at the address of {@code incarnation}, which must start over. */
+  record Superseded(long incarnation) implements ReplicationMessage {}
+
   /**
    * An {@link Append}, {@link SnapshotOffer} or {@link RequestVote} with its origin.
    *
@@ -88,7 +96,7 @@ sealed interface ReplicationMessage extends Message {
       boolean recovered,
       int knownTerm,
       int coldStartTerm)
-      implements ReplicationMessage {}
+      implements Reply {}
 
   /**
    * The reply of a replica that runs Raft.
@@ -96,8 +104,8 @@ sealed interface ReplicationMessage extends Message {
    * @param generation see {@link RestartDetector}
    * @param syncNanos how long the replica's syncs have lately taken
    */
-  record Response(long generation, int term, long syncNanos, Result result)
-      implements ReplicationMessage {}
+  record Response(long incarnation, long generation, int term, long syncNanos, Result result)
+      implements Reply {}
 
   /** The part of a {@link Response} that depends on the request. */
   sealed interface Result {}

@@ -16,7 +16,7 @@ import java.util.Map;
  * successor, and the gate has learned of the promise.
  */
 final class RestartDetector {
-  private final ProbeSenders probeSenders = new ProbeSenders();
+  private final RecentIncarnations probeSenders = new RecentIncarnations();
   private final Map<Member, Long> generations = new HashMap<>();
   private final Runnable onNewEpoch;
   private long generation;
@@ -36,9 +36,11 @@ final class RestartDetector {
     return epoch;
   }
 
-  /** Must precede the reply to {@code probe}. */
+  /**
+   * Must precede the reply to {@code probe}. Alternating probes of two processes are no restarts.
+   */
   void recordProbe(Probe probe) {
-    if (probeSenders.addSender(probe)) {
+    if (probeSenders.addIncarnation(new Member(probe.sender()), probe.incarnation())) {
       generation++;
       beginEpoch();
     }

@@ -61,7 +61,7 @@ final class StartupGate {
   private final long incarnation;
   private final Map<Member, ReceivedReply> latestReplies = new HashMap<>();
   private final Map<Member, Prober> probers = new HashMap<>();
-  private final ProbeSenders probeSenders = new ProbeSenders();
+  private final RecentIncarnations probeSenders = new RecentIncarnations();
 
   /** For each member with an unverified sender, the first round whose reply decides on it. */
   private final Map<Member, Long> verifyingRounds = new HashMap<>();
@@ -129,7 +129,7 @@ final class StartupGate {
   /** Forgets the replies of the sender's other incarnations, whose disk may have been replaced. */
   void recordProbe(Probe probe) {
     Member member = new Member(probe.sender());
-    if (probeSenders.addSender(probe)) {
+    if (probeSenders.addIncarnation(member, probe.incarnation())) {
       probers.put(member, new Prober(probe.incarnation(), nextRound));
       latestReplies.computeIfPresent(
           member, (unused, received) -> isOutdated(member, received) ? null : received);

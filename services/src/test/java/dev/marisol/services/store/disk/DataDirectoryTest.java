@@ -154,6 +154,23 @@ class DataDirectoryTest {
   }
 
   @Test
+  void matchesLedgerWithEntryThatHasRequestId() throws IOException {
+    DataDirectory directory = DataDirectory.load(createDisk(REPLICATED), REPLICATED);
+    int index = LAST_INDEX + 1;
+    BookSeat request = createRequest(index).withRequestId(9);
+    directory
+        .getLog()
+        .appendEntry(
+            new DefaultLogEntryOrBuilder()
+                .setTerm(2)
+                .setIndex(index)
+                .setOperation(request)
+                .build());
+    directory.getLedger().bookSeat(index, request);
+    assertThat(directory.readHistory(List.of()).isLedgerAhead()).isFalse();
+  }
+
+  @Test
   void rewritesShortenedLedgerAfterFailedWrite() throws IOException {
     SimulatedDisk disk = createDisk(UNREPLICATED);
     DataDirectory directory = DataDirectory.load(disk, UNREPLICATED);

@@ -1,0 +1,17 @@
+# A replaced machine formed a second majority
+
+Found by a model tester. A cut-off host was replaced without being stopped. A later partition left another replica on its side. Both sides
+served: 20 seats were sold twice, and 20 bookings were lost.
+
+**Cause.** A member is [the process that replies at its address](store-duplicate-replica.md), and that differed between the sides.
+
+**Fix.** A replica remembers each incarnation that it has seen superseded. It drops that incarnation's replies, and so its requests, and tells it
+to pass the start-up gate again. The gate does not open on a side without a majority of the other replicas. A restart of the old machine meets the same gate.
+
+**Still open.** The memory ends with the process, so a replica that restarts between the replacement and the partition accepts the old machine.
+Closing that needs incarnations that the shard stores or exchanges, which was not tried. ReadIndex confirmations carry no incarnation either,
+so by the code, the old machine can confirm a read until it is told to start over.
+
+**Tests.** `DuplicateReplicaTest.replacedProcessFormsNoMajorityAfterPartition`, and the expected failure `replacedProcessFormsNoMajorityWithRestartedReplica`.
+
+**Cost.** Eight bytes per response between replicas. Not measured.

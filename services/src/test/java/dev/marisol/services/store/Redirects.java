@@ -1,0 +1,44 @@
+package dev.marisol.services.store;
+
+import dev.marisol.runtime.Connection;
+import dev.marisol.runtime.ConnectionHandler;
+import dev.marisol.runtime.Transport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The addresses that, as one node sees them, another machine has taken. */
+final class Redirects {
+  private final Map<Integer, Integer> targetIndexes = new HashMap<>();
+  private final Map<Integer, Connection> connections = new HashMap<>();
+
+  /** Closes the connection to {@code nodeIndex}, and makes later ones reach {@code targetIndex}. */
+  void setTarget(int nodeIndex, int targetIndex) {
+    targetIndexes.put(nodeIndex, targetIndex);
+    Connection connection = connections.remove(nodeIndex);
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  Transport decorateTransport(Transport delegate) {
+    return new Transport() {
+      @Override
+      public void listen(Function<Connection, ConnectionHandler> acceptor) {
+        delegate.listen(acceptor);
+      }
+
+      @Override
+      public void connect(
+          int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
+        delegate.connect(
+            targetIndexes.getOrDefault(nodeIndex, nodeIndex),
+            connection -> {
+              connections.put(nodeIndex, connection);
+              return onOpen.apply(connection);
+            },
+            onFailure);
+      }
+    };
+  }
+}
