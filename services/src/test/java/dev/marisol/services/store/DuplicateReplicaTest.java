@@ -73,6 +73,17 @@ class DuplicateReplicaTest {
   @ExpectedToFail(
       value = "Only a running process remembers which incarnations were superseded",
       withExceptions = AssertionError.class)
+  void replacedProcessFormsNoMajorityAfterAllOthersRestartAtOnce() {
+    replaceSecondReplica();
+    shard.restart(0, files -> files);
+    shard.restart(2, files -> files);
+    // The shard's invariants do not count the duplicate, which commits the new term.
+    shard.world.runFor(SECONDS.toNanos(3));
+    partitionThirdReplicaWithReplacedProcess();
+    assertThat(shard.findLeader()).isNotPositive();
+  }
+
+  @Test
   void replacedProcessFormsNoMajorityWithRestartedReplica() {
     replaceSecondReplica();
     shard.restart(2, files -> files);
@@ -117,6 +128,6 @@ class DuplicateReplicaTest {
     shard.healLink(1, 2);
     shard.blockLink(0, 2);
     shard.getNode(2).setBlockedDestinations(Set.of(DUPLICATE_NODE, topology.getStoreIndex(0, 0)));
-    shard.runUntil(() -> shard.findLeader() > 0, SECONDS.toNanos(5));
+    shard.world.runUntil(() -> shard.findLeader() > 0, SECONDS.toNanos(5));
   }
 }

@@ -13,6 +13,7 @@ import dev.marisol.services.store.replication.ReplicationMessage.Reply;
 import dev.marisol.services.store.replication.ReplicationMessage.Superseded;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Members {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final int MAX_SHARED_INCARNATIONS_PER_MEMBER = 8;
 
   private final Map<Member, RpcClient> clients = new LinkedHashMap<>();
   private final Map<Member, Long> latestIncarnations = new HashMap<>();
@@ -89,13 +91,27 @@ final class Members {
     getClient(member).send(message);
   }
 
+  boolean isSuperseded(Member member, long incarnation) {
+    return superseded.hasIncarnation(member, incarnation);
+  }
+
+  List<Incarnation> listSuperseded() {
+    return getOthers().stream()
+        .flatMap(member -> superseded.streamLatest(member, MAX_SHARED_INCARNATIONS_PER_MEMBER))
+        .toList();
+  }
+
+  void recordSuperseded(Incarnation incarnation) {
+    superseded.addIncarnation(incarnation.member(), incarnation.id());
+  }
+
   boolean isDisconnected(Member member) {
     return getClient(member).isDown();
   }
 
   /** {@code previous} is the incarnation that had last replied when the request was sent. */
   private boolean tryAcceptIncarnation(Member member, @Nullable Long previous, long incarnation) {
-    if (superseded.hasIncarnation(member, incarnation)) {
+    if (isSuperseded(member, incarnation)) {
       send(member, new Superseded(incarnation));
       return false;
     }

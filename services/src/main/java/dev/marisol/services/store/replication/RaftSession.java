@@ -229,7 +229,8 @@ final class RaftSession implements Leader {
                           directory.readHistory(probe.checkpoints()),
                           isRecovered(),
                           getKnownTerm(),
-                          coldStartTerm)));
+                          coldStartTerm,
+                          context.members().listSuperseded())));
         });
   }
 

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A bounded set of incarnations for each member, which evicts the oldest. */
 final class RecentIncarnations {
@@ -21,6 +22,13 @@ final class RecentIncarnations {
       incarnations.remove(incarnations.iterator().next());
     }
     return isNew;
+  }
+
+  Stream<Incarnation> streamLatest(Member member, int maxCount) {
+    Set<Long> ids = incarnationsByMember.getOrDefault(member, Set.of());
+    return ids.stream()
+        .skip(Math.max(0, ids.size() - maxCount))
+        .map(id -> new Incarnation(member, id));
   }
 
   boolean hasIncarnation(Member member, long incarnation) {

@@ -98,6 +98,7 @@ public final class ReplicationCodec implements MessageCodec {
           .writeBoolean(reply.recovered())
           .writeInt(reply.knownTerm())
           .writeInt(reply.coldStartTerm());
+      writeBatch(reply.superseded(), Incarnation::writeTo, output);
     } else {
       throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
     }
@@ -147,7 +148,8 @@ public final class ReplicationCodec implements MessageCodec {
               History.readFrom(input),
               input.readBoolean(),
               input.readInt(),
-              input.readInt());
+              input.readInt(),
+              readBatch(Incarnation::readFrom, input));
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };
   }

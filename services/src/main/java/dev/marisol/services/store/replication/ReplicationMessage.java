@@ -88,6 +88,7 @@ sealed interface ReplicationMessage extends Message {
    * @param knownTerm it votes for no log that ends in an earlier term. The maximum value until its
    *     gate opens, since that gate hears the asker first
    * @param coldStartTerm see {@link StartupGate.Bounds}. Negative until its gate opens
+   * @param superseded the latest that it knows of, which a restarted asker has forgotten
    */
   record ProbeReply(
       long incarnation,
@@ -95,7 +96,8 @@ sealed interface ReplicationMessage extends Message {
       History history,
       boolean recovered,
       int knownTerm,
-      int coldStartTerm)
+      int coldStartTerm,
+      List<Incarnation> superseded)
       implements Reply {}
 
   /**

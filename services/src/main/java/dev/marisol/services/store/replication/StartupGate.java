@@ -102,7 +102,8 @@ final class StartupGate {
         directory.readHistory(checkpoints),
         false,
         Integer.MAX_VALUE,
-        coldStartTerm);
+        coldStartTerm,
+        context.members().listSuperseded());
   }
 
   /** Probes the members for which {@link #verifySender} has failed, until they reply. */
@@ -144,7 +145,10 @@ final class StartupGate {
    */
   boolean verifySender(Member member, long senderIncarnation) {
     ReceivedReply received = latestReplies.get(member);
-    boolean isVerified = received != null && received.reply().incarnation() == senderIncarnation;
+    boolean isVerified =
+        received != null
+            && received.reply().incarnation() == senderIncarnation
+            && !context.members().isSuperseded(member, senderIncarnation);
     if (!isVerified && context.members().getOthers().contains(member)) {
       verifyingRounds.put(member, nextRound);
     }
@@ -231,6 +235,7 @@ final class StartupGate {
   }
 
   private void recordReply(Member member, ProbeReply reply, long round) {
+    reply.superseded().forEach(context.members()::recordSuperseded);
     ReceivedReply received = new ReceivedReply(reply, round, context.loop().nanoTime());
     if (isOutdated(member, received)) {
       return;

@@ -31,6 +31,7 @@ class HistoryComparisonTest {
   private static ProbeReply createState(
       List<TermStart> starts, LogPosition position, int coldStartTerm) {
     History history = new History(starts, position, new LogPosition(1, 1), 1, false, Map.of());
-    return new ProbeReply(1, position.term(), history, false, position.term(), coldStartTerm);
+    return new ProbeReply(
+        1, position.term(), history, false, position.term(), coldStartTerm, List.of());
   }
 }
