@@ -3,8 +3,12 @@ package dev.marisol.controls.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Mode;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SimulatedService.Model;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +30,28 @@ class ShadowAdmissionTest {
       withExceptions = AssertionError.class)
   void countsTheShedsOfEnforcementInAnOverloadOfMixedRoutes() {
     countsTheShedsOfEnforcement(Model.MIXED_ROUTES, 2);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void doesNotCountShedsForABacklogInTheServerQueue() {
+    ManualClock clock = new ManualClock();
+    WorkerGate gate = WorkerGate.builder().scheduler(clock).build();
+    gate.setMode(Mode.OBSERVE_ONLY);
+    AdmissionRequest request =
+        new AdmissionRequest(
+            RequestContext.DEFAULT.withDeadline(
+                Deadline.of(clock, clock.nanoTime(), 60_000_000_000L)),
+            "route",
+            40_000_000_000L,
+            1);
+    for (int index = 0; index < 100; index++) {
+      Permit permit = gate.acquireAsync(request).join();
+      clock.advance(Duration.ofMillis(100));
+      permit.close();
+    }
+
+    assertThat(gate.getAdmittedCount()).isEqualTo(100);
   }
 
   private static double measureShedShare(Mode mode, Model model, double loadFactor) {

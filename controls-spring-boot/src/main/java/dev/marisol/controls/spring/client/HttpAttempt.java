@@ -56,11 +56,20 @@ final class HttpAttempt implements HttpRequest.BodyPublisher {
   HttpReply classifyResponse(HttpResponse<byte[]> response) {
     allowance.recordResponse(response.version());
     HttpReply reply = HttpReply.fromResponse(response);
-    // A redirect that keeps the method, such as 307, says that the request was not executed.
-    boolean isSameMethod = response.request().method().equals(call.getRequest().method());
-    return reply.outcome() != Outcome.SHED || isSameMethod || call.isReadOnly()
+    return reply.outcome() != Outcome.SHED || !mayFollowExecution(response) || call.isReadOnly()
         ? reply
         : createRedirectFailure("status " + response.statusCode());
+  }
+
+  /** Of the redirects, only 307 and 308 say that the request was not executed. */
+  private static boolean mayFollowExecution(HttpResponse<byte[]> response) {
+    return response
+        .previousResponse()
+        .filter(
+            previous ->
+                (previous.statusCode() >= 301 && previous.statusCode() <= 303)
+                    || mayFollowExecution(previous))
+        .isPresent();
   }
 
   HttpReply classifyFailure(Throwable failure) {

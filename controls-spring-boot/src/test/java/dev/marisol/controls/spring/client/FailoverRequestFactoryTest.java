@@ -238,6 +238,22 @@ class FailoverRequestFactoryTest {
     assertThat(first.requests.size() + second.requests.size()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {301, 302, 303, 307, 308})
+  void redirectedDeleteIsAShedOnlyIfItWasNotExecuted(int status) throws IOException {
+    Server server = new Server(status);
+    server.responseHeaders.add("Location", new Server(429).getOrigin() + "/orders");
+    RestClient client = createRedirectingClient(server);
+
+    if (status >= 307) {
+      assertThat(sendRequests(client, "DELETE", 1)).containsOnly(429);
+    } else {
+      assertThatThrownBy(() -> sendRequests(client, "DELETE", 1))
+          .rootCause()
+          .hasMessageContaining("may have been executed");
+    }
+  }
+
   @Test
   void clientThatFollowsRedirectsStillLeavesAStoppedReplica() throws IOException {
     Server stopped = new Server(200);
