@@ -8,6 +8,6 @@
 **Fix.** On a node's RPC port it closes that connection, with a rate-limited warning. On the replication port it still ends the node, since
 Raft must not continue from a half-applied message.
 
-**Tests.** `NettyTransportTest.closesOnlyTheConnectionWhoseRequestThrows`.
+**Tests.** `NettyTransportTest.closesOnlyTheConnectionWhoseRequestThrowsUnlessFailStop`.
 
 **Cost.** The other calls on that connection fail too.

@@ -2,6 +2,7 @@ package dev.marisol.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -77,6 +78,38 @@ class HttpServerTest {
       socket.shutdownOutput();
 
       assertThat(readUntilClosed(socket).split("200 OK", -1)).hasSize(2 + requestCount);
+    }
+  }
+
+  /** Without the header, both requests of the backlog would be as old as the pause. */
+  @Test
+  void datesTheRequestsOfABacklogByTheirSendTimes() throws Exception {
+    String format = READ.strip() + "\r\nRequest-Timeout-Ms: 60000\r\nRequest-Sent-Ms: %d\r\n\r\n";
+    try (Socket socket = send(gateway.address, format.formatted(0))) {
+      long originNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
+      CompletableFuture<Long> pauseStartNanos = new CompletableFuture<>();
+      CompletableFuture<Boolean> pauseEnd = new CompletableFuture<>();
+      gateway.loop.execute(
+          () -> {
+            pauseStartNanos.complete(gateway.loop.nanoTime());
+            pauseEnd.join();
+          });
+      try {
+        long pauseStartMillis = NANOSECONDS.toMillis(pauseStartNanos.get() - originNanos);
+        Thread.sleep(2000);
+        String backlog =
+            format.formatted(pauseStartMillis + 900)
+                + format.formatted(pauseStartMillis + 1100)
+                + LAST_REQUEST;
+        socket.getOutputStream().write(backlog.getBytes(ISO_8859_1));
+      } finally {
+        pauseEnd.complete(true);
+      }
+      long earlierNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
+      long laterNanos = gateway.answerCall(Refusal.SHED).context().deadline().getStartNanos();
+
+      assertThat(earlierNanos - pauseStartNanos.get()).isGreaterThan(MILLISECONDS.toNanos(800));
+      assertThat(laterNanos - earlierNanos).isEqualTo(MILLISECONDS.toNanos(200));
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.marisol.runtime.netty.TextMessage.createFrame;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.Connection;
@@ -21,21 +22,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 0 connects to node 1, which listens. */
 @Timeout(60)
+@ParameterizedClass(name = "isFailStop={0}")
+@ValueSource(booleans = {false, true})
 class NettyTransportTest {
   private static final String TOKEN = "token";
   private static final String INVALID_TEXT = "invalid";
   private static final long LONG_NANOS = HOURS.toNanos(1);
   private static final long SHORT_NANOS = MILLISECONDS.toNanos(50);
+
+  @Parameter private boolean isFailStop;
 
   @AutoClose
   private final NettyEventLoop loop =
@@ -124,7 +132,12 @@ class NettyTransportTest {
   }
 
   @Test
-  void closesOnlyTheConnectionWhoseRequestThrows() throws Exception {
+  void closesOnlyTheConnectionWhoseRequestThrowsUnlessFailStop() throws Exception {
+    CompletableFuture<Throwable> loopFailure = new CompletableFuture<>();
+    loop.runAndWait(
+        () ->
+            Thread.currentThread()
+                .setUncaughtExceptionHandler((thread, cause) -> loopFailure.complete(cause)));
     openConnection();
 
     loop.runAndWait(
@@ -133,9 +146,14 @@ class NettyTransportTest {
                 new Frame.Request(
                     1, 0, 0, Frame.NO_TIMEOUT, 0, false, new TextMessage(INVALID_TEXT))));
 
-    client.expectEvents("closed");
-    server.expectEvents("closed");
-    openConnection();
+    if (isFailStop) {
+      assertThat(loopFailure.get(20, SECONDS))
+          .hasRootCauseMessage("text must not be " + INVALID_TEXT);
+    } else {
+      client.expectEvents("closed");
+      server.expectEvents("closed");
+      openConnection();
+    }
   }
 
   @Test
@@ -247,6 +265,6 @@ class NettyTransportTest {
 
   private NettyTransport createTransport(int nodeIndex, String token, NetworkFaults faults) {
     var settings = new NettyTransport.Settings(nodeIndex, 3, address, remote -> address, token);
-    return new NettyTransport(loop, TextMessage.CODEC, faults, settings, /* isFailStop= */ false);
+    return new NettyTransport(loop, TextMessage.CODEC, faults, settings, isFailStop);
   }
 }
