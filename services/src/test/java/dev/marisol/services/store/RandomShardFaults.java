@@ -1,8 +1,11 @@
 package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.simulated.SimulatedNode;
+import dev.marisol.services.store.disk.History;
+import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Version1Files;
 import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
@@ -81,6 +84,9 @@ final class RandomShardFaults {
     // A repair can leave the later term in a minority against a third replica, which is named next.
     for (int round = 1; round < shard.replicaCount; round++) {
       if (!listConflicts(DirectoryConflict.UNDECIDED).isEmpty()) {
+        assertThat(IntStream.range(0, shard.replicaCount))
+            .as("an ambiguous log in a waiting shard, seed %d", shard.world.getSeed())
+            .anyMatch(this::hasAmbiguousLog);
         emptyReplicasWithSkippedEntries();
         shard.runForMillis(1000);
       }
@@ -90,10 +96,36 @@ final class RandomShardFaults {
   private void emptyReplicasWithSkippedEntries() {
     shard.restartAll(shard.copyDisks());
     shard.runForMillis(1000);
-    for (int replica : listConflicts(DirectoryConflict.SKIPPED_ENTRIES)) {
+    List<Integer> namedReplicas = listConflicts(DirectoryConflict.SKIPPED_ENTRIES);
+    assertThat(namedReplicas)
+        .as("only ambiguous logs are named, seed %d", shard.world.getSeed())
+        .allMatch(this::hasAmbiguousLog);
+    for (int replica : namedReplicas) {
       recordDamage(replica);
       shard.restart(replica, files -> Map.of());
     }
+  }
+
+  /**
+   * Returns whether a term of version 1 skipped, or hid in a snapshot, the last entry of {@code
+   * replica}, and only a minority has a later term, as after an unfinished election or the loss of
+   * a disk.
+   */
+  private boolean hasAmbiguousLog(int replica) {
+    LogPosition position = shard.readHistory(replica).position();
+    List<History> laterHistories =
+        IntStream.range(0, shard.replicaCount)
+            .mapToObj(shard::readHistory)
+            .filter(history -> history.position().term() > position.term())
+            .toList();
+    return laterHistories.size() <= shard.replicaCount / 2
+        && laterHistories.stream()
+            .filter(
+                history ->
+                    history.skipsEntry(position)
+                        || history.termStarts().get(0).term() > position.term())
+            .flatMap(history -> history.termStarts().stream())
+            .anyMatch(start -> start.term() > position.term() && start.id() == 0);
   }
 
   private List<Integer> listConflicts(DirectoryConflict conflict) {

@@ -23,6 +23,7 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.RaftInvariants;
 import dev.marisol.services.store.replication.ReplicationCodec;
@@ -183,6 +184,10 @@ final class SimulatedShard {
 
   BookingLedger getLedger(int replica) {
     return services[replica].getReplica().getDirectory().getLedger();
+  }
+
+  History readHistory(int replica) {
+    return services[replica].getReplica().getDirectory().readHistory(List.of());
   }
 
   void blockLink(int sender, int receiver) {

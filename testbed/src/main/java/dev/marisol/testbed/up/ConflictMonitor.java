@@ -25,7 +25,7 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples)
   static List<String> describeConflicts(Topology topology, Collection<Sample> samples) {
     return samples.stream()
         .filter(sample -> getConflict(sample) != DirectoryConflict.NONE)
-        .map(sample -> getConflict(sample).describeConflict(topology, sample.node()))
+        .map(sample -> describeConflict(topology, sample))
         .toList();
   }
 
@@ -54,6 +54,19 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples)
     List<String> conflicts = describeConflicts(topology, samples.getSamples());
     conflicts.stream().filter(conflict -> !printed.contains(conflict)).forEach(out::println);
     loop.schedule(PRINT_INTERVAL_NANOS, () -> printConflicts(out, conflicts));
+  }
+
+  /** Where the operator must choose between directories, each comes with its booking count. */
+  private static String describeConflict(Topology topology, Sample sample) {
+    DirectoryConflict conflict = getConflict(sample);
+    String description = conflict.describeConflict(topology, sample.node());
+    return conflict == DirectoryConflict.UNDECIDED || conflict == DirectoryConflict.SKIPPED_ENTRIES
+        ? "%s. Bookings that %s knows to be committed: %d"
+            .formatted(
+                description,
+                topology.getNodeName(sample.node()),
+                sample.getValue(Metric.STORE_BOOKINGS))
+        : description;
   }
 
   private List<Sample> listSamplesWithoutLeader() {
