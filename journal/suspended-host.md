@@ -9,4 +9,4 @@ clock only causes a reading of `/proc/uptime`, which decides.
 
 The test is `SystemClockTest`. No real suspension was tried.
 
-Cost: one reading of the wall clock with each reading of the clock; not measured by itself.
+Cost: one reading of the wall clock with each reading of the clock; see the [cost of all fixes](cost-of-the-fixes.md).

@@ -34,6 +34,8 @@ class AdvertisedCapacityTest {
     assertThat(simulateSlowRefill(0.8 * capacity, FLUSH).verdict()).isEqualTo(Verdict.RECOVERED);
     assertThat(simulateSlowRefill(0.8 * capacity, RESTART).verdict()).isEqualTo(Verdict.RECOVERED);
     assertThat(simulateSlowRefill(capacity, RESTART).verdict()).isEqualTo(Verdict.DEGRADED);
+    // A flush keeps the popularity counts, for whose loss the capacity is 17% lower.
+    assertThat(simulateSlowRefill(capacity / 0.83, FLUSH).verdict()).isEqualTo(Verdict.DEGRADED);
   }
 
   /** This seed's estimate is 22% above the mean of eight seeds. */
