@@ -10,6 +10,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the queue on a model of a loop with one socket, which can answer 50,000 requests/s. */
 class EventLoopQueueTest {
@@ -53,7 +54,23 @@ class EventLoopQueueTest {
 
   @Test
   void servesWhatOnePollHasReadFromThousandsOfSockets() {
-    int socketCount = 2000;
+    runFirstSlice(/* socketCount= */ 2000, /* taskCount= */ 2000);
+
+    assertThat(answerCount).isEqualTo(2000);
+  }
+
+  /** Longer slices make refusals late. See journal/late-refusals-after-long-slices.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepsASliceShortWithAFewHundredSockets() {
+    long startNanos = nowNanos;
+
+    runFirstSlice(/* socketCount= */ 200, /* taskCount= */ 2000);
+
+    assertThat(nowNanos - startNanos).isLessThan(MILLISECOND);
+  }
+
+  private void runFirstSlice(int socketCount, int taskCount) {
     var manySockets =
         new EventLoopQueue(
             () -> nowNanos,
@@ -63,7 +80,7 @@ class EventLoopQueueTest {
             QueueDelayLimit.DEFAULT,
             Long.MAX_VALUE,
             () -> socketCount);
-    for (int index = 0; index < socketCount; index++) {
+    for (int index = 0; index < taskCount; index++) {
       manySockets.tryEnqueue(
           RequestContext.DEFAULT,
           () -> {
@@ -73,8 +90,6 @@ class EventLoopQueueTest {
     }
 
     tasksAfterPoll.remove().run();
-
-    assertThat(answerCount).isEqualTo(socketCount);
   }
 
   @Test
