@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RetryCreditTest {
   private static final Message READ = new ReadAvailability(0);
   private static final Topology TOPOLOGY = new Topology(1, 1, 1, 1, 1);
-  private static final int STORE_NODE_INDEX = 3;
+  private static final int STORE_INDEX = 3;
 
   private final SimulatedWorld world = new SimulatedWorld(1, 4);
   private final Environment environment = world.getNode(1).start();
@@ -61,7 +61,7 @@ class RetryCreditTest {
   @CsvSource({"false, UNAVAILABLE, 8", "true, UNAVAILABLE, 0", "false, NOT_FORWARDED, 0"})
   void bookingNodeEarnsStoreAttemptsOnlyFromOriginalsThatItForwards(
       boolean isRetry, Refusal reply, int expectedAttemptCount) {
-    Environment store = world.getNode(STORE_NODE_INDEX).start();
+    Environment store = world.getNode(STORE_INDEX).start();
     new RpcServer(
             store.loop(),
             (request, context, responder) -> {

@@ -7,7 +7,6 @@ import io.netty.buffer.Unpooled;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -118,10 +117,13 @@ final class RecordFile {
 
   /** Returns whether the file exists and has at least {@code size} bytes. */
   boolean hasBytes(long size) throws IOException {
+    if (!storage.listFiles().contains(name)) {
+      return false;
+    }
     try (InputStream input = storage.openFile(name)) {
       input.skipNBytes(size);
       return true;
-    } catch (NoSuchFileException | EOFException missingBytes) {
+    } catch (EOFException missingBytes) {
       return false;
     }
   }
