@@ -18,3 +18,18 @@ refuse safe schedules.
 
 **Cost.** A live erasure is refused while another replica of three is down. A scheduled one can start late; the record
 has the real time.
+
+## Damage inside a file
+
+Found by a model tester. The guard read only file attributes. With two bytes overwritten in the `raft.log` of two running replicas, it let the third be
+erased, and 2 of 50 bookings were left after a restart.
+
+**Fix.** A replica keeps the size and a hash chain of the records that it has synced to each file. Before a live disk fault, every replica of the shard
+reads its files on its command thread, and only one that finds exactly those records counts as intact. Checking checksums alone, in the runner, was
+rejected: it passes a file that ends early at a record's end, and an older valid one. Scheduled faults do not read files, since only the schedule damages a run's disks.
+The read goes through the page cache, so it cannot see a sector that is bad only on the device.
+
+**Test.** `LiveCommandsIT.refusesToEmptyDiskWhileReplicaHasDamageInsideItsFile`, `DataDirectoryTest.findsEveryFlippedByteAndTruncationOfFilesInUse`.
+The same case on real processes now exits 2, and keeps all 50.
+
+**Cost.** A live disk fault waits for one read of the files, and is refused if that takes over 7 s.

@@ -6,10 +6,9 @@ leader restarts caused it too.
 **Cause.** A retry or hedge within the chain found the booking of its own first attempt. The gateway cannot tell this from a rider's repeat
 that it also retried.
 
-**Fix.** A gateway gives each request a random id, which all its attempts carry. The id is replicated with the log entry, and every replica
-remembers those that created its latest 65,536 bookings. Ids are not on disk. So the 200 remains if the replica that answers the retry has
-restarted, or received a snapshot, since the first attempt; `BookingCreatorTest.restartedLeaderKnowsTheCreator` shows it.
+**Fix.** A gateway gives each request a random id, which all its attempts carry. The id is part of the log entry and of the saved booking,
+as of store format version 3, so it survives restarts and snapshots. A first version kept the latest 65,536 ids in memory, and still gave 200 after either.
 
-**Tests.** `BookingOutcomeTest.requestThatWasRetriedWithinTheChainGetsCreated`, `BookingCreatorTest.nextLeaderKnowsTheCreator`.
+**Tests.** `BookingOutcomeTest.requestThatWasRetriedWithinTheChainGetsCreated`, and `BookingCreatorTest` for a new leader, a restart and snapshots.
 
-**Cost.** 8 bytes per booking between nodes, and up to 2 MiB per replica. No file format changes.
+**Cost.** 8 bytes per booking between nodes, in memory and on disk, so a full shard holds 7% to 14% fewer bookings. Those of earlier releases keep their size.

@@ -12,6 +12,5 @@ size to truncate to, and every dropped tail is logged.
 
 **Test.** `DataDirectoryTest.onlyReplicaRefusesZeroedSectorOfSeveralSyncs`.
 
-**Cost.** A write of several bookings that is partly zero-filled blocks a single replica's start again, as in 0.3.0. The expected failure
-`onlyReplicaDropsLargeWriteThatIsPartlyZeros` shows it. Both faults leave the same bytes, so telling them apart needs a format that records the
-synced size elsewhere, and a second sync per write. That was not tried.
+**Cost.** A write of several bookings that is partly zero-filled blocks a single replica's start again, as in 0.3.0. Both faults leave the same bytes, so telling them apart needs a format that records the
+synced size elsewhere, and a second sync per write. [The sync mark](store-sync-mark.md) does that, and this rule remains for files of earlier releases.

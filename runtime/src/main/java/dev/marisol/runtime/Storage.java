@@ -36,6 +36,15 @@ public interface Storage {
    */
   void truncateFile(String name, long size) throws IOException;
 
+  /**
+   * Overwrites the first bytes of a synced file in place, and makes them durable. It is atomic only
+   * if {@code bytes} fit in one sector. It completes a {@link #sync}, so the latency of a slow-disk
+   * fault is not added again.
+   *
+   * @throws FileChangedException if the file must be replaced
+   */
+  void overwriteFileStart(String name, byte[] bytes) throws IOException;
+
   /** Replaces or creates a file, atomically and durably. */
   void replaceFile(String name, byte[] contents) throws IOException;
 }

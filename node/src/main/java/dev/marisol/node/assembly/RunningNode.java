@@ -20,11 +20,13 @@ import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.store.StoreService;
+import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.tier.LoadMeter;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.Service;
 import dev.marisol.services.tier.StaticPool;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A started node, as its process or the simulation controls it. Confined to its event loop. */
@@ -161,6 +163,13 @@ public final class RunningNode implements RiderHandler {
     if (service instanceof CacheHolder holder) {
       holder.resetCaches(state);
     }
+  }
+
+  /** Returns the current data directory of a store replica. */
+  public Optional<DataDirectory> findDataDirectory() {
+    return service instanceof StoreService store
+        ? Optional.of(store.getDirectory())
+        : Optional.empty();
   }
 
   long getBacklogNanos() {

@@ -25,6 +25,8 @@ public sealed interface NodeCommand {
     void flushCache();
 
     void preloadCache(PreloadCache command);
+
+    void verifyFiles();
   }
 
   /** Replaces the node's conditions. */
@@ -64,6 +66,16 @@ public sealed interface NodeCommand {
     @Override
     public void applyTo(Handler handler) {
       handler.flushCache();
+    }
+  }
+
+  /**
+   * Makes a replica read its files, and send {@link NodeEvent.FilesVerified} if they are intact.
+   */
+  record VerifyFiles() implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.verifyFiles();
     }
   }
 

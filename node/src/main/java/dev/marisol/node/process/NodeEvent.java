@@ -11,6 +11,9 @@ public sealed interface NodeEvent {
   /** The oldest unconfirmed {@link NodeCommand} has taken effect. */
   record Confirmed() implements NodeEvent {}
 
+  /** A replica's files hold all that it has synced. It precedes the command's confirmation. */
+  record FilesVerified() implements NodeEvent {}
+
   /**
    * The node's metrics, sent every 100 ms by store replicas and every 500 ms by other nodes.
    *

@@ -129,6 +129,16 @@ final class NodeProcess implements NodeCommand.Handler {
     }
   }
 
+  /** Reads on the command thread, so that a large ledger blocks neither queries nor replication. */
+  @Override
+  public void verifyFiles() {
+    if (loop.callAndWait(node::findDataDirectory)
+        .filter(directory -> FileVerifier.hasIntactFiles(directory, launch.dataDirectory()))
+        .isPresent()) {
+      publishEvent(new NodeEvent.FilesVerified());
+    }
+  }
+
   private void listen() {
     NodeAddress address = launch.addresses().get(launch.nodeIndex());
     new HttpServer(reportingLoop, new NetworkFaults(reportingLoop), this::serveMetrics)

@@ -11,11 +11,15 @@ public final class NodeProtocol {
 
   private static final String READY = "ready";
   private static final String CONFIRMED = "confirmed";
+  private static final String FILES_VERIFIED = "verified";
 
   private NodeProtocol() {}
 
   /** Returns a word, or for a sample its time and its values, separated by spaces. */
   static String encodeEvent(NodeEvent event) {
+    if (event instanceof NodeEvent.FilesVerified) {
+      return FILES_VERIFIED;
+    }
     if (!(event instanceof NodeEvent.MetricsRead sample)) {
       return event instanceof NodeEvent.Ready ? READY : CONFIRMED;
     }
@@ -27,6 +31,9 @@ public final class NodeProtocol {
   }
 
   public static NodeEvent decodeEvent(String line) {
+    if (line.equals(FILES_VERIFIED)) {
+      return new NodeEvent.FilesVerified();
+    }
     if (line.equals(READY) || line.equals(CONFIRMED)) {
       return line.equals(READY) ? new NodeEvent.Ready() : new NodeEvent.Confirmed();
     }

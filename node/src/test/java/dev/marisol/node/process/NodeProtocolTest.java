@@ -24,6 +24,7 @@ class NodeProtocolTest {
             new NodeCommand.SetWarmUp(true),
             new NodeCommand.ExpireQueue(),
             new NodeCommand.FlushCache(),
+            new NodeCommand.VerifyFiles(),
             new NodeCommand.PreloadCache(
                 new WarmState(List.of(7), List.of(Long.MAX_VALUE), List.of(7, 8), List.of(1, 2))));
     List<NodeAddress> addresses =
@@ -43,6 +44,7 @@ class NodeProtocolTest {
         List.of(
             new NodeEvent.Ready(),
             new NodeEvent.Confirmed(),
+            new NodeEvent.FilesVerified(),
             new NodeEvent.MetricsRead(-5, List.of(0L, Long.MAX_VALUE)))) {
       assertThat(NodeProtocol.decodeEvent(NodeProtocol.encodeEvent(event))).isEqualTo(event);
     }

@@ -142,6 +142,19 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
+  public void overwriteFileStart(String name, byte[] bytes) throws IOException {
+    try (FileChannel channel = openChannel(resolveFile(name), WRITE)) {
+      verifyFile(name);
+      Channels.newOutputStream(channel).write(bytes);
+      channel.force(false);
+    } catch (NoSuchFileException deleted) {
+      throw new FileChangedException(name);
+    }
+    verifyDirectory();
+    verifyFile(name);
+  }
+
+  @Override
   public void replaceFile(String name, byte[] contents) throws IOException {
     Path target = resolveFile(name);
     Path temporary = directory.resolve(TEMPORARY_FILE);

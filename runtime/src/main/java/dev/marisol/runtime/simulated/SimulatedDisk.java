@@ -2,6 +2,7 @@ package dev.marisol.runtime.simulated;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import dev.marisol.runtime.FileChangedException;
 import dev.marisol.runtime.Storage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,16 +45,29 @@ public final class SimulatedDisk implements Storage {
     void truncate(int size) {
       count = size;
     }
+
+    byte[] copyStart(int size) {
+      return Arrays.copyOf(buf, size);
+    }
+
+    void overwriteStart(byte[] bytes) {
+      System.arraycopy(bytes, 0, buf, 0, bytes.length);
+    }
   }
 
-  /** A durable operation, with the file and its size before it and the bytes that it appended. */
+  /**
+   * A durable operation, with the file and its size before it, the number of bytes that it
+   * appended, and the bytes that it overwrote.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Operations are never compared.
   private record Operation(
       long startNanos,
       long endNanos,
       String name,
       @Nullable Contents previousFile,
       int previousSize,
-      int appendedSize) {}
+      int appendedSize,
+      byte[] previousStart) {}
 
   SimulatedDisk(EventScheduler scheduler, SplittableRandom random) {
     this.scheduler = scheduler;
@@ -99,6 +114,17 @@ public final class SimulatedDisk implements Storage {
     beginOperation(name, 0);
     unsyncedBytes.remove(name);
     syncedFiles.put(name, file);
+  }
+
+  @Override
+  public void overwriteFileStart(String name, byte[] bytes) throws IOException {
+    Contents file = syncedFiles.get(name);
+    if (file == null || file.size() < bytes.length) {
+      throw new FileChangedException(name);
+    }
+    byte[] previousStart = file.copyStart(bytes.length);
+    beginOperation(name, 0, previousStart, 0);
+    file.overwriteStart(bytes);
   }
 
   @Override
@@ -158,17 +184,24 @@ public final class SimulatedDisk implements Storage {
     }
     int writtenSize = inProgress ? random.nextInt(operation.appendedSize() + 1) : 0;
     file.truncate(operation.previousSize() + writtenSize);
+    file.overwriteStart(operation.previousStart());
     syncedFiles.put(operation.name(), file);
   }
 
   private void beginOperation(String name, int appendedSize) {
+    beginOperation(name, appendedSize, new byte[0], addedLatencyNanos);
+  }
+
+  private void beginOperation(
+      String name, int appendedSize, byte[] previousStart, long extraNanos) {
     recentOperations.removeIf(operation -> operation.endNanos() <= scheduler.getEventNanos());
     long startNanos = scheduler.nanoTime();
-    scheduler.blockTask(random.nextLong(MIN_SYNC_NANOS, MAX_SYNC_NANOS) + addedLatencyNanos);
+    scheduler.blockTask(random.nextLong(MIN_SYNC_NANOS, MAX_SYNC_NANOS) + extraNanos);
     Contents file = syncedFiles.get(name);
     int size = file == null ? 0 : file.size();
     recentOperations.add(
-        new Operation(startNanos, scheduler.nanoTime(), name, file, size, appendedSize));
+        new Operation(
+            startNanos, scheduler.nanoTime(), name, file, size, appendedSize, previousStart));
   }
 
   private void requireSpace(String name, int byteCount) throws IOException {

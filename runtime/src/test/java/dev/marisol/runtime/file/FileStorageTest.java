@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.marisol.runtime.FileChangedException;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -42,6 +43,27 @@ class FileStorageTest {
       storage.append("log", new byte[] {8});
       storage.sync("log");
       assertThat(storage.readFile("log")).containsExactly(7, 8);
+    }
+  }
+
+  @Test
+  void overwritesTheStartOfOnlyItsOwnFile() throws IOException {
+    try (FileStorage storage = FileStorage.open(directory)) {
+      storage.replaceFile("log", new byte[] {1, 2});
+      storage.overwriteFileStart("log", new byte[] {7});
+      storage.append("log", new byte[] {3});
+      storage.sync("log");
+      assertThat(storage.readFile("log")).containsExactly(7, 2, 3);
+
+      Files.write(directory.resolve("log"), new byte[] {9});
+      assertThatIOException()
+          .isThrownBy(() -> storage.overwriteFileStart("log", new byte[] {8}))
+          .isInstanceOf(FileChangedException.class);
+      assertThat(storage.readFile("log")).containsExactly(9);
+      Files.delete(directory.resolve("log"));
+      assertThatIOException()
+          .isThrownBy(() -> storage.overwriteFileStart("log", new byte[] {8}))
+          .isInstanceOf(FileChangedException.class);
     }
   }
 

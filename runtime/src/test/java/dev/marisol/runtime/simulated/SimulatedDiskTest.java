@@ -52,6 +52,7 @@ class SimulatedDiskTest {
             disk.append("log", new byte[1000]);
             disk.sync("log");
             disk.replaceFile("new", new byte[1]);
+            disk.overwriteFileStart("snapshot", new byte[] {7});
             disk.replaceFile("snapshot", new byte[] {8});
           } catch (IOException e) {
             throw new UncheckedIOException(e);

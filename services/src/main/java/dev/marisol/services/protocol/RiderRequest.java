@@ -18,7 +18,7 @@ public sealed interface RiderRequest extends Message {
    *
    * @param seat a seat number, or {@link #ANY_SEAT}
    * @param requestId the same in all attempts that a gateway makes for one request, or {@link
-   *     #NO_REQUEST_ID}. It is not saved
+   *     #NO_REQUEST_ID}
    */
   record BookSeat(int key, String bookingId, long rider, int seat, long requestId)
       implements RiderRequest {

@@ -30,6 +30,7 @@ import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Operation;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.leadership.LeaderAssessment;
@@ -161,6 +162,10 @@ public final class StoreService implements Service {
   public void start() {
     replicationLoop.execute(replica::start);
     otherReplicas.openConnections();
+  }
+
+  public DataDirectory getDirectory() {
+    return replica.getDirectory();
   }
 
   public void setControls(StoreControls controls) {

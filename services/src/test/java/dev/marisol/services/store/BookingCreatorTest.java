@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard tells another attempt of the request that created a booking from a rider's repeat. */
 class BookingCreatorTest {
@@ -29,11 +29,26 @@ class BookingCreatorTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Request ids are not on disk.", withExceptions = AssertionError.class)
   void restartedLeaderKnowsTheCreator() {
     SimulatedShard shard = new SimulatedShard(1, 1);
     shard.call(shard.waitForLeader(), REQUEST);
     shard.restart(0, files -> files);
+
+    assertThat(shard.call(shard.waitForLeader(), REQUEST)).isEqualTo(CREATED);
+    assertThat(shard.call(0, REQUEST.withRequestId(2)))
+        .isEqualTo(new BookingResult(Status.EXISTING, 9, 42));
+  }
+
+  @Test
+  void replicasThatReceivedSnapshotsKnowTheCreator() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.call(shard.waitForLeader(), REQUEST);
+    shard.bookSeats(shard.findLeader(), 100, 500);
+    for (int replica : new int[] {0, 1, 2}) {
+      shard.restart(replica, files -> Map.of());
+      shard.waitForBookingCount(replica, 501);
+      shard.runForMillis(1000);
+    }
 
     assertThat(shard.call(shard.waitForLeader(), REQUEST)).isEqualTo(CREATED);
   }

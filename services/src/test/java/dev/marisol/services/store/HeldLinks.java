@@ -25,6 +25,9 @@ final class HeldLinks {
   /** A frame arrives as the object that was sent, which identifies its sender to the other end. */
   private final IdentityHashMap<Frame, Integer> sendersByFrame = new IdentityHashMap<>();
 
+  /** Whether a process without this decorator has sent a frame, which no hold would cover. */
+  private boolean hasUnknownSender;
+
   /** Returns the transport of a new process of {@code replica}. */
   Transport decorateTransport(int replica, EventLoop loop, Transport delegate) {
     sockets.removeIf(socket -> socket.replica == replica);
@@ -44,6 +47,9 @@ final class HeldLinks {
   }
 
   void holdLink(int sender, int receiver) {
+    if (hasUnknownSender) {
+      throw new IllegalStateException("cannot hold a link: a frame had an unknown sender");
+    }
     for (Socket socket : sockets) {
       socket.isHeld |= socket.sender == sender && socket.replica == receiver;
     }
@@ -93,6 +99,7 @@ final class HeldLinks {
     @Override
     public void onFrame(Frame frame) {
       sender = Objects.requireNonNullElse(sendersByFrame.remove(frame), UNKNOWN_SENDER);
+      hasUnknownSender |= sender == UNKNOWN_SENDER;
       receiveInput(() -> handler.onFrame(frame));
     }
 

@@ -32,7 +32,7 @@ class MigrationTest {
   private static final int VERSION_OFFSET = 12;
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 1", "0.1.0, 3", "0.2.0, 1", "0.2.0, 3"})
+  @CsvSource({"0.1.0, 1", "0.1.0, 3", "0.2.0, 1", "0.2.0, 3", "0.3.0, 1", "0.3.0, 3"})
   void keepsEveryBookingAfterPowerLossAtAnyStep(String release, int replicaCount)
       throws IOException {
     List<Map<String, byte[]>> disks = readDisks(release, replicaCount);
@@ -41,7 +41,7 @@ class MigrationTest {
     for (int delayMicros = 0; delayMicros < 6000; delayMicros += 250) {
       SimulatedShard shard = new SimulatedShard(delayMicros, replicaCount);
       shard.restartAll(disks);
-      shard.waitUntil("a write", 1000, () -> getLogVersion(shard, 0) == 2);
+      shard.waitUntil("a write", 1000, () -> getLogVersion(shard, 0) == 3);
       shard.runForNanos(MICROSECONDS.toNanos(delayMicros));
       IntStream.range(0, replicaCount).forEach(replica -> shard.getNode(replica).kill());
       logVersions.add(getLogVersion(shard, 0));
@@ -51,14 +51,14 @@ class MigrationTest {
       shard.bookSeats(shard.findLeader(), BOOKING_COUNT, 1);
       for (int replica = 0; replica < replicaCount; replica++) {
         shard.waitForBookingCount(replica, BOOKING_COUNT + 1);
-        assertThat(getLogVersion(shard, replica)).isEqualTo(2);
+        assertThat(getLogVersion(shard, replica)).isEqualTo(3);
       }
       assertThat(shard.getDisk(0).readFile("bookings.log"))
           .startsWith(disks.get(0).get("bookings.log"));
       shard.restartAll(shard.copyDisks());
       assertAllBookingsExist(shard);
     }
-    assertThat(logVersions).containsOnly(1, 2);
+    assertThat(logVersions).containsOnly(release.equals("0.3.0") ? 2 : 1, 3);
   }
 
   @ParameterizedTest

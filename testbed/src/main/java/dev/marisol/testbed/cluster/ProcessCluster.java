@@ -25,9 +25,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -50,6 +52,10 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   private final Map<Integer, ChildProcess> processesByNode = new ConcurrentSkipListMap<>();
   private final Map<Integer, CpuLimiter> limitersByNode = new HashMap<>();
   private final Map<Integer, String> failuresByNode = new TreeMap<>();
+
+  /** The replicas that have verified their files, and have yet to confirm that command. */
+  private final Set<Integer> verifiedNodes = new HashSet<>();
+
   private ChainSettings settings;
 
   /** Creates a cluster that keeps its data and {@code cluster.json} in {@code directory}. */
@@ -245,6 +251,12 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     return processesByNode.containsKey(node) && disks.hasLostFiles(topology.getNodeName(node));
   }
 
+  /** Completes with whether a replica has read its files and found all that it has synced. */
+  public CompletableFuture<Boolean> verifyFiles(int node) {
+    return Futures.call(onRead -> sendCommand(node, new NodeCommand.VerifyFiles(), onRead))
+        .thenApply(read -> verifiedNodes.remove(node));
+  }
+
   /** Frees the saved disks. */
   @Override
   public void close() throws IOException {
@@ -340,6 +352,8 @@ public final class ProcessCluster implements ClusterControl, Closeable {
           .getRecorder()
           .recordSample(
               new LatestSamples.Sample(node, process.getPid(), sample.nanoTime(), values));
+    } else if (event instanceof NodeEvent.FilesVerified) {
+      verifiedNodes.add(node);
     } else {
       process.confirmLine();
     }

@@ -67,6 +67,13 @@ public final class DiskGuard {
     return blockingReplicas;
   }
 
+  /** Returns every replica of the shards of {@code targets}. */
+  public static List<Integer> listShardReplicas(Topology topology, List<Target> targets) {
+    return listShards(topology, targets).stream()
+        .flatMap(shard -> streamReplicas(topology, shard))
+        .toList();
+  }
+
   /**
    * Completes when the fault at {@code faultIndex} may start. Those that damage one shard start in
    * the order of the schedule, so that no two count on each other's disks.
@@ -96,9 +103,7 @@ public final class DiskGuard {
     String keyPrefix = "fault/" + faultIndex + "/disks/" + attempt + "/";
     Set<Integer> intactReplicas = new HashSet<>();
     return Futures.runAll(
-            listShards(topology, targets).stream()
-                .flatMap(shard -> streamReplicas(topology, shard))
-                .toList(),
+            listShardReplicas(topology, targets),
             node ->
                 hosts
                     .agreeOnMaximum(keyPrefix + node, hasIntactDisk.test(node) ? 1 : 0)

@@ -190,6 +190,12 @@ final class MeteredEnvironment {
     }
 
     @Override
+    public void overwriteFileStart(String name, byte[] bytes) throws IOException {
+      meter.chargeWork(Work.SYNC);
+      storage.overwriteFileStart(name, bytes);
+    }
+
+    @Override
     public void replaceFile(String name, byte[] contents) throws IOException {
       meter.chargeWork(Work.SYNC);
       storage.replaceFile(name, contents);

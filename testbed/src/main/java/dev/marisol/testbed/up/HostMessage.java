@@ -94,6 +94,18 @@ sealed interface HostMessage {
     }
   }
 
+  /** Asks which of {@code replicas} have intact files. The reply lists those. */
+  record FileVerification(Set<Integer> replicas) implements HostMessage {
+    public FileVerification {
+      replicas = Set.copyOf(replicas);
+    }
+
+    @Override
+    public void checkBounds(HostList hosts, List<Integer> hostsByNode) {
+      replicas.forEach(node -> checkRange("replica", node, 0, hostsByNode.size() - 1));
+    }
+  }
+
   /** The reply to a fault or a switch: lines for the terminal, or the reason for its failure. */
   record Result(boolean isSuccess, String text) implements HostMessage {
     public Result {

@@ -57,17 +57,43 @@ final class LiveFaults {
     return nodes.getStates(activeFaults, reservedDisks);
   }
 
+  CompletableFuture<Set<Integer>> verifyLocalFiles(Set<Integer> replicas) {
+    return nodes.verifyFiles(replicas);
+  }
+
   /**
    * Applies a fault on every host that has a share of it, but on none after {@code expiryNanos}.
    */
   CompletableFuture<String> injectFault(ControlRequest.InjectFault request, long expiryNanos) {
     Fault fault = parseFault(request.keys());
+    return verifyFiles(fault)
+        .thenCompose(verified -> injectVerifiedFault(request, fault, verified, expiryNanos));
+  }
+
+  /**
+   * Completes with the replicas that have intact files, in the shards that {@code fault} damages.
+   */
+  private CompletableFuture<Set<Integer>> verifyFiles(Fault fault) {
+    Set<Integer> replicas =
+        fault.damagesDisk()
+            ? Set.copyOf(DiskGuard.listShardReplicas(scenario.topology(), fault.targets()))
+            : Set.of();
+    return nodes
+        .verifyFiles(replicas)
+        .thenCombine(
+            otherHosts.verifyFiles(replicas),
+            (local, remote) ->
+                Stream.concat(local.stream(), remote.stream()).collect(Collectors.toSet()));
+  }
+
+  private CompletableFuture<String> injectVerifiedFault(
+      ControlRequest.InjectFault request, Fault fault, Set<Integer> verified, long expiryNanos) {
     return otherHosts
         .refreshReports()
         .thenCompose(
             reports -> {
               // Roles are resolved here, so that every host applies the fault to the same nodes.
-              NodeStates states = getLocalStates().mergeReports(reports);
+              NodeStates states = getLocalStates().mergeReports(reports).limitIntactTo(verified);
               Set<Integer> targets = resolveTargets(fault, fault.targets(), states);
               Map<String, String> keys = new LinkedHashMap<>(request.keys());
               keys.replace("target", formatList(targets));
@@ -202,7 +228,7 @@ final class LiveFaults {
         DiskGuard.listBlockingReplicas(scenario.topology(), fault.targets(), states.intact());
     if (!blockingReplicas.isEmpty()) {
       throw new BadRequestException(
-          "disk must be keep: %s may hold the only copy of a booking. Down, silent, without files or not caught up: %s"
+          "disk must be keep: %s may hold the only copy of a booking. Down, silent, not caught up, or with missing or damaged files: %s"
               .formatted(
                   nodes.joinNames(collectTargets(fault)), nodes.joinNames(blockingReplicas)));
     }

@@ -31,6 +31,9 @@ record LocalNodes(
     FaultInjector injector) {
   static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(30);
 
+  /** With the reports that follow it, it fits in the 10 s within which a fault must start. */
+  static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(7);
+
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   /** Three of the longest intervals between the samples of a node that is not a replica. */
@@ -42,14 +45,25 @@ record LocalNodes(
         selectNodes(node -> !injector.isRunning(node)),
         selectNodes(injector::isInTransition),
         Set.copyOf(injector.listKilledNodes()),
-        selectNodes(
-            node ->
-                topology.getTier(node) == Tier.STORE
-                    && samples.findRecentSample(node).isPresent()
-                    && injector.hasIntactDisk(node)
-                    && !reservedDisks.contains(node)),
+        selectNodes(node -> isIntactReplica(node) && !reservedDisks.contains(node)),
         List.copyOf(cluster.getFailures().values()),
         faults);
+  }
+
+  /** Completes with those of {@code replicas} on this host that find their files intact in time. */
+  CompletableFuture<Set<Integer>> verifyFiles(Set<Integer> replicas) {
+    Set<Integer> verified = new TreeSet<>();
+    return Futures.limitTime(
+            loop,
+            VERIFICATION_TIMEOUT,
+            "the verification",
+            Futures.runAll(
+                selectNodes(node -> replicas.contains(node) && isIntactReplica(node)),
+                node ->
+                    cluster
+                        .verifyFiles(node)
+                        .thenApply(isIntact -> isIntact && verified.add(node))))
+        .handle((done, timeout) -> Set.copyOf(verified));
   }
 
   Set<Integer> selectNodes(Predicate<Integer> condition) {
@@ -87,6 +101,12 @@ record LocalNodes(
 
   String joinNames(Collection<Integer> nodes) {
     return nodes.stream().sorted().map(topology::getNodeName).collect(Collectors.joining(", "));
+  }
+
+  private boolean isIntactReplica(int node) {
+    return topology.getTier(node) == Tier.STORE
+        && samples.findRecentSample(node).isPresent()
+        && injector.hasIntactDisk(node);
   }
 
   private CompletableFuture<String> pollNodes(CompletableFuture<?> confirmation, long endNanos) {

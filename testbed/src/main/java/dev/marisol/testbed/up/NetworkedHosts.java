@@ -9,6 +9,7 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
 import dev.marisol.testbed.hosts.HostLinks;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.up.HostMessage.FileVerification;
 import dev.marisol.testbed.up.HostMessage.NodeReport;
 import dev.marisol.testbed.up.HostMessage.Report;
 import dev.marisol.testbed.up.HostMessage.Result;
@@ -177,6 +178,27 @@ final class NetworkedHosts implements OtherHosts {
                   .map(ReceivedReport::report)
                   .toList();
             });
+  }
+
+  @Override
+  public CompletableFuture<Set<Integer>> verifyFiles(Set<Integer> replicas) {
+    Set<Integer> verified = new TreeSet<>();
+    Duration timeout = LocalNodes.VERIFICATION_TIMEOUT.plus(REPORT_INTERVAL);
+    return Futures.runAll(
+            findOtherHosts(replicas).stream().filter(this::isReplying).toList(),
+            host -> {
+              var reply = links.callHost(host, new FileVerification(replicas), timeout);
+              cancelOnSilence(host, reply);
+              return reply.thenAccept(
+                  message -> {
+                    if (message.orElse(null) instanceof FileVerification result) {
+                      layout.listNodes(host).stream()
+                          .filter(result.replicas()::contains)
+                          .forEach(verified::add);
+                    }
+                  });
+            })
+        .thenApply(done -> verified);
   }
 
   @Override
@@ -358,6 +380,12 @@ final class NetworkedHosts implements OtherHosts {
       ClusterConsole console, HostMessage message) {
     if (message instanceof HostMessage.GetReport) {
       return CompletableFuture.completedFuture(createReport(console));
+    }
+    if (message instanceof FileVerification request) {
+      return console
+          .getFaults()
+          .verifyLocalFiles(request.replicas())
+          .thenApply(FileVerification::new);
     }
     if (!acceptsRequests) {
       throw new BadRequestException("it is still starting");

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +52,12 @@ record NodeStates(
         Set.copyOf(mergeValues(all, NodeStates::intact)),
         mergeValues(all, NodeStates::failures),
         mergeValues(all, NodeStates::faults));
+  }
+
+  /** Returns these states, in which no replica outside {@code replicas} is intact. */
+  NodeStates limitIntactTo(Set<Integer> replicas) {
+    Set<Integer> limited = intact.stream().filter(replicas::contains).collect(Collectors.toSet());
+    return new NodeStates(stopped, inTransition, killed, limited, failures, faults);
   }
 
   Stream<Integer> streamNodes() {

@@ -48,6 +48,13 @@ interface OtherHosts {
     return CompletableFuture.completedFuture(List.of());
   }
 
+  /**
+   * Completes with those of {@code replicas} that other hosts find intact by reading their files.
+   */
+  default CompletableFuture<Set<Integer>> verifyFiles(Set<Integer> replicas) {
+    return CompletableFuture.completedFuture(Set.of());
+  }
+
   /** Returns whether another host has been seen to serve riders. Thread-safe. */
   default boolean isChainServing() {
     return false;

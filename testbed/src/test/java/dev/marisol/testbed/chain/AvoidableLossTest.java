@@ -69,10 +69,12 @@ class AvoidableLossTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void leaderOutOfCpuIsReplacedBeforeBookingsAreLost() throws Exception {
-    RunResult result =
-        simulateChain(
-            "on",
-            """
+    // The loss depends on the seed, and one of them can pass by chance.
+    for (int seed = 1; seed <= 4; seed++) {
+      RunResult result =
+          simulateChain(
+              "on",
+              """
         duration: 1s
         recovery_window: 3s
         topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 3}
@@ -80,9 +82,12 @@ class AvoidableLossTest {
         workload: {rate: 2000, booking_share: 0.5}
         faults:
           - {at: 5s, type: cpu_limit, target: store-0-leader, cpu: 0.05, duration: 8s}
-        """);
+        seed: %d
+        """
+                  .formatted(seed));
 
-    assertThat(result.loss().lostBookings()).isLessThan(50);
+      assertThat(result.loss().lostBookings()).isLessThan(50);
+    }
   }
 
   /** The limit is 90% of the 2,400 bookings that arrive during the fault. */

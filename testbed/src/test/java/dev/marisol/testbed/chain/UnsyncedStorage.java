@@ -5,10 +5,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 
-/** Storage whose {@link #sync} does nothing. */
+/** Storage whose {@link #sync} and {@link #overwriteFileStart} do nothing. */
 record UnsyncedStorage(Storage delegate) implements Storage {
   @Override
   public void sync(String name) {}
+
+  @Override
+  public void overwriteFileStart(String name, byte[] bytes) {}
 
   @Override
   public List<String> listFiles() throws IOException {

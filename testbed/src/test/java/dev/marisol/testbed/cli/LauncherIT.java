@@ -92,7 +92,10 @@ class LauncherIT {
     String settings =
         runCommand(0, "env", "MARISOL_JAVA_OPTS=-XshowSettings:properties", launcher, "--version");
     Path jar = Path.of(StringUtils.substringBetween(settings, "java.class.path = ", "\n"));
-    Files.setLastModifiedTime(source, FileTime.from(Instant.now().plusSeconds(600)));
+    Instant buildTime =
+        Files.getLastModifiedTime(jar.getParent().getParent().resolveSibling("launcher.stamp"))
+            .toInstant();
+    Files.setLastModifiedTime(source, FileTime.from(buildTime.plusSeconds(1)));
     // It stands for a chain, whose command line names the jars that it starts nodes from.
     Process chain = new ProcessBuilder("sh", "-c", "read line", jar.toString()).start();
     try {

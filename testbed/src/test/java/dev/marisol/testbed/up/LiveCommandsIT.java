@@ -12,8 +12,11 @@ import dev.marisol.testbed.hosts.HostLinks;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +36,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands on one chain of three hosts, which each test leaves running. Host N has store-0-N. */
@@ -161,6 +165,26 @@ class LiveCommandsIT {
     } finally {
       first.injectFault(0, "restart store-0-1 --duration=1ms --wait");
     }
+  }
+
+  /** Replica 0 is on the host that takes the command. */
+  @ParameterizedTest
+  @CsvSource({"0, bookings.log", "1, raft.log"})
+  void refusesToEmptyDiskWhileReplicaHasDamageInsideItsFile(int replica, String fileName)
+      throws Exception {
+    String name = "store-0-" + replica;
+    Path file = getHost(replica).directory().resolve("data").resolve(name).resolve(fileName);
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {-1, -1}), channel.size() - 8);
+    }
+    String erasure = "restart store-0-2 --duration=1ms --disk=empty --wait";
+    try {
+      assertThat(first.injectFault(2, erasure)).contains("only copy", "damaged files: " + name);
+    } finally {
+      first.injectFault(0, "restart " + name + " --duration=1ms --wait");
+    }
+    first.waitUntilHealthy();
+    first.injectFault(0, erasure);
   }
 
   @Test

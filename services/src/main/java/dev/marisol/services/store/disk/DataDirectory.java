@@ -31,7 +31,8 @@ public final class DataDirectory {
     this.storage = storage;
     this.identity = identity;
     this.ledgerFile = ledgerFile;
-    logFile = new RecordFile(storage, RaftLogFile.NAME, identity);
+    // With other replicas, the start-up gate finds and repairs a lost end of the log.
+    logFile = new RecordFile(storage, RaftLogFile.NAME, identity, identity.replicaCount() == 1);
     ledger = ledgerFile.getLedger();
     log = new RaftLogFile(logFile);
     historyReader = new HistoryReader(log, ledger);
@@ -46,7 +47,7 @@ public final class DataDirectory {
   public static DataDirectory load(Storage storage, ReplicaIdentity identity) throws IOException {
     LedgerFile ledgerFile =
         new LedgerFile(
-            new RecordFile(storage, LEDGER_NAME, identity),
+            new RecordFile(storage, LEDGER_NAME, identity, false),
             new BookingLedger(identity.inventory().seats()));
     DataDirectory directory = new DataDirectory(storage, identity, ledgerFile);
     boolean isLogIntact = directory.log.load();
@@ -80,14 +81,22 @@ public final class DataDirectory {
 
   /** Returns the size of both files. Thread-safe. */
   public long countBytes() {
-    return ledgerFile.countBytes() + logFile.countBytes();
+    return ledgerFile.countBytes() + logFile.getSyncedPrefix().size();
+  }
+
+  /**
+   * Reads both files, and returns whether they still hold everything that was synced. It can be
+   * false while one is being rewritten. Thread-safe.
+   */
+  public boolean hasIntactFiles(FileOpener opener) throws IOException {
+    return logFile.hasSyncedRecords(opener) && ledgerFile.hasSyncedRecords(opener);
   }
 
   /**
    * Writes the log and the ledger's tail anew, which must precede any other write. It removes
    * damaged tails, makes durable what an interrupted or failed sync left only in the page cache,
-   * and brings the log to the current format version in one atomic step. The ledger's records are
-   * the same in every version.
+   * and brings the log to the current format version in one atomic step. The ledger's records of
+   * earlier versions stay valid.
    *
    * @param term the highest term of the shard, in which the replica counts as having voted
    * @param shardPosition the most advanced log position of the shard
@@ -122,22 +131,50 @@ public final class DataDirectory {
   }
 
   private void finishLoading(boolean isLogIntact) throws IOException {
-    String damage = findDamage(isLogIntact);
+    String damage = findDamage(isLogIntact || isLossAccepted());
     if (damage != null) {
       if (identity.replicaCount() == 1) {
         throw new DataDirectoryException(
-            damage + ", and the shard has no other replica" + describeAmbiguousZeros());
+            damage + ", and the shard has no other replica" + describeLostTail());
       }
       LOGGER.warn("{}; the rest will be copied from the shard's leader", damage);
     }
     log.listRequests(ledger.getLastLogIndex(), log.getCommitIndex()).forEach(ledger::bookSeat);
   }
 
-  private String describeAmbiguousZeros() {
+  /** Returns whether the operator has allowed a start without the lost end of the log. */
+  private boolean isLossAccepted() throws IOException {
+    boolean isAccepted = hasLostTail() && storage.listFiles().contains(getAcceptanceFileName());
+    if (isAccepted) {
+      LOGGER.warn(
+          "starting without {} synced bytes of {}, since {} exists",
+          logFile.countLostBytes(),
+          RaftLogFile.NAME,
+          getAcceptanceFileName());
+    }
+    return isAccepted;
+  }
+
+  private boolean hasLostTail() {
+    return logFile.countLostBytes() > 0 && log.hasSnapshotRecord();
+  }
+
+  /** The name depends on the damage, so a file that is left over accepts no later loss. */
+  private String getAcceptanceFileName() {
+    return "accept-loss-%d-%08x"
+        .formatted(logFile.countLostBytes(), (int) logFile.getSyncedPrefix().hash());
+  }
+
+  private String describeLostTail() {
+    if (hasLostTail()) {
+      return (". Its last %d synced bytes are missing or corrupt, and may have held acknowledged"
+              + " bookings. To start without them, create the empty file %s beside it")
+          .formatted(logFile.countLostBytes(), getAcceptanceFileName());
+    }
     return logFile.hasAmbiguousZeros()
         ? (". %s ends in zeros, which are an interrupted write or lost sectors of acknowledged"
                 + " bookings. To start without whatever they held, truncate it to %d bytes")
-            .formatted(RaftLogFile.NAME, logFile.countBytes())
+            .formatted(RaftLogFile.NAME, logFile.getSyncedPrefix().size())
         : "";
   }
 

@@ -1,6 +1,5 @@
 package dev.marisol.services.store.disk;
 
-import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.ledger.SavedBooking;
 import java.util.Collection;
@@ -53,9 +52,11 @@ final class HistoryReader {
 
   private boolean hasEntryOfLastBooking() {
     SavedBooking booking = ledger.getBooking(ledger.countBookings() - 1);
+    // The entry or the booking has no request id if it was saved before format version 3.
     return log.listRequests(booking.logIndex() - 1, booking.logIndex()).values().stream()
         .anyMatch(
-            request -> request.withRequestId(BookSeat.NO_REQUEST_ID).equals(booking.request()));
+            request ->
+                request.withRequestId(booking.request().requestId()).equals(booking.request()));
   }
 
   private long previewHash(long index, long appliedIndex, LogPosition end) {

@@ -18,7 +18,7 @@ final class LedgerFile {
 
   // The prefix of the file that is known to have been synced.
   private int savedCount;
-  private long savedBytes;
+  private FilePrefix savedPrefix = FilePrefix.EMPTY;
 
   LedgerFile(RecordFile file, BookingLedger ledger) {
     this.file = file;
@@ -35,7 +35,12 @@ final class LedgerFile {
 
   /** Thread-safe. */
   long countBytes() {
-    return file.countBytes();
+    return file.getSyncedPrefix().size();
+  }
+
+  /** See {@link RecordFile#hasSyncedRecords}. */
+  boolean hasSyncedRecords(FileOpener opener) throws IOException {
+    return file.hasSyncedRecords(opener);
   }
 
   int countUnsavedBookings() {
@@ -47,19 +52,19 @@ final class LedgerFile {
    */
   void loadBookings(int syncedCount) throws IOException {
     file.readRecords(
-        (input, endOffset) -> {
+        (input, prefix) -> {
           ledger.appendBooking(BookingFormat.readBooking(input));
           if (savedCount < syncedCount) {
             savedCount++;
-            savedBytes = endOffset;
+            savedPrefix = prefix;
           }
         });
   }
 
   /** Writes the bookings after the synced prefix again, since only the page cache may have them. */
   void rewriteTail() throws IOException {
-    if (savedCount > 0 && file.hasBytes(savedBytes)) {
-      file.truncateTo(savedBytes);
+    if (savedCount > 0 && file.hasBytes(savedPrefix.size())) {
+      file.truncateTo(savedPrefix);
     } else {
       savedCount = 0;
       file.beginRewrite();
@@ -88,7 +93,7 @@ final class LedgerFile {
       }
       file.sync();
       savedCount = endIndex;
-      savedBytes = file.countBytes();
+      savedPrefix = file.getSyncedPrefix();
     } while (countUnsavedBookings() > 0);
   }
 }

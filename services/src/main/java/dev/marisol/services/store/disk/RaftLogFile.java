@@ -139,9 +139,14 @@ public final class RaftLogFile {
   /** Loads the valid prefix of the file, and returns false if the file is corrupt. */
   boolean load() throws IOException {
     // The snapshot record is written atomically with the header, so it cannot be torn.
-    boolean isIntact = file.readRecords((input, endOffset) -> replayRecord(input));
+    boolean isIntact = file.readRecords((input, prefix) -> replayRecord(input));
     commitIndex = findCommittedPosition().index();
     return isIntact && (hasSnapshotRecord || !file.exists());
+  }
+
+  /** Returns whether {@link #load} has read a snapshot, without which no entry has a meaning. */
+  boolean hasSnapshotRecord() {
+    return hasSnapshotRecord;
   }
 
   long getCommitIndex() {

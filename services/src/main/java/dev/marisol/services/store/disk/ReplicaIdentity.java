@@ -8,9 +8,9 @@ import java.util.Optional;
 /** The settings that a data directory is valid for. Every file begins with them. */
 public record ReplicaIdentity(
     int shard, int replica, int shardCount, int replicaCount, Inventory inventory) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** Version 2 only adds record types, so one reader serves both. */
+  /** Later versions only add record types and optional fields, so one reader serves all. */
   private static final int MIN_FORMAT_VERSION = 1;
 
   public static ReplicaIdentity of(Topology topology, Inventory inventory, int nodeIndex) {

@@ -1,5 +1,7 @@
 package dev.marisol.services.store.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
@@ -82,21 +84,32 @@ public final class BookingLedger {
     return bookings.get(ledgerIndex);
   }
 
-  /** Executes the request that was committed at {@code logIndex}. */
+  /**
+   * Executes the request that was committed at {@code logIndex}. Every attempt of the request that
+   * created a booking gets {@code CREATED}.
+   */
   public synchronized BookingResult bookSeat(long logIndex, BookSeat request) {
     BookingResult result = previewResult(request);
     if (result.status() == Status.CREATED) {
       appendBooking(new SavedBooking(logIndex, result.seat(), request));
+    } else if (result.status() == Status.EXISTING
+        && request.requestId() != BookSeat.NO_REQUEST_ID) {
+      SavedBooking existing = requireNonNull(findBooking(request.key(), request.bookingId()));
+      if (existing.request().requestId() == request.requestId()) {
+        return existing.toResult(Status.CREATED);
+      }
     }
     return result;
   }
 
-  /** Returns the result that {@code request} would have now, and changes nothing. */
+  /**
+   * Returns the result that {@code request} would have now as a new request, and changes nothing.
+   */
   public synchronized BookingResult previewResult(BookSeat request) {
     SeatMap sold = getSoldSeats(request.key());
     SavedBooking existing = findBooking(request.key(), request.bookingId());
     if (existing != null) {
-      return existing.request().equals(request)
+      return existing.request().withRequestId(request.requestId()).equals(request)
           ? existing.toResult(Status.EXISTING)
           : BookingResult.withoutBooking(Status.BOOKING_ID_REUSED);
     }

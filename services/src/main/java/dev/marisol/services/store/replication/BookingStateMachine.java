@@ -1,12 +1,9 @@
 package dev.marisol.services.store.replication;
 
-import dev.marisol.services.protocol.BookingResult;
-import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.disk.LogEntryFormat;
 import dev.marisol.services.store.ledger.BookingLedger;
 import io.microraft.statemachine.StateMachine;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -20,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class BookingStateMachine implements StateMachine {
   /** The operation of a ReadIndex query, and the result of every operation that has none. */
   static final Object NO_OPERATION = new Object();
-
-  private static final int MAX_CREATOR_COUNT = 1 << 16;
-
-  /** The ids of the requests that created the latest bookings, oldest first. */
-  private final LongLinkedOpenHashSet creatorIds = new LongLinkedOpenHashSet();
 
   private final BookingLedger ledger;
   private final LongSupplier termIds;
@@ -47,28 +39,13 @@ final class BookingStateMachine implements StateMachine {
     // The ledger is ahead of the log after an interrupted snapshot or the repair of a log file.
     if (operation instanceof BookSeat request && commitIndex > ledger.getLastLogIndex()) {
       try {
-        return bookSeat(commitIndex, request);
+        return ledger.bookSeat(commitIndex, request);
       } catch (RuntimeException | Error cause) {
         failure = new IllegalStateException("cannot apply log index " + commitIndex, cause);
         throw failure;
       }
     }
     return NO_OPERATION;
-  }
-
-  /** Every attempt of the request that created a booking gets {@code CREATED}. */
-  private BookingResult bookSeat(long commitIndex, BookSeat request) {
-    BookingResult result =
-        ledger.bookSeat(commitIndex, request.withRequestId(BookSeat.NO_REQUEST_ID));
-    if (result.status() == Status.CREATED && request.requestId() != BookSeat.NO_REQUEST_ID) {
-      creatorIds.add(request.requestId());
-      if (creatorIds.size() > MAX_CREATOR_COUNT) {
-        creatorIds.removeFirstLong();
-      }
-    } else if (result.status() == Status.EXISTING && creatorIds.contains(request.requestId())) {
-      return new BookingResult(Status.CREATED, result.seat(), result.rider());
-    }
-    return result;
   }
 
   /** Emits one empty chunk, which makes {@link RaftStoreAdapter} save the ledger. */

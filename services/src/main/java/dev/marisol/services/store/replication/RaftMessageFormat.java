@@ -1,13 +1,10 @@
 package dev.marisol.services.store.replication;
 
-import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.disk.LogEntryFormat;
-import io.microraft.model.impl.log.DefaultLogEntryOrBuilder;
 import io.microraft.model.impl.message.DefaultAppendEntriesFailureResponseOrBuilder;
 import io.microraft.model.impl.message.DefaultAppendEntriesRequestOrBuilder;
 import io.microraft.model.impl.message.DefaultAppendEntriesSuccessResponseOrBuilder;
 import io.microraft.model.impl.message.DefaultInstallSnapshotResponseOrBuilder;
-import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -30,7 +27,7 @@ final class RaftMessageFormat {
       output.writeByte(APPEND_REQUEST).writeInt(request.getPreviousLogTerm());
       output.writeLong(request.getPreviousLogIndex()).writeLong(request.getCommitIndex());
       output.writeLong(request.getFlowControlSequenceNumber());
-      ReplicationCodec.writeBatch(request.getLogEntries(), RaftMessageFormat::writeEntry, output);
+      ReplicationCodec.writeBatch(request.getLogEntries(), LogEntryFormat::writeEntry, output);
     } else if (message instanceof AppendEntriesSuccessResponse response) {
       output.writeByte(APPEND_SUCCESS).writeLong(response.getLastLogIndex());
       output.writeLong(response.getFlowControlSequenceNumber());
@@ -43,25 +40,6 @@ final class RaftMessageFormat {
     } else {
       throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
     }
-  }
-
-  /** Appends a booking's request id, which the next leader needs and the disk does not hold. */
-  private static void writeEntry(LogEntry entry, ByteBuf output) {
-    LogEntryFormat.writeEntry(entry, output);
-    if (entry.getOperation() instanceof BookSeat booking) {
-      output.writeLong(booking.requestId());
-    }
-  }
-
-  private static LogEntry readEntry(ByteBuf input) {
-    LogEntry entry = LogEntryFormat.readEntry(input);
-    return entry.getOperation() instanceof BookSeat booking
-        ? new DefaultLogEntryOrBuilder()
-            .setIndex(entry.getIndex())
-            .setTerm(entry.getTerm())
-            .setOperation(booking.withRequestId(input.readLong()))
-            .build()
-        : entry;
   }
 
   static RaftMessage readMessage(ByteBuf input) {
@@ -78,7 +56,7 @@ final class RaftMessageFormat {
               .setPreviousLogIndex(input.readLong())
               .setCommitIndex(input.readLong())
               .setFlowControlSequenceNumber(input.readLong())
-              .setLogEntries(ReplicationCodec.readBatch(RaftMessageFormat::readEntry, input))
+              .setLogEntries(ReplicationCodec.readBatch(LogEntryFormat::readEntry, input))
               .build();
       case APPEND_SUCCESS ->
           new DefaultAppendEntriesSuccessResponseOrBuilder()

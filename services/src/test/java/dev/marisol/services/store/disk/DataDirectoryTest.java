@@ -3,6 +3,7 @@ package dev.marisol.services.store.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.marisol.runtime.Storage;
 import dev.marisol.runtime.file.FileStorage;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoryTest {
   private static final Inventory INVENTORY = new Inventory(10, 10, 100);
@@ -89,11 +89,11 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-1, 6", "-40, 6", "64, 7"})
+  @CsvSource({"-1, 8", "-22, 7", "-61, 7", "64, 8"})
   void onlyReplicaDropsTornTailAndAppendsAfterIt(int sizeChange, int expectedIndex)
       throws IOException {
     SimulatedDisk disk = createDisk(UNREPLICATED);
-    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    byte[] bytes = appendWithoutSyncMark(disk, 1);
     disk.replaceFile(RaftLogFile.NAME, Arrays.copyOf(bytes, bytes.length + sizeChange));
     DataDirectory directory = DataDirectory.load(disk, UNREPLICATED);
     assertThat(directory.getLog().getLastPosition().index()).isEqualTo(expectedIndex);
@@ -105,14 +105,11 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 21})
+  @ValueSource(ints = {0, 21, 100_000})
   void onlyReplicaDropsRecordThatIsZeroFilledFromAnyOffset(int extraBytes) throws IOException {
     SimulatedDisk disk = createDisk(UNREPLICATED);
     int intactSize = disk.readFile(RaftLogFile.NAME).length;
-    RaftLogFile log = DataDirectory.load(disk, UNREPLICATED).getLog();
-    log.appendEntry(createEntry(3, LAST_INDEX + 1));
-    log.sync();
-    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    byte[] bytes = appendWithoutSyncMark(disk, 1);
     int entryEnd = intactSize + 12 + ByteBuffer.wrap(bytes).getInt(intactSize);
     for (int offset = intactSize; offset < entryEnd; offset++) {
       writeZeroFilledLog(disk, bytes, offset, entryEnd + extraBytes);
@@ -121,36 +118,129 @@ class DataDirectoryTest {
   }
 
   /** Some of the sectors begin with a record, and the others inside one. */
-  @Test
-  void onlyReplicaRefusesZeroedSectorOfSeveralSyncs() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"true, accept-loss-", "false, truncate"})
+  void onlyReplicaRefusesZeroedSectorOfSeveralSyncs(boolean hasSyncMark, String repair)
+      throws IOException {
     SimulatedDisk disk = createDisk(UNREPLICATED);
     appendEntries(disk, 4000, 1);
-    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    byte[] bytes = readLog(disk, hasSyncMark);
     for (int offset = 512; offset + 512 <= bytes.length; offset += 512) {
       writeZeroFilledLog(disk, bytes, offset, offset + 512);
       assertThatThrownBy(() -> DataDirectory.load(disk, UNREPLICATED), "offset %d", offset)
-          .hasMessageContainingAll("acknowledged bookings", "truncate");
+          .hasMessageContainingAll("acknowledged bookings", repair);
     }
   }
 
-  @Test
-  void onlyReplicaDropsLargeWriteThatIsAllZeros() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyReplicaDropsLargeWriteThatIsAllZeros(boolean hasSyncMark) throws IOException {
     SimulatedDisk disk = createDisk(UNREPLICATED);
-    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    byte[] bytes = readLog(disk, hasSyncMark);
     writeZeroFilledLog(disk, bytes, bytes.length, 100_000);
     assertThat(loadPosition(disk, UNREPLICATED).index()).isEqualTo(LAST_INDEX);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The file equals one that has lost sectors of acknowledged bookings",
-      withExceptions = AssertionError.class)
   void onlyReplicaDropsLargeWriteThatIsPartlyZeros() throws IOException {
     SimulatedDisk disk = createDisk(UNREPLICATED);
-    appendEntries(disk, 1, 20);
-    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    byte[] bytes = appendWithoutSyncMark(disk, 20);
     writeZeroFilledLog(disk, bytes, 512, bytes.length);
     assertThatCode(() -> DataDirectory.load(disk, UNREPLICATED)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void onlyReplicaDropsWriteThatLacksAnEarlierSector() throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    int intactSize = disk.readFile(RaftLogFile.NAME).length;
+    byte[] bytes = appendWithoutSyncMark(disk, 20);
+    Arrays.fill(bytes, intactSize, 512, (byte) 0);
+    disk.replaceFile(RaftLogFile.NAME, bytes);
+    assertThat(loadPosition(disk, UNREPLICATED).index()).isEqualTo(LAST_INDEX);
+  }
+
+  @Test
+  void onlyReplicaDropsTornBookingOfFormatVersion2() throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    int intactSize = readLog(disk, false).length;
+    appendEntries(disk, 1, 1);
+    byte[] bytes = readLog(disk, false);
+    int entryEnd = intactSize + 12 + ByteBuffer.wrap(bytes).getInt(intactSize);
+    for (int offset = intactSize; offset < entryEnd; offset++) {
+      for (int size : List.of(offset, entryEnd, entryEnd + 21)) {
+        writeZeroFilledLog(disk, bytes, offset, size);
+        assertThat(loadPosition(disk, UNREPLICATED).index()).isEqualTo(LAST_INDEX);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyReplicaRefusesLossOfAnySyncedTail(boolean isZeroFilled) throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    appendEntries(disk, 3, 1);
+    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    for (int offset = 0; offset < bytes.length; offset++) {
+      writeZeroFilledLog(disk, bytes, offset, isZeroFilled ? bytes.length : offset);
+      assertThatThrownBy(() -> DataDirectory.load(disk, UNREPLICATED), "offset %d", offset)
+          .hasMessageContaining("no other replica");
+    }
+  }
+
+  @Test
+  void acceptanceFileAllowsOnlyTheLossThatItNames() throws IOException {
+    SimulatedDisk disk = createDisk(UNREPLICATED);
+    appendEntries(disk, 3, 1);
+    disk.truncateFile(RaftLogFile.NAME, disk.readFile(RaftLogFile.NAME).length - 1);
+    String refusal = catchThrowable(() -> DataDirectory.load(disk, UNREPLICATED)).toString();
+    disk.replaceFile(refusal.replaceAll(".*(accept-loss-\\S+).*", "$1"), new byte[0]);
+
+    DataDirectory directory = DataDirectory.load(disk, UNREPLICATED);
+    assertThat(directory.getLog().getLastPosition().index()).isEqualTo(LAST_INDEX + 2);
+    directory.rewriteFiles(4, directory.getLog().getLastPosition());
+    directory.getLog().appendEntry(createEntry(4, LAST_INDEX + 3));
+    directory.getLog().sync();
+    disk.truncateFile(RaftLogFile.NAME, disk.readFile(RaftLogFile.NAME).length - 1);
+    assertThatThrownBy(() -> DataDirectory.load(disk, UNREPLICATED))
+        .hasMessageContaining("accept-loss-");
+  }
+
+  @Test
+  void findsEveryFlippedByteAndTruncationOfFilesInUse() throws IOException {
+    SimulatedDisk disk = createDisk(REPLICATED);
+    DataDirectory directory = DataDirectory.load(disk, REPLICATED);
+    assertThat(directory.hasIntactFiles(disk::openFile)).isTrue();
+    directory.rewriteFiles(3, directory.getLog().getLastPosition());
+    directory.getLog().appendEntry(createEntry(3, LAST_INDEX + 1));
+    directory.getLog().sync();
+    directory.getLedger().bookSeat(SNAPSHOT_INDEX + 1, createRequest(SNAPSHOT_INDEX + 1));
+    directory.saveLedger();
+    for (String name : disk.listFiles()) {
+      byte[] bytes = disk.readFile(name);
+      for (int offset = 0; offset < bytes.length; offset++) {
+        byte[] flipped = bytes.clone();
+        flipped[offset] ^= 0x10;
+        for (byte[] damaged : List.of(flipped, Arrays.copyOf(bytes, offset))) {
+          disk.replaceFile(name, damaged);
+          assertThat(directory.hasIntactFiles(disk::openFile)).isFalse();
+        }
+      }
+      // A write may be in progress.
+      disk.replaceFile(name, Arrays.copyOf(bytes, bytes.length + 5));
+      assertThat(directory.hasIntactFiles(disk::openFile)).isTrue();
+    }
+  }
+
+  @Test
+  void findsOtherValidLogOfTheSameSize() throws IOException {
+    SimulatedDisk disk = createDisk(REPLICATED);
+    DataDirectory directory = DataDirectory.load(disk, REPLICATED);
+    directory.rewriteFiles(3, directory.getLog().getLastPosition());
+    byte[] olderLog = disk.readFile(RaftLogFile.NAME);
+    directory.rewriteFiles(4, directory.getLog().getLastPosition());
+    assertThat(disk.readFile(RaftLogFile.NAME)).hasSameSizeAs(olderLog);
+    disk.replaceFile(RaftLogFile.NAME, olderLog);
+    assertThat(directory.hasIntactFiles(disk::openFile)).isFalse();
   }
 
   @Test
@@ -250,12 +340,12 @@ class DataDirectoryTest {
   @Test
   void refusesOtherFormatVersion() throws IOException {
     SimulatedDisk disk = createDisk(REPLICATED);
-    RecordFile file = new RecordFile(disk, "other", REPLICATED);
-    file.appendRecord(output -> output.writeInt(3));
+    RecordFile file = new RecordFile(disk, "other", REPLICATED, false);
+    file.appendRecord(output -> output.writeInt(4));
     file.sync();
     disk.replaceFile(RaftLogFile.NAME, disk.readFile("other"));
     assertThatThrownBy(() -> DataDirectory.load(disk, REPLICATED))
-        .hasMessage("raft.log has format version 3, expected 1 to 2");
+        .hasMessage("raft.log has format version 4, expected 1 to 3");
   }
 
   /** The checksums are valid, so the payloads reach the decoders. */
@@ -267,7 +357,8 @@ class DataDirectoryTest {
       throws IOException {
     SimulatedDisk disk = createDisk(REPLICATED);
     RecordFile file =
-        new RecordFile(disk, inLedger ? DataDirectory.LEDGER_NAME : RaftLogFile.NAME, REPLICATED);
+        new RecordFile(
+            disk, inLedger ? DataDirectory.LEDGER_NAME : RaftLogFile.NAME, REPLICATED, false);
     file.appendRecord(output -> output.writeByte(type).writeBytes(payload));
     file.sync();
     BookingLedger ledger = DataDirectory.load(disk, REPLICATED).getLedger();
@@ -291,6 +382,18 @@ class DataDirectoryTest {
         log.sync();
       }
     }
+  }
+
+  /** Returns the log as a crash leaves it between one write of entries and that of the mark. */
+  private static byte[] appendWithoutSyncMark(Storage disk, int entryCount) throws IOException {
+    byte[] previousBytes = disk.readFile(RaftLogFile.NAME);
+    appendEntries(disk, 1, entryCount);
+    return ByteBuffer.wrap(disk.readFile(RaftLogFile.NAME)).put(previousBytes).array();
+  }
+
+  private static byte[] readLog(Storage disk, boolean hasSyncMark) throws IOException {
+    byte[] bytes = disk.readFile(RaftLogFile.NAME);
+    return hasSyncMark ? bytes : Version1Files.removeSyncMark(bytes);
   }
 
   private static void writeZeroFilledLog(Storage disk, byte[] bytes, int zeroOffset, int size)

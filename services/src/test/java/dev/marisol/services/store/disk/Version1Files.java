@@ -11,6 +11,7 @@ import java.util.zip.CRC32C;
 public final class Version1Files {
   private static final int PREFIX_BYTES = 12;
   private static final int VERSION_1_SNAPSHOT_BYTES = 17;
+  private static final int VERSION_1_HEADER_BYTES = 32;
   private static final int OPERATION_OFFSET = 13;
 
   private Version1Files() {}
@@ -22,6 +23,14 @@ public final class Version1Files {
     return converted;
   }
 
+  /** Returns the {@code raft.log} of a single replica with the header of format version 2. */
+  static byte[] removeSyncMark(byte[] log) {
+    ByteBuf input = Unpooled.copiedBuffer(log).skipBytes(PREFIX_BYTES);
+    ByteBuf output = Unpooled.buffer();
+    writeRecord(input.readSlice(VERSION_1_HEADER_BYTES).setInt(0, 2), output);
+    return ByteBufUtil.getBytes(output.writeBytes(input.skipBytes(Long.BYTES)));
+  }
+
   private static byte[] convertFile(String name, byte[] bytes) {
     ByteBuf input = Unpooled.copiedBuffer(bytes);
     ByteBuf output = Unpooled.buffer();
@@ -29,7 +38,7 @@ public final class Version1Files {
       int length = input.readInt();
       ByteBuf payload = input.skipBytes(PREFIX_BYTES - Integer.BYTES).readSlice(length);
       if (!output.isReadable()) {
-        writeRecord(payload.setInt(0, 1), output);
+        writeRecord(payload.setInt(0, 1).slice(0, VERSION_1_HEADER_BYTES), output);
       } else if (!name.equals(RaftLogFile.NAME)) {
         writeRecord(payload, output);
       } else {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -74,8 +75,9 @@ class BookingLedgerTest {
       ledger.bookSeat(key + 1, new BookSeat(key, "a", 1, 3));
     }
     assertThat(ledger.readChanges(1).sales()).hasSize(Changes.MAX_SALES).startsWith(new Sale(1, 3));
+    long endHash = IntStream.range(0, version).mapToLong(key -> new Sale(key, 3).getHash()).sum();
     assertThat(LongStream.of(PollChanges.LATEST, 0, version + 1L).mapToObj(ledger::readChanges))
-        .containsOnly(new Changes(version, List.of(), ledger.readChanges(1).endHash()));
+        .containsOnly(new Changes(version, List.of(), endHash));
   }
 
   @ParameterizedTest
