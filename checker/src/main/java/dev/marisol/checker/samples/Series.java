@@ -2,6 +2,7 @@ package dev.marisol.checker.samples;
 
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.history.Nanos;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** The samples of one metric of one node. A counter keeps rising across restarts of the node. */
@@ -80,25 +81,41 @@ public final class Series {
 
   /** Returns a counter's increase, interpolated linearly between samples. */
   public double getIncrease(Interval interval) {
+    return getIncrease(interval, Series::getLengthNanos);
+  }
+
+  /** The same, with the increase between two samples divided in proportion to {@code weight}. */
+  public double getIncrease(Interval interval, ToDoubleFunction<Interval> weight) {
     if (times.getEndIndex() == 0) {
       return 0;
     }
     // Differences of 64-bit values stay right when a counter overflows.
     long baseValue =
         values.get(Math.max(times.getStartIndex(), findLatestIndex(interval.startNanos())));
-    return interpolateValue(interval.endNanos(), baseValue)
-        - interpolateValue(interval.startNanos(), baseValue);
+    return interpolateValue(interval.endNanos(), baseValue, weight)
+        - interpolateValue(interval.startNanos(), baseValue, weight);
+  }
+
+  private static double getLengthNanos(Interval interval) {
+    return (double) (interval.endNanos() - interval.startNanos());
   }
 
   /** Returns the value at {@code timeNanos}, less {@code baseValue}. */
-  private double interpolateValue(long timeNanos, long baseValue) {
+  private double interpolateValue(
+      long timeNanos, long baseValue, ToDoubleFunction<Interval> weight) {
     int index = findLatestIndex(timeNanos);
     if (index < 0 || index == times.getEndIndex() - 1) {
       return (double) (values.get(Math.max(times.getStartIndex(), index)) - baseValue);
     }
     long nextNanos = times.get(index + 1);
     long startNanos = Math.max(times.get(index), nextNanos - MAX_SAMPLE_GAP_NANOS);
-    double share = Math.max(0, (double) (timeNanos - startNanos) / (nextNanos - startNanos));
+    Interval gap = new Interval(startNanos, nextNanos);
+    Interval elapsed = new Interval(startNanos, Math.max(startNanos, timeNanos));
+    double gapWeight = weight.applyAsDouble(gap);
+    double share =
+        gapWeight > 0
+            ? weight.applyAsDouble(elapsed) / gapWeight
+            : getLengthNanos(elapsed) / getLengthNanos(gap);
     return (double) (values.get(index) - baseValue)
         + share * (values.get(index + 1) - values.get(index));
   }

@@ -45,6 +45,18 @@ public final class BinnedCounter {
     return sumBins(toBin(interval.startNanos()), toBin(interval.endNanos()));
   }
 
+  /** Returns the count in {@code interval}, taking each bin's count as evenly spread. */
+  public double estimateCount(Interval interval) {
+    double count = 0;
+    for (int bin = toBin(interval.startNanos()); bin <= toBin(interval.endNanos()); bin++) {
+      long overlapNanos =
+          Math.min(interval.endNanos(), (bin + 1) * BIN_NANOS)
+              - Math.max(interval.startNanos(), bin * BIN_NANOS);
+      count += (double) sumBins(bin, bin + 1) * (double) overlapNanos / BIN_NANOS;
+    }
+    return count;
+  }
+
   public long sumAll() {
     return Arrays.stream(counts).asLongStream().sum();
   }

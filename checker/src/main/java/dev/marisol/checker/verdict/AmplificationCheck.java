@@ -72,10 +72,8 @@ public final class AmplificationCheck {
   }
 
   private void checkWindow(Interval window) {
-    ClusterSamples samples = events.samples();
-    List<Integer> replicas = samples.getNodes(Tier.STORE);
-    double queryCount = samples.sumIncreases(replicas, SampledMetric.STORE_ARRIVALS, window);
-    double firstCount = samples.sumIncreases(replicas, SampledMetric.STORE_FIRST_ARRIVALS, window);
+    double queryCount = countQueries(SampledMetric.STORE_ARRIVALS, window);
+    double firstCount = countQueries(SampledMetric.STORE_FIRST_ARRIVALS, window);
     long requestCount = traffic.getRequests().requests().sumInterval(window);
     long attemptCount = traffic.getAttempts().sumInterval(window);
     perRequest = Math.max(perRequest, queryCount / Math.max(1, requestCount));
@@ -100,6 +98,22 @@ public final class AmplificationCheck {
                   queryCount,
                   countedRequests));
     }
+  }
+
+  /**
+   * Divides the queries between two samples as the riders' attempts are divided. Dividing them by
+   * time would move queries from the busy side of a step in the rate into the quiet side.
+   */
+  private double countQueries(SampledMetric counter, Interval window) {
+    ClusterSamples samples = events.samples();
+    double count = 0;
+    for (int replica : samples.getNodes(Tier.STORE)) {
+      count +=
+          samples
+              .getSeries(replica, counter)
+              .getIncrease(window, traffic.getAttempts()::estimateCount);
+    }
+    return count;
   }
 
   /**
