@@ -1,12 +1,16 @@
 # A CSV file's unit outside its header was ignored
 
 Found by a model tester. "In thousands" in a footer, a comment or another column gave rates 1,000 times too low, and the title "Requests
-per minute" gave rates 60 times too high.
+per minute" gave rates 60 times too high. After the first fix, a model tester found that "per 5 minutes", "per day", "hits/min" and "1/min"
+were still ignored, and that "2 million riders" was refused.
 
-**Cause.** Only title rows were searched, and only for a multiplier.
+**Cause.** At first only title rows were searched, and only for a multiplier. Then the parser knew only the units that a header can have, and
+returned no unit for any other. A header with one is refused for its unknown words, but a note may have any words. A column of "1/min" counted as a series.
 
-**Fix.** Every text outside the numeric columns is compared with the unit and multiplier in use. A conflict exits 2, unless `rate_unit` settles it.
+**Fix.** `RateLabel` returns every period in a header, cell or note, also those that it cannot convert. Each text outside the series is compared
+with the unit and multiplier in use. A conflict exits 2, unless `rate_unit` settles it. A number with a multiplier is a quantity, unless a word such as
+"unit" or "in" precedes it, or it is a power of ten of requests.
 
-**Test.** `RateCsvTest.refusesMalformedOrAmbiguousFilesWithRowAndCause`.
+**Tests.** `RateCsvTest.refusesAnotherUnitOrMultiplierInAnyNote` and `ignoresANoteThatDoesNotContradictTheHeader` put each note in five positions.
 
-**Cost.** A note such as "2 million riders" now needs `rate_unit`, as a title did before.
+**Cost.** A note such as "2 million requests per day" needs `rate_unit`. Notes are matched by patterns, so a unit in other prose is not recognized.

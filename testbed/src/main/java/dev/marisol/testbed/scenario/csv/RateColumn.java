@@ -29,7 +29,7 @@ record RateColumn(
   /** Group 1 is the number, and group 2 its multiplier and unit. */
   private static final Pattern RATE = Pattern.compile("(.*[0-9]) ?([A-Za-z/ ]*)");
 
-  private static final Pattern NOTE_PUNCTUATION = Pattern.compile("[#*:;=\"!]|,(?![0-9])");
+
 
   private static final String MALFORMED_CAUSE = "is not a rate such as 45000, 45.2K or 45.2K req/s";
 
@@ -96,7 +96,7 @@ record RateColumn(
 
   /** A note such as {@code Figures in thousands} may or may not describe the rate column. */
   private static void rejectConflict(Cell note, Set<Scale> scales) {
-    RateLabel label = RateLabel.parseLabel(NOTE_PUNCTUATION.matcher(note.text()).replaceAll(" "));
+    RateLabel label = RateLabel.parseNote(note.text());
     if (label.multiplier() != 1
         && scales.stream().noneMatch(scale -> scale.multiplier() == label.multiplier())) {
       throw new RateCsvException(
@@ -104,8 +104,7 @@ record RateColumn(
           "has a multiplier above, below or beside the rates; move it into their header, or set"
               + " workload.rate_csv.rate_unit, and workload.rate_factor if the multiplier applies");
     }
-    if (label.statedUnit() != null
-        && scales.stream().noneMatch(scale -> scale.unit() == label.statedUnit())) {
+    if (!scales.stream().map(scale -> Optional.of(scale.unit())).toList().containsAll(label.periods())) {
       throw new RateCsvException(
           note,
           "has another unit than the rates; move it into their header, or set workload.rate_csv.rate_unit");
@@ -120,7 +119,7 @@ record RateColumn(
   private RateCsvException createMissingUnitError(Cell cell, RateLabel label) {
     return new RateCsvException(
         cell,
-        (label.statedUnit() == null
+        (label.periods().isEmpty() || label.unknownWords().isEmpty()
                 ? "has no unit, nor has its header \"%.80s\"".formatted(header)
                 : "has no unit, and its header \"%.80s\" has the unknown word \"%.40s\""
                     .formatted(header, label.unknownWords().get(0)))

@@ -1,22 +1,24 @@
 package dev.marisol.testbed.scenario.csv;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What a rate column's header, or the text after a cell's number, says about the numbers.
+ * What a rate column's header, a note, or the text after a cell's number says about the numbers.
  *
  * @param multiplier such as 1,000 for {@code K req/s}; 1 if the text has none
+ * @param periods each period over which the text counts; empty for one without a {@link RateUnit}
  * @param unknownWords the words that are neither a multiplier, a unit nor a name for traffic
  */
-record RateLabel(double multiplier, @Nullable RateUnit statedUnit, List<String> unknownWords) {
+record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<String> unknownWords) {
   private static final String REQUESTS = "(?:reqs?|requests?|ops|queries|calls)";
 
   /** One letter is a multiplier only beside a word for requests, and {@code m} never is. */
@@ -25,16 +27,53 @@ record RateLabel(double multiplier, @Nullable RateUnit statedUnit, List<String> 
 
   private static final Map<Pattern, Double> MULTIPLIERS =
       Map.of(
+          compileMultiplier("(?!)", "hundreds?|[x×] ?100"), 1e2,
           compileMultiplier("[kK]", "thousands?|['’]?000'?s?|1,?000'?s|[x×] ?1,?000"), 1e3,
-          compileMultiplier("M", "millions?|mil|mio|mn"), 1e6);
+          compileMultiplier("M", "millions?|mil|mio|mn|[x×] ?1,?000,?000"), 1e6,
+          compileMultiplier("(?!)", "billions?|bn"), 1e9);
 
-  /** A slash needs a word for requests before it, since {@code GET /api/m} has no unit. */
-  private static final Pattern UNIT =
+  private static final Map<RateUnit, String> UNIT_NAMES =
+      Map.of(
+          RateUnit.PER_SECOND, "s|secs?|seconds?|sekunden?|secondes?|segundos?",
+          RateUnit.PER_MINUTE, "m|mins?|minute[sn]?|minutos?",
+          RateUnit.PER_HOUR, "h|hrs?|hours?|hourly|stunden?|heures?|horas?");
+
+  /** Such as {@code min} or {@code 5 minutes}. Group 1 is the count, and group 2 the unit. */
+  private static final String PERIOD =
+      "((?:[0-9]{1,9} ?){1,2}|(?:half|quarter|one|two|three|four|five|six|ten|twelve|fifteen|twenty|thirty|sixty) )?("
+          + String.join("|", UNIT_NAMES.values())
+          + "|ms|millis|milliseconds?|d|days?|tag|jour|weeks?|months?|years?|row|bucket|interval|bin"
+          + "|sample|period)";
+
+  private static final String COUNTS = "(?:" + REQUESTS + "|hits|counts?|totals?|sums?)";
+
+  /** The forms in which only known words state a period. */
+  private static final List<Pattern> EXACT_FORMS =
+      List.of(
+          compileWords("(?:per |" + REQUESTS + " ?/ ?)" + PERIOD),
+          compileWords("(?:r|q|req)p()([smhd])"));
+
+  /** The other forms. A second slash marks a path, such as {@code /api/m}. */
+  private static final List<Pattern> LOOSE_FORMS =
+      List.of(
+          compileWords("(?:[^\\s/]{0,40}/ ?|(?:pro|je|par|por) )" + PERIOD),
+          compileWords(COUNTS + " (?:an?|each|every|in|over) " + PERIOD),
+          compileWords(PERIOD + "(?:⁻¹|\\^ ?1)"),
+          compileWords("(?=[0-9])" + PERIOD + " " + COUNTS),
+          compileWords("()(hourly|daily|weekly|monthly) " + COUNTS));
+
+  private static final Pattern NOTE_PUNCTUATION = Pattern.compile("[#*:;\"!]|,(?![0-9])");
+
+  /** The groups are a word that announces a scale, a number, its multiplier and the next word. */
+  private static final Pattern NUMBER_WITH_MULTIPLIER =
       Pattern.compile(
-          "(?<!\\S)(?:(?:per |"
-              + REQUESTS
-              + " ?/ ?)(s|sec|second|m|min|minute|h|hr|hour)"
-              + "|(?:r|q|req)p([smh]))(?!\\S)");
+          "(?i)((?:\\b(?:units?(?: of| is)?|multiples of|scale|represents|in|x)|[×=]) *)?"
+              + "(?<![\\d.,])([1-9][\\d.,]{0,20}) ?(hundred|thousand|million|billion|k|(?-i:M)|mil|mio|mn|bn)\\b"
+              + "(?= *(\\p{L}*))");
+
+  /** A note that is only such a rate, as in {@code Unit: 1000 req/s}, states a multiplier. */
+  private static final Pattern THOUSAND_AS_UNIT =
+      Pattern.compile("(?i)(?:^ *|\\b(?:units?|in) +|= *)1,?000(?= ?(?:" + REQUESTS + "|rps|/))");
 
   private static final Set<String> NEUTRAL_WORDS =
       Set.of(
@@ -49,34 +88,60 @@ record RateLabel(double multiplier, @Nullable RateUnit statedUnit, List<String> 
         LETTER.formatted(letter, REQUESTS) + "|(?<![\\w/,.])(?i:" + words + ")(?![\\w,])");
   }
 
+  private static Pattern compileWords(String regex) {
+    return Pattern.compile("(?<!\\S)" + regex + "(?!\\S)");
+  }
+
+  /** Parses free text, in which a quantity such as {@code 2 million riders} is no multiplier. */
+  static RateLabel parseNote(String text) {
+    String words = NOTE_PUNCTUATION.matcher(text).replaceAll(" ");
+    words =
+        NUMBER_WITH_MULTIPLIER
+            .matcher(words)
+            .replaceAll(match -> isQuantity(match) ? " " : " $3 ");
+    return parseLabel(THOUSAND_AS_UNIT.matcher(words).replaceAll(" thousand ").replace('=', ' '));
+  }
+
+  private static boolean isQuantity(MatchResult match) {
+    boolean isPowerOfTen = match.group(2).matches("1[0,]*");
+    return match.group(1) == null && !(isPowerOfTen && match.group(4).matches("(?i)|per|[rq]p[smh]|" + COUNTS));
+  }
+
   static RateLabel parseLabel(String text) {
     double multiplier = 1;
     String remainder = text.replace('_', ' ').replaceAll("(?<=[a-z])(?=[A-Z])", " ");
     for (Map.Entry<Pattern, Double> entry : MULTIPLIERS.entrySet()) {
       Matcher matcher = entry.getKey().matcher(remainder);
-      multiplier *= Math.pow(entry.getValue(), (double) matcher.results().count());
+      multiplier *= StrictMath.pow(entry.getValue(), (double) matcher.results().count());
       remainder = matcher.replaceAll(" ");
     }
-    Matcher matcher = UNIT.matcher(Table.splitWords(remainder));
-    RateUnit unit = matcher.find() ? readUnit(matcher) : null;
+    remainder = Table.splitWords(remainder);
+    List<Optional<RateUnit>> periods = new ArrayList<>();
+    for (Pattern form : EXACT_FORMS) {
+      form.matcher(remainder).results().map(RateLabel::readPeriod).forEach(periods::add);
+      remainder = form.matcher(remainder).replaceAll(match -> readPeriod(match).isPresent() ? "" : "$0");
+    }
+    for (Pattern form : LOOSE_FORMS) {
+      form.matcher(remainder).results().map(RateLabel::readPeriod).forEach(periods::add);
+    }
     return new RateLabel(
         multiplier,
-        unit,
-        Arrays.stream(matcher.replaceFirst("").split(" "))
+        periods.stream().distinct().toList(),
+        Arrays.stream(remainder.split(" "))
             .filter(word -> !word.isEmpty() && !NEUTRAL_WORDS.contains(word))
             .toList());
   }
 
-  private static RateUnit readUnit(Matcher matcher) {
-    return switch (Objects.requireNonNullElse(matcher.group(1), matcher.group(2)).charAt(0)) {
-      case 's' -> RateUnit.PER_SECOND;
-      case 'm' -> RateUnit.PER_MINUTE;
-      default -> RateUnit.PER_HOUR;
-    };
+  private static Optional<RateUnit> readPeriod(MatchResult match) {
+    boolean isSingle = Objects.requireNonNullElse(match.group(1), "").matches("|1 ?|one ");
+    return UNIT_NAMES.entrySet().stream()
+        .filter(entry -> isSingle && match.group(2).matches(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
-  /** Returns the unit, unless an unknown word could change its meaning. */
+  /** Returns the unit, unless an unknown word or a second period could change its meaning. */
   Optional<RateUnit> findUnit() {
-    return unknownWords.isEmpty() ? Optional.ofNullable(statedUnit) : Optional.empty();
+    return unknownWords.isEmpty() && periods.size() == 1 ? periods.get(0) : Optional.empty();
   }
 }

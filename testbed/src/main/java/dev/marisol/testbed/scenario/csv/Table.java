@@ -1,4 +1,5 @@
 package dev.marisol.testbed.scenario.csv;
+import java.util.function.Predicate;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -98,13 +99,18 @@ record Table(
     return List.copyOf(notesByText.values());
   }
 
-  /** The header of a column with numbers describes only those. */
+  /**
+   * The header and the units of a series describe only that series. A text such as {@code 1/min} or
+   * {@code per 5 minutes} looks numeric, but a series starts with a digit and varies.
+   */
   private Stream<Cell> streamColumnNotes(int index) {
-    List<Cell> texts =
-        rows.stream().map(row -> row.get(index)).filter(cell -> !isNumeric(cell)).toList();
-    return texts.size() == rows.size()
-        ? Stream.concat(Stream.of(headerCells.get(index)), texts.stream())
-        : texts.stream();
+    List<Cell> cells = rows.stream().map(row -> row.get(index)).toList();
+    Predicate<Cell> isValue = cell -> isNumeric(cell) && !Character.isLetter(cell.text().charAt(0));
+    boolean varies = cells.stream().filter(isValue).map(Cell::text).distinct().count() > 1;
+    Stream<Cell> texts = cells.stream().filter(cell -> !varies || !isValue.test(cell));
+    return cells.stream().noneMatch(isValue)
+        ? Stream.concat(Stream.of(headerCells.get(index)), texts)
+        : texts;
   }
 
   List<Integer> listFilledColumns() {

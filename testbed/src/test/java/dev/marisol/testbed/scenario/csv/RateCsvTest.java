@@ -1,4 +1,5 @@
 package dev.marisol.testbed.scenario.csv;
+import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -113,6 +114,88 @@ class RateCsvTest {
     assertThatThrownBy(() -> readText(rows.replace('~', '\n'), INFERRED))
         .isInstanceOf(RateCsvException.class)
         .hasMessageStartingWith(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Requests per 5 minutes",
+        "per 5 minutes",
+        "requests per five minutes",
+        "Requests per 10s",
+        "per day",
+        "per 0.5 s",
+        "per bucket",
+        "hits/min",
+        "Unit: 1/min",
+        "1/min",
+        "[/min]",
+        "req/5min",
+        "visits / day",
+        "min⁻¹",
+        "Requests every 15 minutes",
+        "hits a minute",
+        "Hourly totals",
+        "5-minute counts",
+        "Anfragen pro Minute",
+        "req/s in the chart and req/min here",
+        "in hundreds",
+        "in billions",
+        "1 = 1 thousand",
+        "unit: 1 thousand riders",
+        "in 10 thousands",
+        "1000 req/s",
+        "2 million riders. Figures in thousands"
+      })
+  void refusesAnotherUnitOrMultiplierInAnyNote(String note) {
+    for (String text : listFilesWithNote(note)) {
+      assertThatThrownBy(() -> readText(text, createColumnOptions(null)), text)
+          .hasMessageContaining(note)
+          .hasMessageContaining("rate_unit");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2 million riders",
+        "1 million riders expected",
+        "Sale of 1.5 million seats",
+        "peak 45K req/s",
+        "hits/s",
+        "1/s",
+        "per 1 second",
+        "Sampled every 5 minutes",
+        "Daily export of GET /api/m",
+        "dates are d/m/y",
+        "as per the forecast"
+      })
+  void ignoresANoteThatDoesNotContradictTheHeader(String note) throws IOException {
+    for (String text : listFilesWithNote(note)) {
+      assertThat(readText(text, createColumnOptions(null))).as(text).isEqualTo(EXPECTED_ROWS);
+    }
+  }
+
+  @Test
+  void rateUnitOverridesANote() throws IOException {
+    for (String text : listFilesWithNote("per day")) {
+      assertThat(readText(text, createColumnOptions(RateUnit.PER_SECOND))).isEqualTo(EXPECTED_ROWS);
+    }
+  }
+
+  private static RateCsv.Options createColumnOptions(RateUnit unit) {
+    return new RateCsv.Options(null, "rate", null, unit, null, 100);
+  }
+
+  private static List<String> listFilesWithNote(String note) {
+    return Stream.of(
+            "# %s\ns,rate\n0,900.5\n60,45200\n",
+            "%s\ns,rate\n0,900.5\n60,45200\n",
+            "s,rate\n0,900.5\n60,45200\n#%s\n",
+            "s,rate,note\n0,900.5,%s\n60,45200,\n",
+            "s,rate,unit\n0,900.5,%1$s\n60,45200,%1$s\n")
+        .map(format -> format.formatted(note))
+        .toList();
   }
 
   @Test
