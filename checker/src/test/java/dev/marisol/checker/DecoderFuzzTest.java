@@ -50,6 +50,7 @@ class DecoderFuzzTest extends RunTest {
     run.readsPerSecond = 1;
     run.lastSampleMillis = 0;
     run.addSale(15_000, 1);
+    run.addFinalBookings(1);
     run.addAcceptedRead(16_000, 100, 1);
     run.addFailedRead(17_000, 10, Outcome.SHED);
     run.addBooking(18_000, Outcome.SOLD_OUT, NO_SEAT);

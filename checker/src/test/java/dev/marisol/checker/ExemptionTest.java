@@ -16,6 +16,7 @@ import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.samples.ClusterSamples;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
@@ -162,6 +163,7 @@ class ExemptionTest extends RunTest {
     addFault(FaultType.SLOWDOWN, "store-0-0", null, 12_000, 8000, 10, 0);
     addFault(FaultType.SLOWDOWN, "store-0-0", null, 15_000, 5000, factor, 0);
     run.addSale(12_000, 0);
+    run.addFinalBookings(0);
     run.addFailedRead(15_500, 1000, Outcome.TIMED_OUT);
     assertStatus(SHED_LATENCY, expected);
   }
@@ -236,7 +238,7 @@ class ExemptionTest extends RunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.4, FAIL", "0.6, PASS"})
+  @CsvSource({"0.4, FAIL", "0.6, UNKNOWN"})
   void addsDelayOfAnotherBookingNodeOnlyIfHomeNodeIsBusy(
       double utilization, PromiseStatus expected) {
     addSamples("booking-0", time -> new long[] {0, (long) (utilization * time * MILLISECOND), 0});
@@ -413,7 +415,7 @@ class ExemptionTest extends RunTest {
     "PAUSE, 0, PARTITION, 0, 1000, 1",
     "PARTITION, 0, DELAY, 1500, 1000, 1",
     "PAUSE, 0, PAUSE, 0, 940, 1",
-    "DELAY, 1, PAUSE, 0, 1000, 8"
+    "DELAY, 1, PAUSE, 0, 1000, 4"
   })
   void exemptsAlternatingFaultsOnlyUntilOneAsLargeWasDetected(
       FaultType firstType,
@@ -469,7 +471,6 @@ class ExemptionTest extends RunTest {
 
   /** The record does not say which booking node an attempt used. This one used its home node. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void addsNoDelayOfBookingNodeThatOnlyOtherAttemptsUsed() {
     run.metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER", "REQUESTS");
     addSamples("booking-0", time -> new long[] {0, time * MILLISECOND, 0, time});
@@ -478,6 +479,109 @@ class ExemptionTest extends RunTest {
     run.addFailedRead(18_000, 200, Outcome.SHED);
 
     assertCounts(0, 1);
+  }
+
+  /** This attempt bypassed its home node, but the record is that of one that did not. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void addsNoDelayOfHomeNodeThatTheAttemptBypassed() {
+    run.metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER", "REQUESTS");
+    addSamples("booking-0", time -> new long[] {0, 0, 0, time});
+    addFault(FaultType.DELAY, "booking-0", null, 15_000, 5000, 1, 100);
+    run.addFailedRead(18_000, 200, Outcome.SHED);
+
+    assertCounts(0, 1);
+  }
+
+  /** Failures are sent every 10 ms, so one fault exempts at most 201 of them. */
+  @RepeatedTest(100)
+  void noSeriesOfFaultsExemptsMoreThanOneFault(RepetitionInfo repetition) {
+    Random random = new Random(repetition.getCurrentRepetition());
+    List<FaultType> types =
+        List.of(FaultType.PAUSE, FaultType.PARTITION, FaultType.DELAY, FaultType.RESTART);
+    List<Fault> faults = new ArrayList<>();
+    for (long startMillis = 2000; startMillis < 30_000; ) {
+      long endMillis = startMillis + 10 * random.nextLong(6, 300);
+      FaultType type = types.get(random.nextInt(types.size()));
+      faults.add(
+          new Fault(
+              type,
+              "x",
+              findNodes("cache-0"),
+              List.of(),
+              startMillis * MILLISECOND,
+              endMillis * MILLISECOND,
+              1,
+              type == FaultType.DELAY ? random.nextLong(51, 2000) * MILLISECOND : 0,
+              false));
+      startMillis = endMillis + (random.nextBoolean() ? 0 : 10 * random.nextLong(900));
+    }
+    RunDescription description = run.createDescription();
+    ShedExemptions exemptions =
+        new ShedExemptions(description, faults, new ClusterSamples(description));
+    int exemptCount = 0;
+
+    for (long send = 0; send < 35 * SECOND; send += 10 * MILLISECOND) {
+      Attempt attempt =
+          new Attempt(0, 0, true, send, send, send + SECOND, 0, 0, 0, 0, 0, 0, Outcome.TIMED_OUT);
+      exemptions.observeAttempt(attempt, false);
+      if (exemptions.judgeFailure(attempt, false, false) == ShedExemptions.Timeliness.EXEMPT) {
+        exemptCount++;
+      }
+    }
+
+    // Each fault may also exempt the attempt that is sent exactly at its start.
+    assertThat(exemptCount).isBetween(1, 200 + faults.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "store-0-0, 600, 15000, 400, 0",
+    "store-0-0, 600, 15000, 401, 1",
+    "store-0-0, 600, 22999, 1000, 1",
+    "store-0-0, 600, 23000, 1000, 0",
+    "cache-0, 600, 15000, 1000, 0"
+  })
+  void sharesTheTimeForDetectionWithRecentFaultsOfTheSameLink(
+      String target,
+      long firstMillis,
+      long startMillis,
+      long secondMillis,
+      long expectedLateCount) {
+    addFault(FaultType.PAUSE, target, null, 11_000, 2000, 1, 0);
+    run.addFailedRead(11_000 + firstMillis, 1000, Outcome.TIMED_OUT);
+    addFault(FaultType.PAUSE, "store-0-0", null, startMillis, 2000, 1, 0);
+    run.addFailedRead(startMillis + secondMillis, 1000, Outcome.TIMED_OUT);
+
+    assertCounts(2 - expectedLateCount, expectedLateCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 3, gateway-0, 0, 1",
+    "true, 3, gateway-0, 18000, 1",
+    "true, 3, gateway-0, 17300, 0",
+    "true, 0, gateway-0, 0, 0",
+    "false, 3, gateway-0, 0, 0",
+    "true, 3, gateway-0 gateway-1, 0, 0"
+  })
+  void exemptsNoTimeoutAtSilentGatewayThatTheRiderCouldHaveHedged(
+      boolean cooperative,
+      int retryCount,
+      String targets,
+      long retryMillis,
+      long expectedLateCount) {
+    run.cooperativeRiders = cooperative;
+    run.addEvent(
+        new Event.ScenarioDescribed(0, 0, retryCount, cooperative && retryMillis < 18_000));
+    addFault(FaultType.PAUSE, targets, null, 15_000, 5000, 1, 0);
+    RunBuilder.Request request =
+        run.addRequest(17_000).addRead(17_000, 18_000, Outcome.TIMED_OUT, 0);
+    if (retryMillis > 0) {
+      request.setGateway(1).addRead(retryMillis, retryMillis + 10, Outcome.SHED, 0);
+    }
+
+    assertThat(run.checkRun().refusals().lateFailures()).isEqualTo(expectedLateCount);
   }
 
   /** A harmless fault is off the attempt's path, too small, or not in effect during the attempt. */

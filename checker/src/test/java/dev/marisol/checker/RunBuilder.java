@@ -149,6 +149,7 @@ final class RunBuilder {
         Outcome outcome,
         BiConsumer<RiderHistoryWriter, Attempt> action) {
       int index = attemptCount++;
+      int attemptGateway = gateway;
       writes.add(
           new Write(
               endMillis * MILLISECOND,
@@ -167,7 +168,7 @@ final class RunBuilder {
                           Math.min(train, 1),
                           0,
                           homeBookingNode,
-                          gateway,
+                          attemptGateway,
                           outcome))));
       return this;
     }
@@ -197,6 +198,17 @@ final class RunBuilder {
    */
   void addSale(long sendMillis, int seat) {
     addBooking(sendMillis, Outcome.BOOKED, seat).addReadBack(seat);
+  }
+
+  /**
+   * Adds as many bookings after the recovery window as the verdict needs. They meet a sold seat.
+   */
+  void addFinalBookings(int soldSeat) {
+    for (long time = 35_000; time < 35_005; time++) {
+      addRequest(time)
+          .setRequestedSeat(soldSeat)
+          .addBooking(time, time + 10, Outcome.SEAT_TAKEN, NO_SEAT);
+    }
   }
 
   /** Adds records that follow all attempts. */

@@ -131,6 +131,19 @@ class VerdictTest extends RunTest {
         .startsWith("bookings are too rare to judge (2 of the last 3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, INVALID", "4, INVALID", "5, RECOVERED"})
+  void needsFiveBookingsAfterTheTrigger(int bookingCount, Verdict expected) {
+    run.addSale(5_000, 0);
+    for (int index = 0; index < bookingCount; index++) {
+      run.addRequest(25_000 + index)
+          .setRequestedSeat(0)
+          .addBooking(25_000 + index, 25_010 + index, Outcome.SEAT_TAKEN, Attempt.NO_SEAT);
+    }
+
+    assertThat(run.checkRun().verdict()).isEqualTo(expected);
+  }
+
   @Test
   void statesNoSlowdownFactorForAShardThatServedNothing() {
     run.hasStoreSamples = false;

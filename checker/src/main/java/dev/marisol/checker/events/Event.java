@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.HostReturned.class, name = "host_returned"),
   @JsonSubTypes.Type(value = Event.ProcessDied.class, name = "process_died"),
   @JsonSubTypes.Type(value = Event.ChainDescribed.class, name = "chain_described"),
+  @JsonSubTypes.Type(value = Event.ScenarioDescribed.class, name = "scenario_described"),
   @JsonSubTypes.Type(value = Event.Verified.class, name = "verified"),
   @JsonSubTypes.Type(value = Event.RunFailed.class, name = "run_failed"),
   @JsonSubTypes.Type(value = Event.RunEnded.class, name = "run_ended"),
@@ -160,6 +161,18 @@ public sealed interface Event {
       requireNonNull(model, "model");
     }
   }
+
+  /**
+   * Recorded once by each host. Absent before version 4 of the format.
+   *
+   * @param relapseDelayNanos how long after the start of the recovery window the expiry of refilled
+   *     entries can still cause a relapse, or 0
+   * @param riderRetryCount the attempts that a request may make after its first
+   * @param ridersHedge whether riders send a further attempt while one is open
+   */
+  record ScenarioDescribed(
+      long timeNanos, long relapseDelayNanos, int riderRetryCount, boolean ridersHedge)
+      implements Event {}
 
   /** A node or generator ended although no fault stopped it. */
   record ProcessDied(long timeNanos, String name, String reason) implements Event {}

@@ -4,6 +4,7 @@ import static dev.marisol.checker.exemption.ShedExemptions.BOUND_NANOS;
 
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.exemption.ShedExemptions.Timeliness;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -59,18 +60,18 @@ final class AttemptPaths {
   }
 
   /**
-   * Returns whether the refusal was prompt apart from injected delays. If that holds only on some
-   * paths, counts it against the requests of one.
+   * Judges the refusal apart from injected delays. If it is prompt only on some paths, counts it
+   * against the requests of one.
    */
-  boolean tryAttributeToDelays() {
+  Timeliness attributeToDelays() {
     List<PathFault> delays =
         faults.stream().filter(fault -> fault.effect().fault.type() == FaultType.DELAY).toList();
     if (delays.isEmpty()) {
-      return false;
+      return Timeliness.LATE;
     }
     long excessNanos = attempt.getRoundTripNanos() - BOUND_NANOS;
     if (delays.stream().mapToLong(PathFault::minAddedNanos).sum() >= excessNanos) {
-      return true;
+      return Timeliness.PROMPT;
     }
     for (int offset = 0; offset < layout.countPaths(); offset++) {
       int path = (Math.max(0, homePath) + offset) % layout.countPaths();
@@ -78,24 +79,29 @@ final class AttemptPaths {
           delays.stream()
               .filter(delay -> delay.isOnPath(path) && delay.effect().mayHavePassed(path, attempt))
               .toList();
-      if (sumAddedNanos(passed, path, MAX_REROUTE_NANOS) >= excessNanos && mayHaveTaken(path)) {
+      if (sumAddedNanos(passed, path, MAX_REROUTE_NANOS) >= excessNanos
+          && (isExpectedPath(path) || mayHaveBypassedHome())) {
         passed.forEach(delay -> delay.effect().countDelayedRefusal(path, attempt));
-        return true;
+        return isExpectedPath(path) ? Timeliness.PROMPT : Timeliness.UNDECIDED;
       }
     }
-    return false;
+    return Timeliness.LATE;
   }
 
-  /** A gateway bypasses a key's home node only if it has a queue, or a fault to avoid. */
-  private boolean mayHaveTaken(int path) {
+  /** A gateway uses a key's home node, unless that has a fault to avoid. */
+  private boolean isExpectedPath(int path) {
     return homePath == Attempt.UNKNOWN_NODE
         || path == homePath
         || faults.stream()
             .anyMatch(
-                fault -> getAddedNanos(fault, homePath) - getAddedNanos(fault, path) > BOUND_NANOS)
-        || layout.mayHaveQueue(
-            List.of(layout.getBookingNodes().get(homePath)),
-            new Interval(attempt.sendNanos(), attempt.endNanos()));
+                fault -> getAddedNanos(fault, homePath) - getAddedNanos(fault, path) > BOUND_NANOS);
+  }
+
+  /** A gateway sends some of the requests of a home node with a queue to other nodes. */
+  private boolean mayHaveBypassedHome() {
+    return layout.mayHaveQueue(
+        List.of(layout.getBookingNodes().get(homePath)),
+        new Interval(attempt.sendNanos(), attempt.endNanos()));
   }
 
   /**

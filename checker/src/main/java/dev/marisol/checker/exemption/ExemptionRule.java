@@ -22,16 +22,20 @@ import java.util.function.Predicate;
  * explain the attempt's duration. Takes the attempts of one history, in order.
  */
 final class ExemptionRule {
+  private static final double MIN_CONTRIBUTION_SHARE = 0.1;
+
   private final RunDescription run;
   private final ChainLayout layout;
   private final List<Integer> gateways;
   private final Deque<Fault> futureFaults = new ArrayDeque<>();
   private final List<FaultEffect> effects = new ArrayList<>();
+  private final DetectionBudgets budgets;
   private final RecentMaximum answerNanos = new RecentMaximum();
 
   ExemptionRule(RunDescription run, List<Fault> faults, ClusterSamples samples) {
     this.run = run;
     layout = new ChainLayout(samples);
+    budgets = new DetectionBudgets(run.recoveryWindowNanos());
     gateways = samples.getNodes(RunDescription.Tier.GATEWAY);
     faults.stream()
         .filter(fault -> FaultEffect.addsLatency(fault.type()))
@@ -89,23 +93,38 @@ final class ExemptionRule {
       return Timeliness.LATE;
     }
     AttemptPaths paths = new AttemptPaths(attempt, refused, layout, run.riderTimeoutNanos());
+    List<FaultEffect> undetected = new ArrayList<>();
     for (FaultEffect effect : effects) {
       if (effect.getOverlapNanos(attempt) > 0) {
         int[] messageCounts = countPathMessages(effect, attempt, booking);
         if (isOnAnyPath(messageCounts)) {
+          boolean isUndetectable = isUndetectable(effect, attempt, booking);
+          if (isUndetectable && contributesToFailure(effect, messageCounts, attempt)) {
+            undetected.add(effect);
+          }
           paths.addFault(
               effect,
               messageCounts,
-              isUndetectable(effect, attempt, booking)
+              isUndetectable
                   || (metSilentGateway
                       && makesGatewayUnresponsive(effect, layout.getGateway(attempt), attempt)));
         }
       }
     }
-    if (refused && paths.tryAttributeToDelays()) {
-      return Timeliness.PROMPT;
+    Timeliness byDelays = refused ? paths.attributeToDelays() : Timeliness.LATE;
+    if (byDelays == Timeliness.PROMPT || !paths.isExempt(sumRejoinNanos(attempt))) {
+      return byDelays;
     }
-    return paths.isExempt(sumRejoinNanos(attempt)) ? Timeliness.EXEMPT : Timeliness.LATE;
+    undetected.forEach(effect -> budgets.chargeAttempt(effect, attempt, booking));
+    return Timeliness.EXEMPT;
+  }
+
+  /** A small fault that coincides with the cause of a failure spends none of its link's budget. */
+  private static boolean contributesToFailure(
+      FaultEffect effect, int[] messageCounts, Attempt attempt) {
+    long addedNanos =
+        effect.getAddedNanos(attempt, Arrays.stream(messageCounts).max().orElseThrow());
+    return addedNanos >= MIN_CONTRIBUTION_SHARE * (attempt.getRoundTripNanos() - BOUND_NANOS);
   }
 
   private int[] countPathMessages(FaultEffect effect, Attempt attempt, boolean booking) {
@@ -139,9 +158,18 @@ final class ExemptionRule {
   }
 
   private boolean isUndetectable(FaultEffect effect, Attempt attempt, boolean booking) {
+    // The budget comes first, since a fault prolongs its series even if it exempts nothing.
     return effect.isInExemptInterval(attempt)
+        && (budgets.coversAttempt(effect, attempt, booking) || isSilencedInFlight(effect, attempt))
         && !isMasked(effect.fault, attempt)
         && !new FaultSuccession(effect, attempt, booking).continuesDetectedFault();
+  }
+
+  /** Riders share no state, so they learn nothing from an earlier fault of their gateway. */
+  private boolean isSilencedInFlight(FaultEffect effect, Attempt attempt) {
+    return attempt.sendNanos() < effect.fault.startNanos()
+        && effect.scope.isTarget(layout.getGateway(attempt))
+        && SilentGateways.silencesTargets(effect.fault, run);
   }
 
   /**

@@ -15,7 +15,7 @@ import java.util.Optional;
 /** How much time one fault can add to an attempt on its path, and until when it is undetectable. */
 final class FaultEffect {
   /** The time that a chain has to notice a fault and to elect a leader. */
-  private static final long DETECTION_NANOS = Nanos.SECOND;
+  static final long DETECTION_NANOS = Nanos.SECOND;
 
   /** Resending what a short outage lost may take this multiple of its duration. */
   private static final int REPAIR_FACTOR = 10;
@@ -49,7 +49,7 @@ final class FaultEffect {
   private final ChainLayout layout;
 
   /** The time that the chain has to react once the fault can be observed. */
-  private final long reactionNanos;
+  final long reactionNanos;
 
   /** By booking node, the refusals after detection that were prompt only through this delay. */
   private final long[] delayedRefusalCounts;
@@ -259,6 +259,17 @@ final class FaultEffect {
   /** Returns whether {@code attempt} was sent between 1 s before the fault and its detection. */
   boolean isInExemptInterval(Attempt attempt) {
     return attempt.sendNanos() >= fault.startNanos() - DETECTION_NANOS && !isDetected(attempt);
+  }
+
+  /**
+   * Returns the time between the fault's start and the send of {@code attempt}, without any in
+   * which no attempt had yet met a fault that only traffic reveals.
+   */
+  Interval getUndetectedInterval(Attempt attempt) {
+    long sendNanos = attempt.sendNanos();
+    return sendNanos < fault.startNanos()
+        ? new Interval(sendNanos, fault.startNanos())
+        : new Interval(Math.min(sendNanos, detectionNanos - reactionNanos), sendNanos);
   }
 
   /** Returns whether a replica's return with a damaged disk can have forced an election. */

@@ -1,5 +1,6 @@
 package dev.marisol.checker.exemption;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.RunDescription;
@@ -8,6 +9,7 @@ import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.samples.ClusterSamples;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether faults excuse a late failure. Takes the attempts of one history, in order.
@@ -23,6 +25,8 @@ public final class ShedExemptions {
   public enum Timeliness {
     PROMPT,
     EXEMPT,
+    /** Prompt only if it passed a delayed booking node, which the record does not show. */
+    UNDECIDED,
     LATE
   }
 
@@ -42,13 +46,22 @@ public final class ShedExemptions {
   /** Whether the last observed attempt unavoidably went to a silent gateway. */
   private boolean metSilentGateway;
 
-  /** Creates the exemptions that {@code faults} give. */
+  /** Creates the exemptions that {@code faults} give to riders who may not be able to hedge. */
   public ShedExemptions(RunDescription run, List<Fault> faults, ClusterSamples samples) {
+    this(run, faults, samples, null);
+  }
+
+  /** Creates the exemptions that {@code faults} give; an earlier record has no {@code scenario}. */
+  public ShedExemptions(
+      RunDescription run,
+      List<Fault> faults,
+      ClusterSamples samples,
+      Event.@Nullable ScenarioDescribed scenario) {
     List<Fault> normalized = FaultNormalizer.normalizeFaults(faults);
     isExternalService = run.isExternalService();
     layout = new ChainLayout(samples);
     stops = faults.stream().filter(fault -> STOPPING_TYPES.contains(fault.type())).toList();
-    silentGateways = new SilentGateways(run, faults);
+    silentGateways = new SilentGateways(run, faults, scenario);
     withoutSamples = new ExemptionRule(run, normalized, new ClusterSamples(run));
     withSamples = new ExemptionRule(run, normalized, samples);
   }

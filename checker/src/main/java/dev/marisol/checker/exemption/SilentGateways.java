@@ -2,15 +2,19 @@ package dev.marisol.checker.exemption;
 
 import static dev.marisol.checker.exemption.ShedExemptions.BOUND_NANOS;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Attempt;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the attempts that no design could have kept from a gateway that neither replies nor refuses
@@ -23,7 +27,18 @@ final class SilentGateways {
   private final List<Fault> silencingFaults;
   private final Map<Long, List<Attempt>> silencedAttemptsByRequest = new HashMap<>();
 
-  SilentGateways(RunDescription run, List<Fault> faults) {
+  /** The open requests of which a hedge or a retry has ended. */
+  private final Set<Long> repeatedRequests = new HashSet<>();
+
+  /** Whether the controls decide what riders do, and riders have a second attempt. */
+  private final boolean couldHedge;
+
+  private final boolean ridersHedge;
+
+  SilentGateways(
+      RunDescription run, List<Fault> faults, Event.@Nullable ScenarioDescribed scenario) {
+    couldHedge = run.cooperativeRiders() && scenario != null && scenario.riderRetryCount() > 0;
+    ridersHedge = scenario != null && scenario.ridersHedge();
     gateways = run.findNodes(RunDescription.Tier.GATEWAY);
     gatewayFaults =
         faults.stream().filter(fault -> !Collections.disjoint(fault.nodes(), gateways)).toList();
@@ -63,11 +78,19 @@ final class SilentGateways {
                   other ->
                       other.gateway() == attempt.gateway()
                           && other.attemptIndex() < attempt.attemptIndex());
-      isUnavoidable = !isRepeated || !hadUntriedGateway(attempt);
+      boolean lacksHedge =
+          couldHedge
+              && attempt.attemptIndex() == 0
+              && !repeatedRequests.contains(attempt.requestId())
+              && (attempt.last() || !ridersHedge);
+      isUnavoidable = !(isRepeated || lacksHedge) || !hadUntriedGateway(attempt);
       silenced.add(attempt);
     }
     if (attempt.last()) {
       silencedAttemptsByRequest.remove(attempt.requestId());
+      repeatedRequests.remove(attempt.requestId());
+    } else if (attempt.attemptIndex() > 0) {
+      repeatedRequests.add(attempt.requestId());
     }
     return isUnavoidable;
   }
@@ -85,7 +108,7 @@ final class SilentGateways {
             .filter(gateways::contains)
             .distinct()
             .count();
-    // One of the earlier attempts went to the silent gateway.
-    return attempt.attemptIndex() - 1 < gateways.size() - stoppedCount;
+    // One of the earlier attempts, if it had any, went to the silent gateway.
+    return Math.max(0, attempt.attemptIndex() - 1) < gateways.size() - stoppedCount;
   }
 }

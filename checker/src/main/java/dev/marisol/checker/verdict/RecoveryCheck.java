@@ -1,5 +1,6 @@
 package dev.marisol.checker.verdict;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
@@ -33,7 +34,7 @@ public final class RecoveryCheck {
   private static final double RATE_TOLERANCE_SIGMAS = 4;
 
   /** A kind that fails two of three requests has this many answers in a row in 0.4% of runs. */
-  private static final int MIN_KIND_REQUEST_COUNT = 5;
+  public static final int MIN_KIND_REQUEST_COUNT = 5;
 
   private final RunEvents events;
   private final Traffic traffic;
@@ -80,29 +81,48 @@ public final class RecoveryCheck {
     return recoveryNanos.isPresent() ? Verdict.RECOVERED : classifyFailure(traffic);
   }
 
-  /** Returns a clause for each class of requests that is too rare to support {@code recovered}. */
+  /** Returns a clause for each reason why the evidence does not support {@code recovered}. */
   public List<String> findProblems() {
     if (recoveryNanos.isEmpty()) {
       return List.of();
     }
     List<String> problems = new ArrayList<>();
     if (kinds.isEmpty()) {
-      findProblem("reads", traffic.getReads(), 0).ifPresent(problems::add);
-      findProblem("bookings", traffic.getBookings(), 0).ifPresent(problems::add);
+      findChainProblem("reads", traffic.getReads()).ifPresent(problems::add);
+      findChainProblem("bookings", traffic.getBookings()).ifPresent(problems::add);
+      findUnobservedRelapse().ifPresent(problems::add);
     }
     for (KindTraffic kind : kinds) {
-      findProblem(
-              "requests '" + kind.kind().name() + "'",
-              kind.traffic().getRequests(),
-              MIN_KIND_REQUEST_COUNT)
+      findProblem("requests '" + kind.kind().name() + "'", kind.traffic().getRequests())
           .ifPresent(problems::add);
     }
     return problems;
   }
 
-  private Optional<String> findProblem(String name, RequestCounts counts, int minRequestCount) {
+  /** A workload may have no bookings, or no reads. */
+  private Optional<String> findChainProblem(String name, RequestCounts counts) {
+    return counts.requests().sumAll() == 0 ? Optional.empty() : findProblem(name, counts);
+  }
+
+  /** Half of the final period suffices, since a runner times the trigger's end with some lag. */
+  private Optional<String> findUnobservedRelapse() {
+    long windowStartNanos = events.getRecoveryWindow().startNanos();
+    return events.findEvents(Event.ScenarioDescribed.class).stream()
+        .filter(scenario -> scenario.relapseDelayNanos() > 0)
+        .map(scenario -> windowStartNanos + scenario.relapseDelayNanos())
+        .filter(expiryNanos -> events.endNanos() < expiryNanos + RunEvents.PERIOD_NANOS / 2)
+        .findFirst()
+        .map(
+            expiryNanos ->
+                "the chain can relapse when the entries that it refilled at a lower load expire;"
+                    + " lower cache.ttl, or raise duration to "
+                    + Math.round(Nanos.toSeconds((double) (expiryNanos + RunEvents.PERIOD_NANOS)))
+                    + "s");
+  }
+
+  private Optional<String> findProblem(String name, RequestCounts counts) {
     return recoveryTime
-        .findMissingEvidence(counts, minRequestCount)
+        .findMissingEvidence(counts, MIN_KIND_REQUEST_COUNT)
         .map(
             sample ->
                 "%s are too rare to judge (%s); raise their share or the duration"

@@ -24,12 +24,18 @@ public final class ShedLatencyCheck {
   private long timeoutCount;
   private long exemptCount;
   private long stalledCount;
+  private long undecidedCount;
   private long supersededCount;
 
   /** Checks the attempts that were sent at {@code fromNanos} or later. */
   public ShedLatencyCheck(RunEvents events, long fromNanos) {
     this.fromNanos = fromNanos;
-    exemptions = new ShedExemptions(events.run(), events.listFaultsAndRestarts(), events.samples());
+    exemptions =
+        new ShedExemptions(
+            events.run(),
+            events.listFaultsAndRestarts(),
+            events.samples(),
+            events.findEvents(Event.ScenarioDescribed.class).stream().findFirst().orElse(null));
     hostStalls =
         new IntervalSet(
             events.findEvents(Event.HostStall.class).stream()
@@ -77,7 +83,9 @@ public final class ShedLatencyCheck {
     } else {
       timeoutCount++;
     }
-    if (late && hostStalls.overlaps(attempt.sendNanos(), attempt.endNanos())) {
+    if (timeliness == Timeliness.UNDECIDED) {
+      undecidedCount++;
+    } else if (late && hostStalls.overlaps(attempt.sendNanos(), attempt.endNanos())) {
       stalledCount++;
     } else if (late) {
       findings.addViolation(() -> describeLateFailure(attempt, booking));
@@ -104,10 +112,17 @@ public final class ShedLatencyCheck {
     timeoutCount += other.timeoutCount;
     exemptCount += other.exemptCount;
     stalledCount += other.stalledCount;
+    undecidedCount += other.undecidedCount;
     supersededCount += other.supersededCount;
   }
 
   public PromiseResult createResult() {
+    if (undecidedCount > 0) {
+      findings.markUndecided(
+          undecidedCount
+              + " refusals are late unless they passed a delayed booking node other than their"
+              + " key's home, which the record does not show.");
+    }
     if (stalledCount > 0) {
       findings.markUndecided("Each of " + stalledCount + " late failures overlaps a host stall.");
     }
@@ -130,7 +145,7 @@ public final class ShedLatencyCheck {
 
   public RunResult.Refusals createFigures() {
     return new RunResult.Refusals(
-        findings.getViolationCount() + stalledCount,
+        findings.getViolationCount() + stalledCount + undecidedCount,
         exemptCount,
         supersededCount,
         getPercentileMillis(50),

@@ -56,6 +56,9 @@ final class MeasuredPeriod {
   CompletableFuture<Long> run() {
     progress.start();
     context.recorder().startRecording(originNanos);
+    context
+        .recorder()
+        .recordEvent(time -> RunDescriptions.describeScenario(time, scenario, controls));
     context.load().startMeasuring(originNanos);
     CompletableFuture<Duration> triggerEnd =
         waitForEnd(

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.phase;
 
+import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Control;
@@ -72,6 +73,17 @@ public final class RunDescriptions {
             : List.of(),
         isChain ? Arrays.stream(Metric.values()).map(Metric::name).toList() : List.of(),
         describeKinds(scenario.service()));
+  }
+
+  /** Describes what the verdict and the exemptions need beyond {@link RunDescription}. */
+  static Event describeScenario(long timeNanos, Scenario scenario, ControlSet controls) {
+    return new Event.ScenarioDescribed(
+        timeNanos,
+        scenario.getRelapseDelay().toNanos(),
+        scenario.rider().calls().retries(),
+        scenario.rider().cooperative()
+            && controls.hasCooperativeRiders()
+            && controls.hasRiderFailover());
   }
 
   private static List<RunDescription.RequestKind> describeKinds(@Nullable ServiceSpec service) {

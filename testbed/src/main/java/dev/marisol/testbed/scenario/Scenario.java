@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import dev.marisol.checker.verdict.RecoveryCheck;
 import dev.marisol.controls.retry.Backoff;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
@@ -60,8 +61,11 @@ public record Scenario(
   /** The period after the recovery window over which the final state is measured. */
   private static final Duration FINAL_PERIOD = Duration.ofSeconds(10);
 
-  /** A run is not prolonged for entries that live longer than this. */
-  private static final Duration MAX_RELAPSE_DELAY = Duration.ofMinutes(5);
+  /** A run is not prolonged by more than this. It is invalid if it would then be recovered. */
+  private static final Duration MAX_EXTENSION = Duration.ofMinutes(15);
+
+  /** With this mean, fewer than the five requests that a verdict needs arrive in 0.002% of runs. */
+  private static final int EXPECTED_SAMPLE_SIZE = 20;
 
   /** The nominal service time of a tier other than the store, if it has a capacity. */
   public static final Duration TIER_SERVICE_TIME = Duration.ofMillis(1);
@@ -158,16 +162,42 @@ public record Scenario(
 
   /** Returns the measured period of a run whose trigger ends at {@code triggerEnd}. */
   public Duration getMeasuredDuration(Duration triggerEnd) {
-    Duration observed = Collections.max(List.of(recoveryWindow, getRelapseDelay()));
-    Duration required = getRecoveryWindowStart(triggerEnd).plus(observed).plus(FINAL_PERIOD);
-    return required.compareTo(duration) > 0 ? required : duration;
+    Duration windowStart = getRecoveryWindowStart(triggerEnd);
+    Duration shortest =
+        Collections.max(List.of(duration, windowStart.plus(recoveryWindow).plus(FINAL_PERIOD)));
+    return Stream.concat(
+            streamRelapseDelays()
+                .filter(delay -> delay.compareTo(MAX_EXTENSION) <= 0)
+                .map(FINAL_PERIOD::plus),
+            streamSamplePeriods(shortest))
+        .map(windowStart::plus)
+        .reduce(shortest, BinaryOperator.maxBy(Comparator.naturalOrder()));
+  }
+
+  /** Returns how long the rate at {@code time} takes for enough reads, and for enough bookings. */
+  private Stream<Duration> streamSamplePeriods(Duration time) {
+    double rate = service == null ? workload.rateProfile().getRate(time.toNanos()) : 0;
+    return Stream.of(workload.bookingShare(), 1 - workload.bookingShare())
+        .map(share -> rate * share)
+        .filter(
+            classRate ->
+                classRate * MAX_EXTENSION.toSeconds() >= RecoveryCheck.MIN_KIND_REQUEST_COUNT)
+        .map(
+            classRate ->
+                Math.min(
+                    MAX_EXTENSION.toSeconds(), (long) Math.ceil(EXPECTED_SAMPLE_SIZE / classRate)))
+        .map(Duration::ofSeconds);
   }
 
   /**
    * Returns how long after its recovery the chain can still relapse. Entries that are refilled
    * together also expire together, which is a new trigger if the load has risen in between.
    */
-  private Duration getRelapseDelay() {
+  public Duration getRelapseDelay() {
+    return streamRelapseDelays().max(Comparator.naturalOrder()).orElse(Duration.ZERO);
+  }
+
+  private Stream<Duration> streamRelapseDelays() {
     RateProfile profile = workload.rateProfile();
     double finalRate = profile.getRate(Long.MAX_VALUE);
     boolean refillsAtLowerLoad =
@@ -177,17 +207,14 @@ public record Scenario(
             || (!faults.isEmpty()
                 && profile.points().stream().anyMatch(point -> point.rate() < finalRate));
     if (service != null || !refillsAtLowerLoad) {
-      return Duration.ZERO;
+      return Stream.empty();
     }
     return Stream.concat(
             Stream.of(this),
             actions.stream()
                 .filter(Action.SetKey.class::isInstance)
                 .map(action -> ((Action.SetKey) action).chain()))
-        .map(chain -> chain.cache().getEntryLifetime())
-        .filter(lifetime -> lifetime.compareTo(MAX_RELAPSE_DELAY) <= 0)
-        .max(Comparator.naturalOrder())
-        .orElse(Duration.ZERO);
+        .map(chain -> chain.cache().getEntryLifetime());
   }
 
   /** Returns whether a run that starts with {@code controls} later switches to others. */

@@ -71,7 +71,10 @@ final class RecordedRuns {
     try (RiderHistoryWriter history = new RiderHistoryWriter(directory, 0)) {
       history.writeBooking(createAttempt(0, 0, Outcome.BOOKED), 1, 5, 5);
       for (int id = 1; id < 100 * SECOND_COUNT; id++) {
-        if (behavior == Behavior.COLLAPSE && id >= 1000) {
+        if (behavior != Behavior.COLLAPSE && id > 1900 && id <= 1905) {
+          // The verdict needs five bookings after the trigger.
+          history.writeBooking(createAttempt(id, 0, Outcome.SEAT_TAKEN), 1, 5, Attempt.NO_SEAT);
+        } else if (behavior == Behavior.COLLAPSE && id >= 1000) {
           history.writeFailedRead(createAttempt(id, 1, Outcome.TIMED_OUT));
         } else {
           history.writeRead(createAttempt(id, 1, Outcome.AVAILABILITY), 100, new byte[75]);

@@ -9,7 +9,8 @@ import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RelapseTest {
   @Test
@@ -35,7 +36,6 @@ class RelapseTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void runLastsUntilEntriesWithALongTtlExpire() {
     Scenario scenario =
         ScenarioDocument.parse(
@@ -45,5 +45,45 @@ class RelapseTest {
 
     assertThat(scenario.getMeasuredDuration(scenario.getTriggerEnd()))
         .isGreaterThan(scenario.cache().ttl());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1h, 0.5, INVALID", "1h, 1.1, RECOVERED", "4s, 0.5, RECOVERED"})
+  void isNotRecoveredBeforeARelapseThatTheRunDoesNotCover(
+      String ttl, double factor, Verdict expected, @TempDir Path directory) throws Exception {
+    RunResult result =
+        simulateSmallChain(
+            "workload: {rate: 200, booking_share: 0.1}\ncache: {ttl: %s}\n".formatted(ttl)
+                + "faults: [{at: 3s, type: surge, factor: %s, duration: 1s}]".formatted(factor),
+            directory);
+
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.invalidReasons()).allMatch(reason -> reason.contains("duration to 3614s"));
+  }
+
+  @Test
+  void runLastsUntilRareBookingsCanBeJudged(@TempDir Path directory) throws Exception {
+    RunResult result =
+        simulateSmallChain(
+            "workload: {rate: 50, booking_share: 0.004}\ntrigger: {at: 3s, duration: 1s}",
+            directory);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+    assertThat(result.loss().bookingCount()).isGreaterThanOrEqualTo(10);
+  }
+
+  private static RunResult simulateSmallChain(String keys, Path directory) throws Exception {
+    String yaml =
+        """
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 3, days: 100}
+        duration: 1s
+        recovery_window: 2s
+        """;
+    return SmallScenarios.simulateAndCheck(
+        ScenarioDocument.parse(yaml + keys, "test").resolve(),
+        "on",
+        directory,
+        SimulationHooks.NONE);
   }
 }

@@ -1,0 +1,116 @@
+package dev.marisol.checker.exemption;
+
+import static dev.marisol.checker.exemption.FaultEffect.DETECTION_NANOS;
+import static dev.marisol.checker.history.Nanos.MILLISECOND;
+
+import dev.marisol.checker.events.Fault;
+import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.history.Nanos;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Limits a series of faults on a link to the exemption of one fault. Each fault spends the time
+ * from its start to its last exempt attempt, and separately the time from its first one to its
+ * start.
+ */
+final class DetectionBudgets {
+  private static final long MIN_SERIES_GAP_NANOS = 10 * Nanos.SECOND;
+
+  private final long seriesGapNanos;
+  private final Map<FaultScope.Link, Series> seriesByLink = new HashMap<>();
+
+  /** A link that had no fault for the recovery window is in normal use, so a new series begins. */
+  DetectionBudgets(long recoveryWindowNanos) {
+    seriesGapNanos = Math.max(MIN_SERIES_GAP_NANOS, recoveryWindowNanos);
+  }
+
+  /** Returns whether a link that {@code effect} has on the attempt's path can still exempt it. */
+  boolean coversAttempt(FaultEffect effect, Attempt attempt, boolean booking) {
+    List<Series> series = listSeries(effect, attempt, booking);
+    Interval interval = effect.getUndetectedInterval(attempt);
+    return series.isEmpty()
+        || series.stream().anyMatch(each -> each.getBudget(effect, attempt).canCover(interval));
+  }
+
+  void chargeAttempt(FaultEffect effect, Attempt attempt, boolean booking) {
+    Interval interval = effect.getUndetectedInterval(attempt);
+    listSeries(effect, attempt, booking)
+        .forEach(series -> series.getBudget(effect, attempt).addInterval(interval));
+  }
+
+  private List<Series> listSeries(FaultEffect effect, Attempt attempt, boolean booking) {
+    return effect.scope.listAffectedLinks(attempt, booking).stream()
+        .map(link -> joinSeries(link, effect))
+        .toList();
+  }
+
+  private Series joinSeries(FaultScope.Link link, FaultEffect effect) {
+    Fault fault = effect.fault;
+    Series series = seriesByLink.get(link);
+    if (series == null || fault.startNanos() - series.endNanos >= seriesGapNanos) {
+      series = new Series(fault.startNanos() - DETECTION_NANOS);
+      seriesByLink.put(link, series);
+    }
+    boolean isHarmless = effect.getSeverityNanos(0) <= ShedExemptions.BOUND_NANOS;
+    series.endNanos = Math.max(series.endNanos, isHarmless ? fault.startNanos() : fault.endNanos());
+    series.inFlight.raiseLimit(DETECTION_NANOS);
+    series.undetected.raiseLimit(effect.reactionNanos);
+    return series;
+  }
+
+  private static final class Series {
+    final Budget inFlight;
+    final Budget undetected;
+    long endNanos;
+
+    Series(long originNanos) {
+      inFlight = new Budget(originNanos);
+      undetected = new Budget(originNanos);
+    }
+
+    Budget getBudget(FaultEffect effect, Attempt attempt) {
+      return attempt.sendNanos() < effect.fault.startNanos() ? inFlight : undetected;
+    }
+  }
+
+  /** A set of milliseconds, so that concurrent faults spend the same time only once. */
+  private static final class Budget {
+    private final long originNanos;
+    private final BitSet spent = new BitSet();
+    private long remainingMillis;
+    private long limitMillis;
+
+    Budget(long originNanos) {
+      this.originNanos = originNanos;
+    }
+
+    void raiseLimit(long limitNanos) {
+      long addedMillis = Math.max(0, (limitNanos + MILLISECOND - 1) / MILLISECOND - limitMillis);
+      limitMillis += addedMillis;
+      remainingMillis += addedMillis;
+    }
+
+    boolean canCover(Interval interval) {
+      return countUnspentMillis(interval) <= Math.max(0, remainingMillis);
+    }
+
+    void addInterval(Interval interval) {
+      remainingMillis -= countUnspentMillis(interval);
+      spent.set(toIndex(interval.startNanos()), toIndex(interval.endNanos()));
+    }
+
+    private int countUnspentMillis(Interval interval) {
+      int fromIndex = toIndex(interval.startNanos());
+      int toIndex = toIndex(interval.endNanos());
+      return toIndex - fromIndex - spent.get(fromIndex, toIndex).cardinality();
+    }
+
+    private int toIndex(long timeNanos) {
+      return (int) (Math.max(0, timeNanos - originNanos) / MILLISECOND);
+    }
+  }
+}
