@@ -17,16 +17,18 @@ import java.util.function.Predicate;
  *
  * @param category what differs between the ends of an interval that is bisected
  * @param statedCriteria the meanings of stable for which the map states a boundary
+ * @param verifiedRatio full resolution extends from a boundary to this multiple, or this fraction,
+ *     of it
  */
 record BoundarySearch(
     Axis axis,
     Sampler sampler,
     Function<MapCell, ?> category,
-    List<Predicate<MapCell>> statedCriteria) {
+    List<Predicate<MapCell>> statedCriteria,
+    double verifiedRatio) {
   private static final int COARSE_SAMPLE_COUNT = 5;
 
-  /** Full resolution extends from a boundary to this multiple, or this fraction, of it. */
-  private static final double VERIFIED_RATIO = 2;
+  private static final double DEFAULT_VERIFIED_RATIO = 2;
 
   /** Runs all seeds at one value of the axis. */
   interface Sampler {
@@ -34,7 +36,12 @@ record BoundarySearch(
   }
 
   BoundarySearch(Axis axis, Sampler sampler) {
-    this(axis, sampler, MapCell::findWorstRegion, List.of(MapCell::isAlwaysStable));
+    this(
+        axis,
+        sampler,
+        MapCell::findWorstRegion,
+        List.of(MapCell::isAlwaysStable),
+        DEFAULT_VERIFIED_RATIO);
   }
 
   /** Completes with the last sample of each value, in ascending order of value. */
@@ -87,16 +94,16 @@ record BoundarySearch(
     return values;
   }
 
-  private static boolean isNearStableSide(Boundary boundary, double low, double high) {
+  private boolean isNearStableSide(Boundary boundary, double low, double high) {
     Double stable = boundary.stable();
     Double unstable = boundary.unstable();
     if (stable == null) {
       return false;
     }
     if (unstable == null || unstable > stable) {
-      return high <= stable && high > stable / VERIFIED_RATIO;
+      return high <= stable && high > stable / verifiedRatio;
     }
-    return low >= stable && low < stable * VERIFIED_RATIO;
+    return low >= stable && low / verifiedRatio < stable;
   }
 
   /** Without a stable cell, the finding that there is none rests on every cell. */

@@ -89,7 +89,7 @@ public final class Sweep {
                     rows.join()));
   }
 
-  /** Only the scenario's own row has a stated boundary of the loss. */
+  /** Only the scenario's own row has stated boundaries, which speak for their whole stable side. */
   private CompletableFuture<Row> computeRow(ControlSet controls, double y) {
     boolean isOwnRow = y == plan.getOwnValue(plan.y());
     return new BoundarySearch(
@@ -97,7 +97,8 @@ public final class Sweep {
             (x, mayStopEarly) ->
                 samplePoint(controls, x, mayStopEarly, seed -> plan.createPoint(x, y, seed)),
             cell -> List.of(cell.findWorstRegion(), isOwnRow && cell.withinLimits()),
-            isOwnRow ? List.of(MapCell::isAlwaysStable, MapCell::withinLimits) : List.of())
+            isOwnRow ? List.of(MapCell::isAlwaysStable, MapCell::withinLimits) : List.of(),
+            Double.POSITIVE_INFINITY)
         .searchAxis()
         .thenApply(samples -> new Row(y, samples));
   }

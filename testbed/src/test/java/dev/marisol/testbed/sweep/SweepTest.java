@@ -130,7 +130,7 @@ class SweepTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {21_000, 26_000, 31_000, 35_000})
+  @ValueSource(ints = {700, 5_000, 15_000, 21_000, 26_000, 31_000, 35_000})
   void findsAVulnerableRangeBetweenTwoStableSamples(int firstVulnerableRate) throws Exception {
     assertFindsVulnerableRange(firstVulnerableRate, 1.05);
   }
