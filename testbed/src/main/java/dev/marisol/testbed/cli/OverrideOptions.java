@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.ResourceEstimate;
@@ -70,7 +71,16 @@ final class OverrideOptions {
           scenario.topology().countNodes(),
           machine.cores(),
           ResourceEstimate.formatMemory(machine.memoryBytes()));
+      if (!listFaultLabels(scenario).equals(listFaultLabels(document.resolve()))) {
+        out.printf(
+            "This is the one-shard form of %s, with the fault '%s'. Its verdicts apply, but not its counts.%n",
+            scenario.name(), String.join("; ", listFaultLabels(scenario)));
+      }
     }
     return shrunk.orElse(document);
+  }
+
+  private static List<String> listFaultLabels(Scenario scenario) {
+    return scenario.faults().stream().map(Fault::getLabel).toList();
   }
 }

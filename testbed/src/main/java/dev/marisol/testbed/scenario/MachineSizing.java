@@ -51,7 +51,11 @@ public final class MachineSizing {
         ResourceEstimate.of((smallest == null ? document : smallest).resolve());
     Optional<Field> limitingKey = shrinker.findLimitingKey();
     if (limitingKey.isPresent() && estimate.exhaustsMachine(machine)) {
-      throw new IrreducibleScenarioException(limitingKey.get(), estimate, machine);
+      ScenarioDocument form =
+          SmallForms.findForm(document)
+              .orElseThrow(
+                  () -> new IrreducibleScenarioException(limitingKey.get(), estimate, machine));
+      return shrinkToFit(form, machine);
     }
     return Optional.ofNullable(smallest).map(shrinker::restoreHitRatio);
   }

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MachineSizingTest {
   private static final long GIBIBYTE = 1L << 30;
@@ -51,7 +53,7 @@ class MachineSizingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"cache-restart, 2, 24", "leader-failover, 6, 24", "surge, 4, 16", "cold-cache, 8, 8"})
+  @CsvSource({"cache-restart, 2, 24", "leader-failover, 2, 24", "surge, 4, 16", "cold-cache, 8, 8"})
   void shrunkScenarioFitsAndKeepsItsSteadyState(String name, int cores, int memoryGibibytes) {
     Machine machine = new Machine(cores, memoryGibibytes * GIBIBYTE);
     Scenario original = ScenarioDocument.load(name).resolve();
@@ -103,6 +105,35 @@ class MachineSizingTest {
     assertThatThrownBy(() -> shrinkToCores(ScenarioDocument.parse(yaml, "test.yaml"), 2))
         .isInstanceOf(ScenarioException.class)
         .hasMessageStartingWith("test.yaml:1: " + key + " would have another effect");
+  }
+
+  @Test
+  void everyReferenceScenarioRunsOnTwoCores() {
+    for (String name : ShippedScenarios.REFERENCE_NAMES) {
+      Scenario shrunk =
+          shrinkToCores(ScenarioDocument.load(name).withAssignment("seed=7"), 2).resolve();
+
+      assertThat(ResourceEstimate.of(shrunk).exhaustsMachine(new Machine(2, 64 * GIBIBYTE)))
+          .as(name)
+          .isFalse();
+      assertThat(shrunk.seed()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void rewritesNoFaultOfAShippedScenarioThatWasChanged() {
+    ScenarioDocument changed =
+        ScenarioDocument.load("leader-failover").withAssignment("faults.0.duration=9s");
+
+    assertThatThrownBy(() -> shrinkToCores(changed, 2))
+        .isInstanceOf(IrreducibleScenarioException.class);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void scenarioWithACpuLimitRunsOnTwoCores() {
+    assertThatCode(() -> shrinkToCores(ScenarioDocument.load("gateway-cpu"), 2))
+        .doesNotThrowAnyException();
   }
 
   @Test
