@@ -47,6 +47,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   /** Why the histories are incomplete. */
   final List<String> problems = new ArrayList<>();
 
+  private final SafetyPasses safetyPasses;
   private final long riderTimeoutNanos;
   private final int shardCount;
   private final int cacheCount;
@@ -57,7 +58,11 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
   private final Long2ObjectOpenHashMap<Attempt> earlyAnswers = new Long2ObjectOpenHashMap<>();
 
   /** Creates an analysis that checks {@code shed_latency} from {@code shedLatencyFromNanos} on. */
-  HistoryAnalysis(RunEvents events, long shedLatencyFromNanos, @Nullable Arrivals arrivals) {
+  HistoryAnalysis(
+      RunEvents events,
+      long shedLatencyFromNanos,
+      @Nullable Arrivals arrivals,
+      long maxBookingCount) {
     this.arrivals = arrivals;
     riderTimeoutNanos = events.run().riderTimeoutNanos();
     shardCount = Math.max(1, events.run().countGroups(Tier.STORE));
@@ -65,6 +70,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     bookingNodeCount = events.run().findNodes(Tier.BOOKING).size();
     gatewayCount = events.run().findNodes(Tier.GATEWAY).size();
     safety = new SafetyChecks(events.run());
+    safetyPasses = new SafetyPasses(events.run(), maxBookingCount);
     shedLatency = new ShedLatencyCheck(events, shedLatencyFromNanos);
     shards = new ShardTraffic(shardCount);
     faultCoverage = new FaultCoverage(events.run(), events.faults(), events.samples());
@@ -74,9 +80,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
 
   /** Analyses {@code file} as far as it is intact. */
   void readHistory(Path file) throws IOException {
-    long scheduledCount =
-        new RiderHistoryReader(shardCount, cacheCount, bookingNodeCount, gatewayCount, this)
-            .readFile(file);
+    long scheduledCount = readRecords(file, this);
     if (arrivals != null) {
       arrivals.finishHistory();
     }
@@ -89,6 +93,16 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
     } else if (!earlyAnswers.isEmpty()) {
       problems.add(file + " has answers after the last attempt of their request");
     }
+  }
+
+  /** Runs the safety checks that need all of {@code file}, once its {@link #problems} are known. */
+  void finishSafetyChecks(Path file) {
+    safety.addAll(safetyPasses.finishChecks(visitor -> readRecords(file, visitor), problems));
+  }
+
+  private long readRecords(Path file, RiderHistoryVisitor visitor) throws IOException {
+    return new RiderHistoryReader(shardCount, cacheCount, bookingNodeCount, gatewayCount, visitor)
+        .readFile(file);
   }
 
   void addAll(HistoryAnalysis other) {
@@ -113,25 +127,25 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
 
   @Override
   public void onRead(Attempt attempt, long ageMillis, IntList changedSeats) {
-    safety.addRead(attempt, ageMillis, changedSeats);
+    safetyPasses.onRead(attempt, ageMillis, changedSeats);
     traffic.addReadAge(attempt, ageMillis);
     addAttempt(attempt, false);
   }
 
   @Override
   public void onFinalRead(Attempt attempt, long ageMillis, IntList changedSeats) {
-    safety.addRead(attempt, ageMillis, changedSeats);
+    safetyPasses.onRead(attempt, ageMillis, changedSeats);
   }
 
   @Override
   public void onFailedRead(Attempt attempt) {
-    safety.addFailedRead(attempt);
+    safetyPasses.onFailedRead(attempt);
     addAttempt(attempt, false);
   }
 
   @Override
   public void onBooking(Attempt attempt, long rider, int requestedSeat, int bookedSeat) {
-    safety.addBooking(attempt, rider, requestedSeat, bookedSeat);
+    safetyPasses.onBooking(attempt, rider, requestedSeat, bookedSeat);
     bookingGaps.addBooking(attempt);
     addAttempt(attempt, true);
   }
@@ -154,7 +168,7 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
 
   @Override
   public void onReadBack(ReadBack readBack) throws HistoryFormatException {
-    safety.addReadBack(readBack);
+    safetyPasses.onReadBack(readBack);
   }
 
   @Override

@@ -17,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  * The rider histories of one run.
  *
  * @param identified whether the event logs have a checksum for each history
+ * @param maxBookingCount the bookings of one history that the safety checks keep at once
  */
 record HistoryFiles(
-    RunEvents events, List<Path> runDirectories, boolean identified, @Nullable LossBound bound) {
+    RunEvents events,
+    List<Path> runDirectories,
+    boolean identified,
+    @Nullable LossBound bound,
+    long maxBookingCount) {
   /** Reads all histories in parallel, and adds up their analyses. */
   HistoryAnalysis analyzeHistories(long shedLatencyFromNanos) {
     HistoryAnalysis total =
@@ -44,7 +49,10 @@ record HistoryFiles(
   private HistoryAnalysis analyzeHistory(int generator, long shedLatencyFromNanos) {
     HistoryAnalysis analysis =
         new HistoryAnalysis(
-            events, shedLatencyFromNanos, bound == null ? null : bound.createArrivals());
+            events,
+            shedLatencyFromNanos,
+            bound == null ? null : bound.createArrivals(),
+            maxBookingCount);
     Optional<Path> file =
         runDirectories.stream()
             .map(directory -> RiderHistoryFormat.resolveFile(directory, generator))
@@ -62,7 +70,7 @@ record HistoryFiles(
     } catch (IOException e) {
       analysis.problems.add(file.get() + " cannot be read: " + e);
     }
-    analysis.safety.finishHistory(analysis.problems.isEmpty());
+    analysis.finishSafetyChecks(file.get());
     return analysis;
   }
 

@@ -3,6 +3,7 @@ package dev.marisol.checker;
 import dev.marisol.checker.bound.LossBound;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
+import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.explanation.Explainer;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.Nanos;
@@ -17,6 +18,7 @@ import dev.marisol.checker.verdict.AmplificationCheck;
 import dev.marisol.checker.verdict.RecoveryCheck;
 import dev.marisol.checker.verdict.RunEvents;
 import dev.marisol.checker.verdict.ServiceCheck;
+import dev.marisol.checker.verdict.UnverifiedLogCheck;
 import dev.marisol.checker.verdict.ValidityCheck;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** Computes the verdict, promises and figures of one run from its recorded files alone. */
 public final class RunChecker {
@@ -36,14 +39,28 @@ public final class RunChecker {
    * @throws HistoryFormatException if the directories do not describe exactly one run
    */
   public static RunResult checkRun(List<Path> runDirectories) throws IOException {
+    return checkRun(runDirectories, SafetyPasses::computeMaxBookingCount);
+  }
+
+  static RunResult checkRun(
+      List<Path> runDirectories, ToLongFunction<RunDescription> maxBookingCount)
+      throws IOException {
     List<EventLog> logs = findLogs(runDirectories);
     RunEvents events = RunEvents.readLogs(logs);
     LossBound bound = LossBound.fromEvents(events).orElse(null);
     HistoryFiles files =
-        new HistoryFiles(events, runDirectories, logs.get(0).identifiesHistories(), bound);
+        new HistoryFiles(
+            events,
+            runDirectories,
+            logs.get(0).identifiesHistories(),
+            bound,
+            maxBookingCount.applyAsLong(events.run()));
     HistoryAnalysis history = files.analyzeHistories(0);
     List<String> invalidReasons = new ArrayList<>(events.logProblems());
     invalidReasons.addAll(history.problems);
+    if (!logs.stream().allMatch(EventLog::isVerifiable)) {
+      invalidReasons.addAll(UnverifiedLogCheck.findProblems(events, history.traffic));
+    }
     invalidReasons.addAll(history.generators.findProblems());
     invalidReasons.addAll(ValidityCheck.findProblems(events, history.traffic));
     ServiceCheck service = new ServiceCheck(events, history.kinds);

@@ -30,10 +30,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValidityTest extends RunTest {
   @ParameterizedTest
@@ -232,6 +234,71 @@ class ValidityTest extends RunTest {
     assertThat(result.promises().values())
         .extracting(PromiseResult::status)
         .containsOnly(PromiseStatus.PASS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0.1.0 | "run_ended","time_nanos":1    | "run_ended","time_nanos":    | after the run's end
+          0.3.0 | "run_ended","time_nanos":13   | "run_ended","time_nanos":11  | after the run's end
+          0.2.0 | "fault_ended","time_nanos":2  | "fault_ended","time_nanos":1 | before it starts
+          0.3.0 | "fault_ended","time_nanos":2  | "fault_ended","time_nanos":1 | before it starts
+          """)
+  void rejectsContradictionInLogWithoutChecksums(
+      String release, String original, String damaged, String expectedReason) throws IOException {
+    assertInvalid(checkEditedRun(release, log -> log.replace(original, damaged)), expectedReason);
+  }
+
+  @Test
+  void rejectsFallingQueryCountInLogWithoutChecksums() throws IOException {
+    RunResult result =
+        checkEditedRun(
+            "0.3.0",
+            log -> {
+              List<String> samples =
+                  log.lines().filter(line -> line.contains("\"node\":3")).toList();
+              String sample = samples.get(samples.size() / 2);
+              return log.replace(sample, sample.replaceAll("(?<=[\\[,])[0-9]+(?=[,\\]])", "0"));
+            });
+
+    assertInvalid(result, "the query count of store-0-0 falls");
+  }
+
+  @Test
+  void rejectsSharesOfDifferentFaultsInLogWithoutChecksums() throws IOException {
+    RunResult result =
+        checkEditedRun(
+            "0.3.0",
+            log -> log.replaceFirst("(?m)^(.*fault_started.*)PARTITION(.*)$", "$0\n$1PAUSE$2"));
+
+    assertInvalid(result, "hosts disagree on fault 0");
+  }
+
+  /** The edited log is what a run with a longer partition writes, so nothing can detect it. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rejectsPlausibleDamageOfLogWithoutChecksums() throws IOException {
+    RunResult result =
+        checkEditedRun(
+            "0.2.0",
+            log ->
+                log.replace(
+                    "\"fault_ended\",\"time_nanos\":25", "\"fault_ended\",\"time_nanos\":27"));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.INVALID);
+  }
+
+  private RunResult checkEditedRun(String release, UnaryOperator<String> edit) throws IOException {
+    Path source = Path.of("src/test/resources/run-" + release);
+    String log = Files.readString(source.resolve("events-0.jsonl"));
+    if (edit.apply(log).equals(log)) {
+      throw new IllegalStateException("the edit does not change the log of " + release);
+    }
+    Files.copy(source.resolve("riders-0.history"), directory.resolve("riders-0.history"));
+    Files.writeString(directory.resolve("events-0.jsonl"), edit.apply(log));
+    return RunChecker.checkRun(List.of(directory));
   }
 
   @Test

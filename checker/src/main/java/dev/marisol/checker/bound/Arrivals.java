@@ -44,12 +44,16 @@ public final class Arrivals {
 
   private final LossBound chain;
   private final long timeoutNanos;
+  private final Refills refills;
   private final Long2ObjectOpenHashMap<KeyArrivals> arrivalsByKey = new Long2ObjectOpenHashMap<>();
 
   Arrivals(LossBound chain) {
     this.chain = chain;
     timeoutNanos = chain.run.riderTimeoutNanos();
     readCounts = new int[chain.bins.count()];
+    refills =
+        new Refills(
+            chain.gatewayCaches ? List.of() : chain.faults.listCompleteFlushes(), timeoutNanos);
     bookingCounts = new int[chain.bins.count()];
     shards =
         Stream.generate(() -> new ShardDemand(new IntArrayList(), new IntArrayList()))
@@ -62,6 +66,9 @@ public final class Arrivals {
     long arrivalNanos = first.arrivalNanos();
     long key = chain.getKey(first);
     KeyArrivals keyArrivals = null;
+    if (refills.hasFlushes() && !chain.isUncached(key)) {
+      refills.addRequest(key, first, !booking && isAnswerableRead(first));
+    }
     if (booking || chain.isUncached(key)) {
       keyArrivals = arrivalsByKey.computeIfAbsent(key, unused -> new KeyArrivals(first.shard()));
       keyArrivals.firstRequestNanos = Math.min(keyArrivals.firstRequestNanos, arrivalNanos);
@@ -71,8 +78,7 @@ public final class Arrivals {
       }
     }
     long deadlineNanos = arrivalNanos + timeoutNanos;
-    if (isStranded(first)
-        || chain.routes.getCachedReadEnd(first.shard(), arrivalNanos) > deadlineNanos) {
+    if (!isAnswerableRead(first)) {
       unreachableReads++;
     } else if (keyArrivals != null
         && chain.routes.getQueryEnd(first.shard(), arrivalNanos) > deadlineNanos) {
@@ -85,6 +91,12 @@ public final class Arrivals {
     }
   }
 
+  private boolean isAnswerableRead(Attempt first) {
+    return !isStranded(first)
+        && chain.routes.getCachedReadEnd(first.shard(), first.arrivalNanos())
+            <= first.arrivalNanos() + timeoutNanos;
+  }
+
   /** Classifies the remaining requests. All requests of a key are in one history. */
   public void finishHistory() {
     for (KeyArrivals key : arrivalsByKey.values()) {
@@ -92,6 +104,9 @@ public final class Arrivals {
       classifyBookings(key);
     }
     arrivalsByKey.clear();
+    refills.drainReads(
+        (shard, arrivalNanos) ->
+            shards.get(shard).firstReads().add(chain.bins.getIndex(arrivalNanos)));
   }
 
   public void addAll(Arrivals other) {

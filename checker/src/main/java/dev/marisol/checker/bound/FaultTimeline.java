@@ -120,6 +120,37 @@ final class FaultTimeline {
     return listPeriods(node, FaultType.KILL, FaultType.RESTART);
   }
 
+  /**
+   * Returns when each flush of all cache and booking nodes took effect, ordered by start. A stopped
+   * node, or a fault that holds up a reply, could keep entries past it.
+   */
+  List<Interval> listCompleteFlushes() {
+    List<Integer> holders = new ArrayList<>(run.findNodes(RunDescription.Tier.CACHE));
+    holders.addAll(run.findNodes(RunDescription.Tier.BOOKING));
+    return sortPeriods(
+        streamEntries(FaultType.FLUSH)
+            .filter(flush -> flush.nodes().containsAll(holders))
+            // A flush has no duration, so its scheduled end precedes its certain start.
+            .map(
+                flush ->
+                    new Interval(
+                        /* startNanos= */ flush.period().endNanos(),
+                        /* endNanos= */ flush.period().startNanos()))
+            .filter(this::isUndisturbed));
+  }
+
+  private boolean isUndisturbed(Interval flush) {
+    return Stream.of(FaultType.PAUSE, FaultType.DELAY, FaultType.PARTITION)
+        .flatMap(this::streamEntries)
+        .noneMatch(
+            entry ->
+                entry.start().timeNanos() <= flush.endNanos()
+                    && entry.period().endNanos()
+                            + entry.start().latencyNanos()
+                            + run.riderTimeoutNanos()
+                        >= flush.startNanos());
+  }
+
   List<Effect> listEffects(FaultType type, int node) {
     return streamEntries(type, node)
         .map(entry -> new Effect(getPeriodAt(entry, node), entry.start().factor()))

@@ -80,7 +80,7 @@ public record EventLog(
    */
   public void readEvents(Consumer<Event> consumer) throws IOException {
     try {
-      if (formatVersion >= EventLogFormat.CHECKSUM_VERSION) {
+      if (isVerifiable()) {
         readVerifiedEvents(consumer);
       } else {
         readUnverifiedEvents(consumer);
@@ -143,6 +143,11 @@ public record EventLog(
 
   public boolean hasSameRunner(EventLog other) {
     return ORDER.compare(this, other) == 0;
+  }
+
+  /** Returns whether the log's format has checksums and a run id. */
+  public boolean isVerifiable() {
+    return formatVersion >= EventLogFormat.CHECKSUM_VERSION;
   }
 
   /** Returns whether the log's format has a {@link Event.HistoryClosed} for each history. */

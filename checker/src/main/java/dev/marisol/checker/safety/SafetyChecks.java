@@ -88,6 +88,10 @@ public final class SafetyChecks {
     }
   }
 
+  public boolean hasBooking(long requestId) {
+    return bookings.containsKey(requestId);
+  }
+
   public void addReadBack(ReadBack readBack) throws HistoryFormatException {
     Booking booking = bookings.get(readBack.requestId());
     if (booking == null) {
@@ -114,7 +118,9 @@ public final class SafetyChecks {
       staleness.checkShownSeats(ledger);
     }
     bookings.clear();
+    bookings.trim();
     ledgers.clear();
+    ledgers.trim();
   }
 
   /** Makes each promise unknown unless it is violated. */

@@ -32,6 +32,9 @@ public final class ServiceMonitor implements Closeable {
   /** Matches the files with the ids of the answered critical requests. An id may be repeated. */
   public static final String ID_FILE_GLOB = "answered-ids-*.txt";
 
+  /** The file with all those ids, which is written just before {@code service.verify} runs. */
+  public static final String MERGED_ID_FILE_NAME = "answered-ids.txt";
+
   private final List<Caller> clients;
   private final Writer answeredIds;
   private final Map<String, Long> failureCountsByLabel = new HashMap<>();

@@ -1,6 +1,10 @@
 package dev.marisol.testbed.report;
 
 import dev.marisol.checker.RunChecker;
+import dev.marisol.checker.history.HistoryFormatException;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.load.ServiceMonitor;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.LockedDirectory;
 import java.io.IOException;
@@ -93,7 +97,18 @@ public final class ResultCommands {
   }
 
   private static LabelledRun checkRun(RunFinder.FoundRun found) throws IOException {
-    return new LabelledRun(found.label(), RunChecker.checkRun(found.directories()), found.notes());
+    RunResult result = RunChecker.checkRun(found.directories());
+    if (result.verdict() != Verdict.INVALID && result.service().verifyExitStatus() == null) {
+      for (Path directory : found.directories()) {
+        // A log of 0.3.0 has no checksum that would show a missing line.
+        if (Files.exists(directory.resolve(ServiceMonitor.MERGED_ID_FILE_NAME))) {
+          throw new HistoryFormatException(
+              "the event log in %s is damaged: service.verify ran, but its result is missing"
+                  .formatted(directory));
+        }
+      }
+    }
+    return new LabelledRun(found.label(), result, found.notes());
   }
 
   private static int reportRuns(

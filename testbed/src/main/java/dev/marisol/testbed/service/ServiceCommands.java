@@ -96,7 +96,7 @@ final class ServiceCommands implements AutoCloseable {
         Files.delete(part);
       }
     }
-    Path file = runDirectory.resolve("answered-ids.txt");
+    Path file = runDirectory.resolve(ServiceMonitor.MERGED_ID_FILE_NAME);
     try (Writer writer = Files.newBufferedWriter(file)) {
       for (PrimitiveIterator.OfLong id = ids.build().sorted().distinct().iterator();
           id.hasNext(); ) {

@@ -222,7 +222,6 @@ class AvoidableLossTest {
    * timeout.
    */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void leastPossibleLossCountsTheRefillOfEmptiedCaches() throws Exception {
     RunResult result =
         simulateChain(

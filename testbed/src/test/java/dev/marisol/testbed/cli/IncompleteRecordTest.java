@@ -55,6 +55,14 @@ class IncompleteRecordTest {
     assertThat(terminal.toString()).contains("marisol: " + log + " is truncated or damaged");
   }
 
+  @Test
+  void exitsInvalidIfVerifyRanAndHasNoResult() throws IOException {
+    Files.createFile(output.resolve("on/answered-ids.txt"));
+
+    assertThat(runCommand("check", output.toString())).isEqualTo(3);
+    assertThat(terminal.toString()).contains("service.verify ran, but its result is missing");
+  }
+
   private int runCommand(String... arguments) {
 
     PrintWriter out = new PrintWriter(terminal, true);

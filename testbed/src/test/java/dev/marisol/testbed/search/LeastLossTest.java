@@ -119,6 +119,34 @@ class LeastLossTest {
     assertNear(bound.lostBookings(), bookings, result.loss().lostBookings());
   }
 
+  /** The store serves 200 of the 2,000 equally popular keys a second. */
+  @ParameterizedTest
+  @CsvSource({"'[cache, booking]', true", "cache, false"})
+  void countsARefillOnlyIfNoNodeCanHaveKeptEntries(String targets, boolean expectsLoss)
+      throws Exception {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            """
+            duration: 1s
+            recovery_window: 1s
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+            inventory: {trains: 100, days: 20}
+            workload: {rate: 1000, booking_share: 0, train_skew: 0, day_skew: 0}
+            store: {capacity: 200}
+            faults: [{at: 5s, type: flush, target: %s}]
+            """
+                .formatted(targets),
+            "chain");
+
+    for (String controls : CONTROL_SETS) {
+      RunResult result = simulate(document, controls);
+      long bound = requireNonNull(result.minLoss()).lostRequests();
+
+      assertThat(bound > 0).as(controls).isEqualTo(expectsLoss);
+      assertThat(bound).as(controls).isLessThanOrEqualTo(result.loss().lostRequests());
+    }
+  }
+
   @Test
   void cpuLimitBoundsTheAnswersOfASimulation() throws Exception {
     double answerNanos =

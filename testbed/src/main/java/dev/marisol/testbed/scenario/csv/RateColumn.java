@@ -29,8 +29,6 @@ record RateColumn(
   /** Group 1 is the number, and group 2 its multiplier and unit. */
   private static final Pattern RATE = Pattern.compile("(.*[0-9]) ?([A-Za-z/ ]*)");
 
-
-
   private static final String MALFORMED_CAUSE = "is not a rate such as 45000, 45.2K or 45.2K req/s";
 
   /** How the number of a cell is read. */
@@ -104,7 +102,10 @@ record RateColumn(
           "has a multiplier above, below or beside the rates; move it into their header, or set"
               + " workload.rate_csv.rate_unit, and workload.rate_factor if the multiplier applies");
     }
-    if (!scales.stream().map(scale -> Optional.of(scale.unit())).toList().containsAll(label.periods())) {
+    if (!scales.stream()
+        .map(scale -> Optional.of(scale.unit()))
+        .toList()
+        .containsAll(label.periods())) {
       throw new RateCsvException(
           note,
           "has another unit than the rates; move it into their header, or set workload.rate_csv.rate_unit");

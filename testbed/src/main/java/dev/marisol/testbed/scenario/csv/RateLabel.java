@@ -96,15 +96,14 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
   static RateLabel parseNote(String text) {
     String words = NOTE_PUNCTUATION.matcher(text).replaceAll(" ");
     words =
-        NUMBER_WITH_MULTIPLIER
-            .matcher(words)
-            .replaceAll(match -> isQuantity(match) ? " " : " $3 ");
+        NUMBER_WITH_MULTIPLIER.matcher(words).replaceAll(match -> isQuantity(match) ? " " : " $3 ");
     return parseLabel(THOUSAND_AS_UNIT.matcher(words).replaceAll(" thousand ").replace('=', ' '));
   }
 
   private static boolean isQuantity(MatchResult match) {
     boolean isPowerOfTen = match.group(2).matches("1[0,]*");
-    return match.group(1) == null && !(isPowerOfTen && match.group(4).matches("(?i)|per|[rq]p[smh]|" + COUNTS));
+    return match.group(1) == null
+        && !(isPowerOfTen && match.group(4).matches("(?i)|per|[rq]p[smh]|" + COUNTS));
   }
 
   static RateLabel parseLabel(String text) {
@@ -119,7 +118,8 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
     List<Optional<RateUnit>> periods = new ArrayList<>();
     for (Pattern form : EXACT_FORMS) {
       form.matcher(remainder).results().map(RateLabel::readPeriod).forEach(periods::add);
-      remainder = form.matcher(remainder).replaceAll(match -> readPeriod(match).isPresent() ? "" : "$0");
+      remainder =
+          form.matcher(remainder).replaceAll(match -> readPeriod(match).isPresent() ? "" : "$0");
     }
     for (Pattern form : LOOSE_FORMS) {
       form.matcher(remainder).results().map(RateLabel::readPeriod).forEach(periods::add);
