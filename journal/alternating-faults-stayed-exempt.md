@@ -14,3 +14,18 @@ twice as large as the one before it is still a new one.
 **Tests.** `ExemptionTest.exemptsAlternatingFaultsOnlyUntilOneAsLargeWasDetected`, `SplitFaultTest.detectsFaultAnewOnlyAfterGap`.
 
 **Cost.** Not measured.
+
+## Gaps and growing faults
+
+A pause in every other second was still exempt throughout, and so was each fault that was over a tenth larger than the last.
+
+**Fix.** `DetectionBudgets` gives each link the exemption of one fault for a whole series. A fault spends only the time up to its last exempt
+attempt, so a chain that detects in 200 ms passes five such faults. This needs no comparison of sizes. Allowing nothing for a repeated fault was rejected,
+since no chain can refuse a request that it has just sent to a link that worked.
+
+A series must end at some gap, or two faults an hour apart would share one second. That gap is the recovery window, at least 10 s, since
+by then the `recovery` promise has the chain serving normally.
+
+**Tests.** `ExemptionTest.noSeriesOfFaultsExemptsMoreThanOneFault` failed for all 100 seeds before. `sharesTheTimeForDetectionWithRecentFaultsOfTheSameLink`.
+
+**Cost.** None of the chain's seeded tests changed its result.

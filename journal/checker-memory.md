@@ -28,5 +28,13 @@ The reference load makes 1.6 million bookings an hour, which the runs above lack
 The changes were not measured apart. In histograms and profiles, the attempts were 120 MiB and the sell-out times 14% of the CPU. At 768 MiB the old
 version was stopped after ten minutes.
 
-Memory is not bounded: a booking must be kept until its read-back, after the run. Passes over disjoint trains would bound it, but each would
-read the whole history again, so they were not built. An hour at 45,000 requests/s was not timed.
+An hour at 45,000 requests/s was not timed.
+
+## Passes over disjoint keys
+
+A booking must be kept until its read-back, after the run, so the heap still grew with bookings. `SafetyPasses` now drops its state when the bookings
+would take a third of the heap, and reads the history again for each of several sets of keys. `CheckerMemoryIT` checks 400,000 bookings in 40 MiB, which
+ran out of memory before, and `SafetyPassesTest` compares the results with those of one pass.
+
+A history that fits is read once, as before. With several passes the five examples of a violation can be others. All bookings of one key are in one
+pass, and the least possible loss keeps about 20 bytes for each booking.

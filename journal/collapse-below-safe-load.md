@@ -11,3 +11,10 @@ moves the boundary, and the sampling continues from there. No finite sampling ca
 **Test.** `SweepTest.findsAVulnerableRangeBetweenTwoStableSamples`.
 
 **Cost.** About 20 to 35 more points for each stated boundary, each run to its end for every seed.
+
+## Below half of the safe load
+
+The safe load speaks for every lower load, so its stable side is now sampled to the end of the axis. The test has three more ranges, from 700 requests/s,
+which failed before. The default axis spans a factor of 200, which is 130 steps of 4%.
+
+A narrower range cannot be excluded. Any search runs finitely many loads, and gets the same results from a chain that collapses only between two of them.

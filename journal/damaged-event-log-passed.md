@@ -12,3 +12,14 @@ needs a log. A damaged header exits 3 instead of 2.
 **Tests.** `DecoderFuzzTest.detectsBitFlipsAndEveryMissingLineInEventLog`, `IncompleteRecordTest`. `ValidityTest` opens a record of each release.
 
 **Cost.** Event log version 4, with 17 more bytes a line. Speed was not measured. Earlier logs cannot be verified.
+
+## Logs of 0.3.0 and earlier
+
+`UnverifiedLogCheck` now rejects what contradicts the rest of the record: hosts that disagree on a fault, a fault that ends before it starts, a falling
+count of store queries, and requests after the run's end. A missing result of `verify` shows by the `answered-ids.txt` that was written for it.
+
+The rest cannot be detected. A changed digit of an exit status or of a fault's end gives exactly the files that another, true run writes. Likewise, two runs
+with the same faults can leave hosts whose logs fit each other. Refusing these would refuse every earlier record.
+
+**Tests.** `ValidityTest.rejectsContradictionInLogWithoutChecksums` and the two after it, `IncompleteRecordTest.exitsInvalidIfVerifyRanAndHasNoResult`, and as an
+expected failure `rejectsPlausibleDamageOfLogWithoutChecksums`.

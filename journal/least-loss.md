@@ -45,7 +45,9 @@ however long their timeout, and one such incident had lost 1,792 with a bound of
 
 ## Left out
 
-- Refills. A near cache may hold any quarter of the keys, and one that knew the future would hold those read next. A bound that
+- Refills, unless one `flush` empties every cache and booking node. That case was a known issue, and `Refills` now counts each key's first read after it
+  (`LeastLossTest.countsARefillOnlyIfNoNodeCanHaveKeptEntries`). Any other refill is avoidable in principle.
+  A near cache may hold any quarter of the keys, and one that knew the future would hold those read next. A bound that
   assumed otherwise would not be a proof. `short-timeout` has a bound of 5,405, where a model of its miss rate gives 14,500.
 - Errors at the gateway of an uncooperative rider, who retries at the same one. A gateway could close its port.
 - CPU on real processes, whose cost per request differs twofold between machines. In a simulation the bound counts only the

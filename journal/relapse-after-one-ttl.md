@@ -11,3 +11,18 @@ prolongs nothing, since a TTL of a day would otherwise make a run last a day.
 **Test.** `RelapseTest`.
 
 **Cost.** Such runs are longer by the TTL less the recovery window, which is nothing with the defaults. `runbook` lasts 145 s instead of 130 s.
+
+## Long TTLs and rare bookings
+
+Both were known issues: with a TTL over 5 minutes the run still ended early, and one booking, or none, after the trigger counted as recovered.
+
+**Fix.** A run is prolonged for a TTL of up to 15 minutes. The log's `scenario_described` event has the delay, and the checker makes a run invalid
+that would be `recovered` without covering it. A collapse is still reported. Reads and bookings need five requests, like a service's kinds. So that
+a sweep's low loads stay valid, a run lasts until 20 of each are expected, at most 15 minutes.
+
+**Tests.** `RelapseTest`, `VerdictTest.needsFiveBookingsAfterTheTrigger`. Three fixtures with one or two bookings got five more.
+
+**Cost.** With a TTL of an hour and a load that rises after a fault, a pass takes an hour's run. Earlier records do not have the delay.
+
+`runbook`'s release in steps once expected `recovered` with controls off. That expectation cannot return: the chain does collapse, at 122 s,
+and only a run that ended before then passed.

@@ -10,8 +10,10 @@ ends without a reply. That part stays exempt, and `slow_lost_requests` counts it
 
 - A timeout at a killed or restarting gateway after its detection. The kernel refuses those connections at once.
 - A request's second attempt at the same silent gateway, while a working one was untried.
+- The first attempt of a cooperative rider who has retries and did not hedge it, while a gateway worked. That is any control set without `failover`.
+  Riders without retries, and uncooperative ones, are not the controls' to change. Earlier records lack the retry count, and are judged as before.
 
 **Tests.** `ExemptionTest.exemptsTimeoutAtDeadGatewayOnlyIfItsHostCannotRefuseConnections` and
-`exemptsNoRetryAtTheSameSilentGatewayWhileAnotherIsUntried`.
+`exemptsNoRetryAtTheSameSilentGatewayWhileAnotherIsUntried`, `exemptsNoTimeoutAtSilentGatewayThatTheRiderCouldHaveHedged`.
 
 **Cost.** Not measured.
