@@ -15,3 +15,16 @@ the client. Interpolating by position would execute expired requests that came i
 
 **Cost.** After a pause that exceeds the timeout, an h2c client without `Request-Sent-Ms` also gets 503 for the requests of the pause's end,
 which had time left.
+
+## A reset later in the backlog
+
+Found by a model tester. A booking that still had time left was executed although its client had reset the stream during the pause.
+
+**Cause.** A poll reads 64 KiB of a socket that holds up to 256 KiB, and a request waited only for the rest of its own read.
+
+**Fix.** After a lag, `BacklogHold` keeps a connection's bookings until a read empties the socket. A busy socket may never be empty, so the hold also ends after the length of
+the lag, or at 4 MiB. Reads are not held: they change nothing, and a gateway that is out of CPU must refuse them at once. A reset that is still in the client's buffer cannot be seen.
+
+**Test.** `ConnectionLimitsTest.dropsBookingThatWasResetLaterInALargeBacklog`.
+
+**Cost.** Such a booking waits up to one more lag. Not measured.

@@ -49,6 +49,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private final NettyEventLoop loop;
   private final ServerConnection connection;
   private final RequestDispatcher dispatcher;
+  private final BacklogHold hold;
   private final long requestTimeoutNanos;
   private final HpackDecoder hpack;
   private final RequestHeaders headers;
@@ -115,6 +116,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     this.loop = loop;
     this.connection = connection;
     this.dispatcher = dispatcher;
+    hold = new BacklogHold(loop, connection);
     this.requestTimeoutNanos = requestTimeoutNanos;
   }
 
@@ -142,6 +144,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     return partialRequestBytes
         + streams.countBlockedBytes()
         + headerBlockBytes
+        + hold.countHeldBytes()
         + PartialInput.countHeldBytes(internalBuffer());
   }
 
@@ -176,6 +179,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     hasCompletedInput = !hasIncompleteInput();
     hasInputSincePingCheck = true;
+    hold.recordRead();
     super.channelRead(context, message);
     PartialInput.trimBuffer(internalBuffer());
     headers.releaseValues();
@@ -426,17 +430,23 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     hasRecentRequest = true;
     exchange.isHead = request.isHead();
     long startNanos = connection.estimateStartNanos(request, isLastFrame);
-    if (!connection.isInputDelayed()) {
+    boolean isHeld = hold.isActive() && !request.isRead();
+    if (!isHeld && connection.getInputDelayNanos() == 0) {
       dispatcher.dispatch(request, startNanos, /* isHttp1= */ false, exchange);
       return;
     }
     // The rest of the backlog may hold the reset of a client that has timed out.
-    loop.execute(
+    Runnable dispatch =
         () -> {
           if (!exchange.isReset) {
             dispatcher.dispatch(request, startNanos, /* isHttp1= */ false, exchange);
           }
-        });
+        };
+    if (isHeld) {
+      hold.addRequest(request, dispatch);
+    } else {
+      loop.execute(dispatch);
+    }
   }
 
   private boolean hasIncompleteInput() {

@@ -36,7 +36,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private long suspendedNanos;
   private long resumedNanos = Long.MIN_VALUE;
 
-  private boolean isInputDelayed;
+  private long inputLagNanos;
+  private long readNanos;
+  private boolean wasReadFull;
   private int executingCount;
   private long bufferedBytes;
 
@@ -87,9 +89,20 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Returns whether the current read may have waited long enough for a client to time out. */
-  boolean isInputDelayed() {
-    return isInputDelayed;
+  /**
+   * Returns the lag of the current read if a client may have timed out within it, and otherwise 0.
+   */
+  long getInputDelayNanos() {
+    return inputLagNanos > ArrivalEstimator.MAX_NORMAL_LAG_NANOS ? inputLagNanos : 0;
+  }
+
+  /**
+   * Returns whether the latest read has left input in the socket, which a poll is about to read.
+   */
+  boolean hasUnreadInput() {
+    return wasReadFull
+        && channel.isOpen()
+        && (readNanos >= loop.getPreviousPollNanos() || wasSuspended());
   }
 
   /** Sets whether the session has room for more input. */
@@ -169,8 +182,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
       // The connection waited for the iteration that accepted it, and is read in the next.
       lagNanos = Math.max(lagNanos, acceptLagNanos);
     }
-    isInputDelayed =
-        (wasSuspended ? loop.getLagNanos() : lagNanos) > ArrivalEstimator.MAX_NORMAL_LAG_NANOS;
+    inputLagNanos = wasSuspended ? loop.getLagNanos() : lagNanos;
+    readNanos = nowNanos;
+    wasReadFull = !input.isWritable();
     InputState state =
         arrivals.mayInputBeOld(nowNanos, lagNanos, previousPollNanos)
             ? InputState.readFrom(channel)

@@ -16,11 +16,15 @@ final class SmallChain {
   private SmallChain() {}
 
   static ChainSettings createSettings(ControlSet controls) {
+    return createSettings(controls, new Topology(1, 1, 1, 1, 1));
+  }
+
+  static ChainSettings createSettings(ControlSet controls, Topology topology) {
     var calls = new ChainSettings.Calls(MILLISECONDS.toNanos(500), 3, Backoff.NONE);
     var stage = new ChainSettings.Stage(0, MILLISECONDS.toNanos(1), 512, SECONDS.toNanos(10));
     return new ChainSettings(
         1,
-        new Topology(1, 1, 1, 1, 1),
+        topology,
         new Inventory(10, 10, 16),
         SECONDS.toNanos(1),
         calls,

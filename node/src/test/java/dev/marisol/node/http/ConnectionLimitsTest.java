@@ -38,6 +38,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many, idle, abandoned and stalled connections. */
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -136,6 +137,32 @@ class ConnectionLimitsTest {
     resumed.complete(true);
     readUntil(socket, PING_PAYLOAD);
     assertThat(requestCount).hasValue(2);
+  }
+
+  /** One read takes 64 KiB, so each booking and its reset are in different reads. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void dropsBookingThatWasResetLaterInALargeBacklog(int leadingFrameCount) throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> methods.add(request.method()),
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
+    socket.setSendBufferSize(1 << 20);
+    methods.take();
+    pauseLoop();
+    String unknownFrame = decodeHex("004000ff0000000000") + "a".repeat(16_384);
+    String put = decodeHex("000007010500000003" + "0203505554" + "8684");
+    String post = decodeHex("000003010500000005" + "838684");
+    String resetOfPut = decodeHex("00000403000000000300000008");
+    write(
+        socket,
+        unknownFrame.repeat(leadingFrameCount) + put + post + unknownFrame.repeat(4) + resetOfPut);
+    Thread.sleep(1000);
+    resumed.complete(true);
+
+    assertThat(methods.take()).isEqualTo("POST");
   }
 
   @Test

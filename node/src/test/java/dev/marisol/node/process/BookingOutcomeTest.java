@@ -17,29 +17,41 @@ import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a rider learns of its booking, on a simulated chain with controls on. */
 class BookingOutcomeTest {
   private static final int BOOKING = 1;
-  private static final int STORE = 3;
   private static final BookSeat REQUEST = new BookSeat(0, "order", 7, 5);
 
-  private final SimulatedWorld world = new SimulatedWorld(1, STORE + 2);
-  private final RpcClient rider = new RpcClient(world.getNode(STORE + 1).start(), 0);
-  private final Metrics storeMetrics;
+  private Topology topology;
+  private SimulatedWorld world;
+  private RpcClient rider;
+  private int store;
+  private Metrics storeMetrics;
 
   BookingOutcomeTest() {
-    ChainSettings settings = SmallChain.createSettings(ControlSet.ON);
-    for (int nodeIndex = 0; nodeIndex < STORE; nodeIndex++) {
+    startChain(1);
+  }
+
+  private void startChain(int bookingNodeCount) {
+    topology = new Topology(1, bookingNodeCount, 1, 1, 1);
+    store = topology.getStoreIndex(0, 0);
+    world = new SimulatedWorld(1, store + 2);
+    rider = new RpcClient(world.getNode(store + 1).start(), 0);
+    ChainSettings settings = SmallChain.createSettings(ControlSet.ON, topology);
+    for (int nodeIndex = 0; nodeIndex < store; nodeIndex++) {
       NodeAssembly.startNode(settings, nodeIndex, world.getNode(nodeIndex).start());
     }
     storeMetrics =
-        NodeAssembly.startNode(settings, STORE, world.getNode(STORE).startWithReplication())
+        NodeAssembly.startNode(settings, store, world.getNode(store).startWithReplication())
             .getMetrics();
     world.runFor(SECONDS.toNanos(3));
   }
@@ -81,11 +93,32 @@ class BookingOutcomeTest {
     }
   }
 
+  /** Only one booking node earns retries, and a gateway tries it for only some of the keys. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void markedRepeatGetsTheOutcomeWhileAllTrafficIsOnOneTrain(int busyKey) {
+    startChain(6);
+    world.getNode(store).pause();
+    assertThat(sendRequest(REQUEST, RequestContext.DEFAULT)).isEqualTo(Refusal.OUTCOME_UNKNOWN);
+    world.getNode(store).resume();
+    world.runFor(SECONDS.toNanos(2));
+
+    for (int repeatCount = 0; repeatCount < 20; repeatCount++) {
+      for (int index = 0; index < 15; index++) {
+        sendRequest(new ReadBooking(busyKey, "none"), RequestContext.DEFAULT);
+        world.runFor(MILLISECONDS.toNanos(60));
+      }
+      assertThat(sendRequest(REQUEST, RequestContext.DEFAULT.asRetry()))
+          .as("repeat %d", repeatCount)
+          .isInstanceOf(BookingResult.class);
+    }
+  }
+
   @Test
   void markedRepeatStillNeedsCreditWhileRequestsFail() {
-    world.getNode(STORE).pause();
+    world.getNode(store).pause();
     assertThat(sendRequest(REQUEST, RequestContext.DEFAULT)).isEqualTo(Refusal.OUTCOME_UNKNOWN);
-    world.getNode(STORE).resume();
+    world.getNode(store).resume();
     world.runFor(SECONDS.toNanos(1));
 
     assertThat(sendRequest(REQUEST, RequestContext.DEFAULT.asRetry()))

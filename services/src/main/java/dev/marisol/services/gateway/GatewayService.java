@@ -70,7 +70,7 @@ public final class GatewayService implements Service, CacheHolder {
     this.forwarder =
         controls.calls().hasBudget()
             ? new RepeatClassifier(
-                settings.topology().bookingNodes(), loop, filteredBookingTier::call)
+                settings.topology(), controls.balancing(), loop, filteredBookingTier::call)
             : filteredBookingTier::call;
     // The clock sets restarts apart. Drawing from the node's generator would shift its sequence.
     this.requestIds =

@@ -4,19 +4,24 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.routing.EndpointSelector.Balancing;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
- * Lets a rider learn the outcome of a booking on a chain with too few requests to earn a retry.
- * While that chain is healthy, the rider's marked repeat is forwarded as a request of its own. See
- * journal/marked-repeat-on-a-quiet-chain.md.
+ * Lets a rider learn the outcome of a booking whose booking node has too few requests to earn a
+ * retry. While the chain is healthy, the rider's marked repeat is forwarded as a request of its
+ * own. See journal/marked-repeat-on-a-quiet-chain.md.
  */
 final class RepeatClassifier implements RequestHandler {
   private static final long WINDOW_NANOS = SECONDS.toNanos(10);
@@ -32,20 +37,46 @@ final class RepeatClassifier implements RequestHandler {
   private final NanoClock clock;
   private final RequestHandler next;
 
-  /** A ring of the times of the latest original requests. */
-  private final long[] requestTimes;
+  private final Topology topology;
+
+  /** One for each booking node if keys have affinity, and otherwise one for them all. */
+  private final List<RequestTimes> requestTimes;
 
   /** When each booking first failed at this gateway, by the hash of its key and id. */
   private final Int2LongLinkedOpenHashMap firstFailureTimes = new Int2LongLinkedOpenHashMap();
 
-  private int oldestIndex;
   private long failureNanos;
 
-  RepeatClassifier(int bookingNodeCount, NanoClock clock, RequestHandler next) {
+  /** A ring of the times of the latest original requests. */
+  private static final class RequestTimes {
+    private final long[] times;
+    private int oldestIndex;
+
+    RequestTimes(int size, long nowNanos) {
+      times = new long[size];
+      Arrays.fill(times, nowNanos - WINDOW_NANOS);
+    }
+
+    void addRequest(long startNanos) {
+      times[oldestIndex] = startNanos;
+      oldestIndex = (oldestIndex + 1) % times.length;
+    }
+
+    boolean isQuietAt(long nowNanos) {
+      return nowNanos - times[oldestIndex] >= WINDOW_NANOS;
+    }
+  }
+
+  RepeatClassifier(Topology topology, Balancing balancing, NanoClock clock, RequestHandler next) {
     this.clock = clock;
     this.next = next;
-    requestTimes = new long[REQUESTS_PER_RETRY * bookingNodeCount];
-    Arrays.fill(requestTimes, clock.nanoTime() - WINDOW_NANOS);
+    this.topology = topology;
+    int ringCount = balancing == Balancing.AFFINITY ? topology.bookingNodes() : 1;
+    int ringSize = REQUESTS_PER_RETRY * topology.bookingNodes() / ringCount;
+    requestTimes =
+        Stream.generate(() -> new RequestTimes(ringSize, clock.nanoTime()))
+            .limit(ringCount)
+            .toList();
     failureNanos = clock.nanoTime();
   }
 
@@ -54,8 +85,7 @@ final class RepeatClassifier implements RequestHandler {
     long startNanos = context.deadline().getStartNanos();
     boolean isOriginal = !context.isRetry() || isLateRepeat(request, startNanos);
     if (isOriginal) {
-      requestTimes[oldestIndex] = startNanos;
-      oldestIndex = (oldestIndex + 1) % requestTimes.length;
+      getRequestTimes(request).addRequest(startNanos);
     }
     next.handle(
         request,
@@ -68,8 +98,15 @@ final class RepeatClassifier implements RequestHandler {
         });
   }
 
+  private RequestTimes getRequestTimes(Message request) {
+    return requestTimes.get(
+        requestTimes.size() > 1 && request instanceof RiderRequest riderRequest
+            ? Placement.getBookingNode(riderRequest.key(), topology)
+            : 0);
+  }
+
   private boolean isLateRepeat(Message request, long startNanos) {
-    return startNanos - requestTimes[oldestIndex] >= WINDOW_NANOS
+    return getRequestTimes(request).isQuietAt(startNanos)
         && startNanos - failureNanos >= MIN_HEALTHY_NANOS
         && request instanceof RiderRequest.BookSeat booking
         && startNanos - firstFailureTimes.getOrDefault(hashBooking(booking), startNanos)
