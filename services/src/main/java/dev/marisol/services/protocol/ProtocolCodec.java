@@ -186,8 +186,12 @@ public final class ProtocolCodec implements MessageCodec {
         input -> new Measurement(input.readLong())),
     new Format<>(
         ConfirmTerm.class,
-        (message, output) -> output.writeInt(message.term()),
-        input -> new ConfirmTerm(input.readInt())),
+        (message, output) ->
+            output
+                .writeInt(message.term())
+                .writeByte(message.replica())
+                .writeLong(message.incarnation()),
+        input -> new ConfirmTerm(input.readInt(), input.readByte(), input.readLong())),
     new Format<>(
         RelayedComplaint.class,
         (message, output) ->

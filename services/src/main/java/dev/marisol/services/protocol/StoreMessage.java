@@ -34,8 +34,11 @@ public sealed interface StoreMessage extends Message {
   /** A caller's report to the leader of {@code term} that it failed a call. It needs no reply. */
   record FailedCall(int term) implements StoreMessage {}
 
-  /** A leader's ReadIndex round. A replica that is in {@code term} echoes it. */
-  record ConfirmTerm(int term) implements StoreMessage {}
+  /**
+   * The sender, {@code incarnation} of {@code replica}, is in {@code term}. A leader sends it in a
+   * ReadIndex round, and a replica that is in that term replies with its own.
+   */
+  record ConfirmTerm(int term, int replica, long incarnation) implements StoreMessage {}
 
   /** A {@link LeaderComplaint} that {@code follower} has received. It needs no reply. */
   record RelayedComplaint(int follower, int term, long excessNanos) implements StoreMessage {}

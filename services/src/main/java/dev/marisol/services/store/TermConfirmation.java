@@ -8,6 +8,8 @@ import dev.marisol.services.store.replication.Replica;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * ReadIndex rounds. A majority that has not left the leader's term since a round began proves that
@@ -31,20 +33,22 @@ final class TermConfirmation {
 
   /** Runs {@code onConfirmed} if a majority has not left {@code term}. It is not repeated. */
   void confirmTerm(int term, boolean asksAllFollowers, Runnable onConfirmed) {
-    if (!replica.isInTerm(term)) {
+    Optional<ConfirmTerm> request = createConfirmation(term);
+    if (request.isEmpty()) {
       return;
     }
     if (requiredCount == 0) {
       onConfirmed.run();
     }
-    ConfirmTerm request = new ConfirmTerm(term);
     List<Integer> confirmingFollowers = new ArrayList<>();
     for (int follower : asksAllFollowers ? otherReplicas.getReplicas() : fastestFollowers) {
       otherReplicas.call(
           follower,
-          request,
+          request.get(),
           reply -> {
-            if (reply.equals(request)) {
+            if (reply instanceof ConfirmTerm confirmation
+                && confirmation.replica() == follower
+                && hasCurrentSender(confirmation)) {
               confirmingFollowers.add(follower);
               if (confirmingFollowers.size() == requiredCount) {
                 fastestFollowers = List.copyOf(confirmingFollowers);
@@ -56,6 +60,19 @@ final class TermConfirmation {
   }
 
   Message answerRequest(ConfirmTerm request) {
-    return replica.isInTerm(request.term()) ? request : Refusal.UNAVAILABLE;
+    Optional<ConfirmTerm> reply = createConfirmation(request.term());
+    return reply.isPresent() && hasCurrentSender(request) ? reply.get() : Refusal.UNAVAILABLE;
+  }
+
+  /** A replaced machine must neither confirm a term nor have its own confirmed. */
+  private boolean hasCurrentSender(ConfirmTerm message) {
+    return replica.isCurrentIncarnation(message.replica(), message.incarnation());
+  }
+
+  private Optional<ConfirmTerm> createConfirmation(int term) {
+    OptionalLong incarnation = replica.findIncarnationInTerm(term);
+    return incarnation.isPresent()
+        ? Optional.of(new ConfirmTerm(term, replica.getIndex(), incarnation.getAsLong()))
+        : Optional.empty();
   }
 }

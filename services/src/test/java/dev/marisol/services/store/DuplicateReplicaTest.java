@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.simulated.SimulatedNode;
+import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.replication.Replica;
@@ -16,9 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DuplicateReplicaTest {
   private static final int DUPLICATE_NODE = 1;
@@ -27,6 +29,7 @@ class DuplicateReplicaTest {
   private final SimulatedShard shard =
       new SimulatedShard(1, topology, 0, SimulatedShard.SNAPSHOT_INTERVAL);
   private final List<ReplicaStatus> statuses = new ArrayList<>();
+  private Replica duplicate;
 
   @BeforeEach
   void startDuplicate() throws IOException {
@@ -34,7 +37,7 @@ class DuplicateReplicaTest {
     SimulatedNode oldMachine = shard.world.getNode(DUPLICATE_NODE);
     oldMachine.getDisk().restoreFiles(shard.getDisk(1).copyFiles());
     Environment.Replication environment = oldMachine.startWithReplication().replication();
-    Replica duplicate =
+    duplicate =
         new Replica(
             ReplicaIdentity.of(topology, SimulatedShard.INVENTORY, topology.getStoreIndex(0, 1)),
             topology,
@@ -45,7 +48,6 @@ class DuplicateReplicaTest {
             statuses::add);
     environment.loop().execute(duplicate::start);
     shard.runForMillis(2000);
-    assertThat(duplicate.isRecovered()).isTrue();
   }
 
   @Test
@@ -70,9 +72,6 @@ class DuplicateReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a running process remembers which incarnations were superseded",
-      withExceptions = AssertionError.class)
   void replacedProcessFormsNoMajorityAfterAllOthersRestartAtOnce() {
     replaceSecondReplica();
     shard.restart(0, files -> files);
@@ -81,6 +80,39 @@ class DuplicateReplicaTest {
     shard.world.runFor(SECONDS.toNanos(3));
     partitionThirdReplicaWithReplacedProcess();
     assertThat(shard.findLeader()).isNotPositive();
+  }
+
+  /** No running process ever sees both machines. */
+  @Test
+  void replacedProcessFormsNoMajorityIfReplacedWhileAllOthersAreStopped() {
+    shard.isolate(1);
+    IntStream.of(0, 2).forEach(replica -> shard.getNode(replica).kill());
+    IntStream.of(0, 2).forEach(replica -> shard.redirectLink(replica, 1, DUPLICATE_NODE));
+    IntStream.of(0, 2).forEach(shard::start);
+    shard.world.runFor(SECONDS.toNanos(5));
+    assertThat(duplicate.isRecovered()).isTrue();
+    partitionThirdReplicaWithReplacedProcess();
+    assertThat(shard.findLeader()).isNotPositive();
+  }
+
+  @Test
+  void processAtAnotherAddressFormsNoMajorityOnceOneReplicaReachesIt() {
+    shard.isolate(2);
+    shard.redirectLink(2, 1, DUPLICATE_NODE);
+    shard.world.runFor(SECONDS.toNanos(5));
+    assertThat(shard.findLeader()).isZero();
+    assertThat(statuses).allMatch(status -> status.leader() == null);
+  }
+
+  /** The leader's query connection still leads to the replaced machine. */
+  @Test
+  void replacedProcessConfirmsNoRead() {
+    replaceSecondReplica();
+    shard.healLink(0, 1);
+    shard.healLink(1, 0);
+    shard.runForMillis(1);
+    shard.getNode(2).pause();
+    assertThat(shard.call(0, new ReadBooking(0, "alice"))).isNotInstanceOf(BookingResult.class);
   }
 
   @Test
@@ -121,6 +153,7 @@ class DuplicateReplicaTest {
     shard.redirectLink(0, 1, DUPLICATE_NODE);
     shard.redirectLink(2, 1, DUPLICATE_NODE);
     shard.runForMillis(5000);
+    assertThat(duplicate.isRecovered()).isTrue();
   }
 
   private void partitionThirdReplicaWithReplacedProcess() {

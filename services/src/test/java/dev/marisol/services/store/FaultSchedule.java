@@ -16,10 +16,23 @@ enum FaultSchedule {
   /** One of the others, with {@code failover}, slow disks and a transfer about every 150 ms. */
   TRANSFER,
   /** {@code MIXED} or {@code RECOVERY}, with {@link ForeignDirectories} and a migration. */
-  FOREIGN;
+  FOREIGN,
+  /** See {@link DuplicateFaults}. */
+  DUPLICATE;
 
   /** Runs {@code seed} under a checked workload, and returns the number of simulated events. */
   long runSeed(long seed, int replicaCount) {
+    try {
+      return this == DUPLICATE
+          ? new DuplicateFaults(seed, replicaCount).applyFaults()
+          : runShard(seed, replicaCount);
+    } catch (RuntimeException | AssertionError failure) {
+      throw new AssertionError(
+          "%s seed %d with %d replicas: %s".formatted(this, seed, replicaCount, failure), failure);
+    }
+  }
+
+  private long runShard(long seed, int replicaCount) {
     SplittableRandom random = new SplittableRandom(seed);
     SimulatedShard shard = new SimulatedShard(seed, replicaCount);
     AtomicBoolean haveFaultsEnded = new AtomicBoolean();
@@ -28,24 +41,19 @@ enum FaultSchedule {
       requestTransfers(shard, random.split(), haveFaultsEnded::get);
     }
     CheckedWorkload workload = new CheckedWorkload(shard, random.split());
-    try {
-      ForeignDirectories foreign =
-          new ForeignDirectories(shard, workload, new SplittableRandom(~seed));
-      if (this == FOREIGN && random.nextInt(3) == 0) {
-        new RandomShardFaults(shard, workload, foreign, random.split()).migrateAfterFaults(20);
-      }
-      if (this == MIXED || (this != RECOVERY && random.nextBoolean())) {
-        new RandomShardFaults(shard, workload, foreign, random.split())
-            .applyFaults(80, this == FOREIGN);
-      } else {
-        new RecoveryFaults(shard, foreign, random.split()).applyBursts(20, this == FOREIGN);
-      }
-      haveFaultsEnded.set(true);
-      workload.verifyFinalState();
-    } catch (RuntimeException | AssertionError failure) {
-      throw new AssertionError(
-          "%s seed %d with %d replicas: %s".formatted(this, seed, replicaCount, failure), failure);
+    ForeignDirectories foreign =
+        new ForeignDirectories(shard, workload, new SplittableRandom(~seed));
+    if (this == FOREIGN && random.nextInt(3) == 0) {
+      new RandomShardFaults(shard, workload, foreign, random.split()).migrateAfterFaults(20);
     }
+    if (this == MIXED || (this != RECOVERY && random.nextBoolean())) {
+      new RandomShardFaults(shard, workload, foreign, random.split())
+          .applyFaults(80, this == FOREIGN);
+    } else {
+      new RecoveryFaults(shard, foreign, random.split()).applyBursts(20, this == FOREIGN);
+    }
+    haveFaultsEnded.set(true);
+    workload.verifyFinalState();
     return shard.world.getEventCount();
   }
 

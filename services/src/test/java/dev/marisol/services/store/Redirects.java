@@ -31,11 +31,16 @@ final class Redirects {
       @Override
       public void connect(
           int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
+        int targetIndex = targetIndexes.getOrDefault(nodeIndex, nodeIndex);
         delegate.connect(
-            targetIndexes.getOrDefault(nodeIndex, nodeIndex),
+            targetIndex,
             connection -> {
               connections.put(nodeIndex, connection);
-              return onOpen.apply(connection);
+              ConnectionHandler handler = onOpen.apply(connection);
+              if (targetIndex != targetIndexes.getOrDefault(nodeIndex, nodeIndex)) {
+                connection.close();
+              }
+              return handler;
             },
             onFailure);
       }

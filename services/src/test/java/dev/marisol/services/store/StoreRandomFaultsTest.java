@@ -19,7 +19,9 @@ class StoreRandomFaultsTest {
     "TRANSFER, 3",
     "TRANSFER, 5",
     "FOREIGN, 3",
-    "FOREIGN, 5"
+    "FOREIGN, 5",
+    "DUPLICATE, 3",
+    "DUPLICATE, 5"
   })
   void staysLinearizableAndConverges(FaultSchedule schedule, int replicaCount) {
     long firstSeed = Long.getLong("marisol.firstSeed", 0);

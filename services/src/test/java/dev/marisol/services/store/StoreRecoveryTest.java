@@ -97,8 +97,9 @@ class StoreRecoveryTest {
     shard.getNode(1).resume();
     shard.restart(0, files -> oldFiles);
     shard.runForMillis(5);
-    shard.getNode(1).pause();
     shard.getNode(2).resume();
+    shard.waitUntil("an open gate", 1000, () -> shard.getTerm(0) > 0);
+    shard.getNode(1).pause();
     shard.runForMillis(3000);
     assertThat(shard.isLeader(0) || shard.isLeader(2)).isFalse();
 
@@ -144,10 +145,11 @@ class StoreRecoveryTest {
     shard.bookSeats(0, 0, BOOKING_COUNT);
     IntStream.of(1, 2).forEach(replica -> shard.blockLink(0, replica));
     IntStream.of(1, 2).forEach(replica -> shard.restart(replica, files -> Map.of()));
-    shard.runForMillis(60);
-    IntStream.of(1, 3, 4).forEach(replica -> shard.blockLink(2, replica));
+    shard.runForMillis(200);
+    shard.blockLink(2, 1);
     shard.healLink(0, 2);
     shard.waitUntil("a repaired replica", 3000, () -> shard.invariants.isRecovered(2));
+    IntStream.of(3, 4).forEach(replica -> shard.blockLink(2, replica));
     shard.restart(0, files -> Map.of());
     shard.healLink(0, 1);
     shard.runForMillis(3000);

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import net.bytebuddy.ByteBuddy;
+import net.bytebuddy.dynamic.ClassFileLocator;
 import net.bytebuddy.implementation.Implementation;
 
 /** A second copy of the project's classes, in which a bug replaces the bodies of some methods. */
@@ -26,10 +28,18 @@ final class MutatedChain extends ClassLoader {
   MutatedChain replaceMethod(String className, String methodName, Implementation body)
       throws ClassNotFoundException {
     Class<?> original = Class.forName(className);
+    if (Arrays.stream(original.getDeclaredMethods())
+        .noneMatch(method -> method.getName().equals(methodName))) {
+      throw new IllegalArgumentException(className + " has no method " + methodName);
+    }
     mutatedClasses.put(
         className,
         new ByteBuddy()
-            .redefine(original)
+            .redefine(
+                original,
+                new ClassFileLocator.Compound(
+                    new ClassFileLocator.Simple(mutatedClasses),
+                    ClassFileLocator.ForClassLoader.of(getParent())))
             .method(named(methodName))
             .intercept(body)
             .make()

@@ -136,10 +136,15 @@ class PlantedBugsTest {
         CHAIN + MIXED + faults,
         new MutatedChain()
             .replaceMethod(
-                REPLICATION + "StartupGate", "hasRecoveredMajority", FixedValue.value(true)));
+                REPLICATION + "StartupGate", "hasRecoveredMajority", FixedValue.value(true))
+            .replaceMethod(
+                REPLICATION + "StartupGate", "isAcceptedByWitnesses", FixedValue.value(true)));
   }
 
-  /** A restart takes 1 s. The leader then answers the gate, and is cut off before any append. */
+  /**
+   * A restart takes 1 s. The leader answers the gate, and is cut off before the delayed follower
+   * has.
+   */
   @Test
   void campaignOfUnrecoveredReplica() throws Exception {
     String faults =
@@ -148,7 +153,8 @@ class PlantedBugsTest {
           - {at: 1s, type: partition, target: store-0-2, from: store-0-0, duration: 8s}
           - {at: 1500ms, type: release, day: 1, share: 0.5, booking_share: 0.5, duration: 500ms}
           - {at: 2s, type: restart, target: store-0-1, disk: old, duration: 100ms}
-          - {at: 3102ms, type: partition, target: store-0-0, duration: 5s}
+          - {at: 3s, type: delay, target: store-0-2, latency: 400ms, duration: 2s}
+          - {at: 4300ms, type: partition, target: store-0-0, duration: 4s}
           - {at: 7s, type: restart, target: store-0-0, duration: 2s}
         """;
     assertLosesBooking(
@@ -169,12 +175,13 @@ class PlantedBugsTest {
         booking: {timeout: 3s}
         faults:
           - {at: 3s, type: partition, target: [store-0-0, store-0-2], from: [store-0-3, store-0-4], duration: 5s}
-          - {at: 2900ms, type: partition, target: store-0-0, from: store-0-2, duration: 1200ms}
+          - {at: 2900ms, type: partition, target: store-0-0, from: store-0-2, duration: 2350ms}
           - {at: 3050ms, type: restart, target: store-0-1, disk: empty, duration: 10ms}
-          - {at: 3050ms, type: pause, target: store-0-0, duration: 1050ms}
-          - {at: 3050ms, type: partition, target: store-0-0, from: store-0-1, duration: 2s}
-          - {at: 4070ms, type: partition, target: store-0-2, from: store-0-1, duration: 4s}
-          - {at: 4300ms, type: restart, target: store-0-0, disk: empty, duration: 10ms}
+          - {at: 3050ms, type: pause, target: store-0-0, duration: 2200ms}
+          - {at: 3050ms, type: partition, target: store-0-0, from: store-0-1, duration: 3s}
+          - {at: 4s, type: delay, target: store-0-3, from: store-0-1, latency: 400ms, duration: 1500ms}
+          - {at: 5200ms, type: partition, target: store-0-2, from: store-0-1, duration: 4s}
+          - {at: 5450ms, type: restart, target: store-0-0, disk: empty, duration: 10ms}
           - {at: 7s, type: restart, target: store-0-2, duration: 2s}
         """;
     assertLosesBooking(
@@ -185,8 +192,7 @@ class PlantedBugsTest {
             + BOOKINGS_ONLY
             + faults,
         new MutatedChain()
-            .replaceMethod(REPLICATION + "RestartDetector", "beginEpoch", StubMethod.INSTANCE)
-            .replaceMethod(REPLICATION + "StartupGate", "isStable", FixedValue.value(true)));
+            .replaceMethod(REPLICATION + "RestartDetector", "beginEpoch", StubMethod.INSTANCE));
   }
 
   @Test

@@ -89,7 +89,7 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
             .filter(state -> !isForeign(state))
             .toList();
     if (laterStates.size() >= majority
-        || laterStates.stream().anyMatch(state -> state.coldStartTerm() >= 0)) {
+        || laterStates.stream().anyMatch(state -> !state.isInGate())) {
       return List.of();
     }
     return laterStates.stream()

@@ -9,7 +9,10 @@ import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.ReplicaIdentity;
-import dev.marisol.services.store.replication.ReplicationMessage.Reply;
+import dev.marisol.services.store.replication.ReplicationMessage.Probe;
+import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
+import dev.marisol.services.store.replication.ReplicationMessage.Request;
+import dev.marisol.services.store.replication.ReplicationMessage.Response;
 import dev.marisol.services.store.replication.ReplicationMessage.Superseded;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,22 +21,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The connections to the other members of the Raft group.
- *
- * <p>An incarnation is superseded once another answers a request that was sent after its own reply.
- * If it replies again, as a replaced machine may after a partition, it could complete a second
- * majority. So it is ignored, and told to pass its start-up gate again.
- */
+/** The connections to the other members, which carry only what {@link Membership} allows. */
 final class Members {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(10);
-  private static final int MAX_SHARED_INCARNATIONS_PER_MEMBER = 8;
 
   private final Map<Member, RpcClient> clients = new LinkedHashMap<>();
-  private final Map<Member, Long> latestIncarnations = new HashMap<>();
-  private final RecentIncarnations superseded = new RecentIncarnations();
+  private final Membership membership;
+
+  /** For each member with an unverified sender, the first probe whose reply decides on it. */
+  private final Map<Member, Long> unverifiedSequences = new LinkedHashMap<>();
+
+  /** For each member, the incarnation that last answered a probe at its address. */
+  private final Map<Member, Incarnation> latestRepliers = new HashMap<>();
+
+  private long probeCount;
 
   /** Creates the clients. {@code onDisconnected} receives a member whose connection has failed. */
   Members(
@@ -42,6 +44,7 @@ final class Members {
       Environment.Replication environment,
       RandomGenerator random,
       Consumer<Member> onDisconnected) {
+    membership = new Membership(new Member(identity.replica()), identity.replicaCount());
     for (int offset = 1; offset < identity.replicaCount(); offset++) {
       Member member = new Member((identity.replica() + offset) % identity.replicaCount());
       RpcClient.Listener listener =
@@ -63,13 +66,78 @@ final class Members {
     return clients.keySet();
   }
 
+  Membership getMembership() {
+    return membership;
+  }
+
+  /** Returns the members for which {@link #verifySender} has failed, until they answer a probe. */
+  List<Member> listUnverified() {
+    return List.copyOf(unverifiedSequences.keySet());
+  }
+
   /**
-   * Sends {@code request}. A reply returns on the connection of its request, so {@code onReply}
-   * never gets the reply to another process. A failure is ignored, as every request is repeated.
+   * Returns whether {@code sender} is current. Any other may be a second process with that index,
+   * as on a replaced machine that has returned.
    */
-  <T extends Reply> void call(
+  boolean verifySender(Incarnation sender) {
+    boolean isCurrent = membership.isCurrent(sender);
+    if (!isCurrent && clients.containsKey(sender.member())) {
+      unverifiedSequences.put(sender.member(), probeCount);
+    }
+    return isCurrent;
+  }
+
+  /** Returns whether {@code incarnation}, accepted or not, has its member's address. */
+  boolean hasAddress(Incarnation incarnation) {
+    return incarnation.equals(latestRepliers.get(incarnation.member()));
+  }
+
+  /** Sends {@code probe}, and tells a replier that cannot be accepted to start over. */
+  void sendProbe(Member member, Probe probe, Consumer<ProbeReply> onReply) {
+    long sequence = probeCount++;
+    call(
+        member,
+        probe,
+        ProbeReply.class,
+        reply -> {
+          latestRepliers.put(member, new Incarnation(member, reply.incarnation()));
+          if (membership.tryAcceptReply(member, reply)) {
+            unverifiedSequences.computeIfPresent(
+                member, (unused, first) -> sequence < first ? first : null);
+            onReply.accept(reply);
+          } else {
+            send(member, new Superseded(reply.incarnation()));
+          }
+        });
+  }
+
+  void sendRequest(Member member, ReplicationMessage body, Consumer<Response> onResponse) {
+    call(
+        member,
+        createRequest(body),
+        Response.class,
+        response -> {
+          if (verifySender(new Incarnation(member, response.incarnation()))) {
+            onResponse.accept(response);
+          }
+        });
+  }
+
+  /** Sends a request that has no reply. */
+  void send(Member member, ReplicationMessage body) {
+    getClient(member).send(createRequest(body));
+  }
+
+  boolean isDisconnected(Member member) {
+    return getClient(member).isDown();
+  }
+
+  /**
+   * A reply returns on the connection of its request, so {@code onReply} never gets the reply to
+   * another process. A failure is ignored, as every request is repeated.
+   */
+  private <T extends ReplicationMessage> void call(
       Member member, ReplicationMessage request, Class<T> replyType, Consumer<T> onReply) {
-    Long previous = latestIncarnations.get(member);
     getClient(member)
         .call(
             request,
@@ -77,49 +145,15 @@ final class Members {
             CALL_TIMEOUT_NANOS,
             ReplyHandler.of(
                 reply -> {
-                  if (replyType.isInstance(reply)
-                      && tryAcceptIncarnation(
-                          member, previous, replyType.cast(reply).incarnation())) {
+                  if (replyType.isInstance(reply)) {
                     onReply.accept(replyType.cast(reply));
                   }
                 },
                 failure -> {}));
   }
 
-  /** Sends a message that has no reply. */
-  void send(Member member, ReplicationMessage message) {
-    getClient(member).send(message);
-  }
-
-  boolean isSuperseded(Member member, long incarnation) {
-    return superseded.hasIncarnation(member, incarnation);
-  }
-
-  List<Incarnation> listSuperseded() {
-    return getOthers().stream()
-        .flatMap(member -> superseded.streamLatest(member, MAX_SHARED_INCARNATIONS_PER_MEMBER))
-        .toList();
-  }
-
-  void recordSuperseded(Incarnation incarnation) {
-    superseded.addIncarnation(incarnation.member(), incarnation.id());
-  }
-
-  boolean isDisconnected(Member member) {
-    return getClient(member).isDown();
-  }
-
-  /** {@code previous} is the incarnation that had last replied when the request was sent. */
-  private boolean tryAcceptIncarnation(Member member, @Nullable Long previous, long incarnation) {
-    if (isSuperseded(member, incarnation)) {
-      send(member, new Superseded(incarnation));
-      return false;
-    }
-    if (previous != null && previous != incarnation) {
-      superseded.addIncarnation(member, previous);
-    }
-    latestIncarnations.put(member, incarnation);
-    return true;
+  private Request createRequest(ReplicationMessage body) {
+    return new Request(membership.getOwnIncarnation(), body);
   }
 
   private RpcClient getClient(Member member) {

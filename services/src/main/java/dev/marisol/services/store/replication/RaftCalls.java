@@ -1,7 +1,6 @@
 package dev.marisol.services.store.replication;
 
 import dev.marisol.runtime.rpc.Responder;
-import dev.marisol.services.store.replication.ReplicationMessage.Request;
 import dev.marisol.services.store.replication.ReplicationMessage.Response;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
 import io.microraft.impl.RaftNodeImpl;
@@ -49,10 +48,9 @@ final class RaftCalls {
   void sendRequest(Member member, ReplicationMessage request, ResponseHandler handler) {
     int term = node.state().term();
     long epoch = restarts.getEpoch();
-    members.call(
+    members.sendRequest(
         member,
-        new Request(Member.getReplica(node.getLocalEndpoint()), incarnation, request),
-        Response.class,
+        request,
         response ->
             sessionExecutor.execute(
                 () -> {

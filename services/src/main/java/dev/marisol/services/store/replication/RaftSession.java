@@ -127,6 +127,11 @@ final class RaftSession implements Leader {
     return node.state();
   }
 
+  /** Thread-safe. */
+  long getIncarnation() {
+    return gate.getIncarnation();
+  }
+
   boolean isRecovered() {
     return elections.isRecovered();
   }
@@ -230,7 +235,7 @@ final class RaftSession implements Leader {
                           isRecovered(),
                           getKnownTerm(),
                           coldStartTerm,
-                          context.members().listSuperseded())));
+                          context.members().getMembership().createView())));
         });
   }
 

@@ -85,18 +85,33 @@ public final class Replica {
     onTick();
   }
 
+  /** Returns the index of this replica in its shard. Thread-safe. */
+  public int getIndex() {
+    return context.identity().replica();
+  }
+
   /** Returns the current data directory. Thread-safe. */
   public DataDirectory getDirectory() {
     return directory;
   }
 
   /**
-   * Returns whether the replica runs Raft in {@code term}, and so has cast no later vote.
-   * Thread-safe.
+   * Returns the id of this incarnation if it runs Raft in {@code term}, and so has cast no later
+   * vote. Thread-safe.
    */
-  public boolean isInTerm(int term) {
+  public OptionalLong findIncarnationInTerm(int term) {
     RaftSession currentSession = session;
-    return currentSession != null && currentSession.getState().term() == term;
+    return currentSession != null && currentSession.getState().term() == term
+        ? OptionalLong.of(currentSession.getIncarnation())
+        : OptionalLong.empty();
+  }
+
+  /** Returns whether {@code incarnation} is the current one of {@code replica}. Thread-safe. */
+  public boolean isCurrentIncarnation(int replica, long incarnation) {
+    return context
+        .members()
+        .getMembership()
+        .isCurrent(new Incarnation(new Member(replica), incarnation));
   }
 
   /** Returns whether the replica has passed its start-up gate and caught up. Thread-safe. */
@@ -131,9 +146,16 @@ public final class Replica {
 
   private void onTick() {
     context.loop().schedule(ReplicaTiming.TICK_NANOS, this::onTick);
+    Membership membership = context.members().getMembership();
+    if (membership.isSuperseded(membership.getOwnIncarnation())) {
+      restartIncarnation(membership.getOwnIncarnation().id());
+    }
     isRecovered = session != null && session.isRecovered();
     if (retryDelayTicks > 0) {
       retryDelayTicks--;
+      if (gate != null) {
+        gate.probeUnverifiedMembers();
+      }
     } else if (gate == null) {
       reloadDirectory();
     } else {
@@ -181,20 +203,24 @@ public final class Replica {
   private void handleMessage(Message message, RequestContext unusedContext, Responder responder) {
     if (message instanceof Probe probe) {
       answerProbe(probe, responder);
-    } else if (message instanceof LogSuffix suffix) {
-      if (session != null && session.tryAppendAndStop(suffix)) {
+    } else if (message instanceof Request request) {
+      handleRequest(request, responder);
+    }
+  }
+
+  private void handleRequest(Request request, Responder responder) {
+    boolean isVerified = context.members().verifySender(request.sender());
+    if (request.body() instanceof Superseded superseded) {
+      // Two incarnations may refuse each other. One at another address must not stop this one.
+      if (isVerified || context.members().hasAddress(request.sender())) {
+        restartIncarnation(superseded.incarnation());
+      }
+    } else if (isVerified && session != null) {
+      if (!(request.body() instanceof LogSuffix suffix)) {
+        session.receiveRequest(request.body(), responder);
+      } else if (session.tryAppendAndStop(suffix)) {
         retryDelayTicks = 0;
       }
-    } else if (message instanceof Superseded superseded) {
-      restartIncarnation(superseded.incarnation());
-    } else if (message instanceof Request request) {
-      if (session != null
-          && gate != null
-          && gate.verifySender(new Member(request.sender()), request.incarnation())) {
-        session.receiveRequest(request.body(), responder);
-      }
-    } else if (session != null) {
-      session.receiveRequest(message, responder);
     }
   }
 
@@ -203,7 +229,8 @@ public final class Replica {
       return;
     }
     LOGGER.warn(
-        "another process has run as {}; passing the start-up gate again", context.identity());
+        "the shard no longer accepts this start of {}; passing the start-up gate again",
+        context.identity());
     if (session != null) {
       session.stop();
     } else {

@@ -59,9 +59,8 @@ public final class ReplicationCodec implements MessageCodec {
   @Override
   public void encode(Message message, ByteBuf output) {
     if (message instanceof Request request) {
-      encode(
-          request.body(),
-          output.writeByte(REQUEST).writeByte(request.sender()).writeLong(request.incarnation()));
+      request.sender().writeTo(output.writeByte(REQUEST));
+      encode(request.body(), output);
     } else if (message instanceof Append append) {
       RaftMessageFormat.writeMessage(append.request(), output.writeByte(APPEND));
       output.writeBoolean(append.hasQuorum());
@@ -91,6 +90,7 @@ public final class ReplicationCodec implements MessageCodec {
       output.writeByte(PROBE).writeByte(probe.sender()).writeLong(probe.incarnation());
       output.writeInt(probe.requiredTerm());
       writeBatch(probe.checkpoints(), (index, buffer) -> buffer.writeLong(index), output);
+      writeBatch(probe.currentIncarnations(), Incarnation::writeTo, output);
     } else if (message instanceof ProbeReply reply) {
       output.writeByte(PROBE_REPLY).writeLong(reply.incarnation()).writeInt(reply.term());
       reply.history().writeTo(output);
@@ -98,7 +98,7 @@ public final class ReplicationCodec implements MessageCodec {
           .writeBoolean(reply.recovered())
           .writeInt(reply.knownTerm())
           .writeInt(reply.coldStartTerm());
-      writeBatch(reply.superseded(), Incarnation::writeTo, output);
+      reply.view().writeTo(output);
     } else {
       throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
     }
@@ -108,7 +108,7 @@ public final class ReplicationCodec implements MessageCodec {
   public Message decode(ByteBuf input) {
     byte tag = input.readByte();
     return tag == REQUEST
-        ? new Request(input.readByte(), input.readLong(), readBody(input.readByte(), input))
+        ? new Request(Incarnation.readFrom(input), readBody(input.readByte(), input))
         : readBody(tag, input);
   }
 
@@ -140,7 +140,8 @@ public final class ReplicationCodec implements MessageCodec {
               input.readByte(),
               input.readLong(),
               input.readInt(),
-              readBatch(ByteBuf::readLong, input));
+              readBatch(ByteBuf::readLong, input),
+              readBatch(Incarnation::readFrom, input));
       case PROBE_REPLY ->
           new ProbeReply(
               input.readLong(),
@@ -149,7 +150,7 @@ public final class ReplicationCodec implements MessageCodec {
               input.readBoolean(),
               input.readInt(),
               input.readInt(),
-              readBatch(Incarnation::readFrom, input));
+              MembershipView.readFrom(input));
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };
   }

@@ -18,21 +18,11 @@ import java.util.List;
  * requests by {@link Response}.
  */
 sealed interface ReplicationMessage extends Message {
-  /** A reply, which comes from the process at a member's address. */
-  sealed interface Reply extends ReplicationMessage {
-    long incarnation();
-  }
-
-  /** Another process has replied at the address of {@code incarnation}, which must start over. */
+  /** The sender's {@link Membership} refuses {@code incarnation}, which must start over. */
   record Superseded(long incarnation) implements ReplicationMessage {}
 
-  /**
-   * An {@link Append}, {@link SnapshotOffer} or {@link RequestVote} with its origin.
-   *
-   * @param incarnation as in the sender's {@link Probe}
-   */
-  record Request(int sender, long incarnation, ReplicationMessage body)
-      implements ReplicationMessage {}
+  /** Any request other than a {@link Probe}, with its origin. */
+  record Request(Incarnation sender, ReplicationMessage body) implements ReplicationMessage {}
 
   /** Entries or a heartbeat. Without {@code hasQuorum}, the follower may campaign all the same. */
   record Append(AppendEntriesRequest request, boolean hasQuorum) implements ReplicationMessage {}
@@ -77,8 +67,14 @@ sealed interface ReplicationMessage extends Message {
    * @param incarnation unique to one start of the sender
    * @param requiredTerm a receiver whose {@link ProbeReply#knownTerm} is lower must start over
    * @param checkpoints the log indexes at which the reply should have ledger hashes
+   * @param currentIncarnations the sender's. A receiver that has another probes that member
    */
-  record Probe(int sender, long incarnation, int requiredTerm, List<Long> checkpoints)
+  record Probe(
+      int sender,
+      long incarnation,
+      int requiredTerm,
+      List<Long> checkpoints,
+      List<Incarnation> currentIncarnations)
       implements ReplicationMessage {}
 
   /**
@@ -88,7 +84,6 @@ sealed interface ReplicationMessage extends Message {
    * @param knownTerm it votes for no log that ends in an earlier term. The maximum value until its
    *     gate opens, since that gate hears the asker first
    * @param coldStartTerm see {@link StartupGate.Bounds}. Negative until its gate opens
-   * @param superseded the latest that it knows of, which a restarted asker has forgotten
    */
   record ProbeReply(
       long incarnation,
@@ -97,8 +92,12 @@ sealed interface ReplicationMessage extends Message {
       boolean recovered,
       int knownTerm,
       int coldStartTerm,
-      List<Incarnation> superseded)
-      implements Reply {}
+      MembershipView view)
+      implements ReplicationMessage {
+    boolean isInGate() {
+      return coldStartTerm < 0;
+    }
+  }
 
   /**
    * The reply of a replica that runs Raft.
@@ -107,7 +106,7 @@ sealed interface ReplicationMessage extends Message {
    * @param syncNanos how long the replica's syncs have lately taken
    */
   record Response(long incarnation, long generation, int term, long syncNanos, Result result)
-      implements Reply {}
+      implements ReplicationMessage {}
 
   /** The part of a {@link Response} that depends on the request. */
   sealed interface Result {}

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  *       holder of its last term, so a member that runs without knowing that term must pass its own
  *       gate again, which keeps it from committing anything that contradicts the term.
  * </ul>
+ *
+ * <p>In both cases, those members must also have accepted this incarnation at one instant, which a
+ * second reply from each shows. See {@link Membership}.
  */
 final class StartupGate {
   private static final long ABSENCE_NANOS = SECONDS.toNanos(1);
@@ -51,20 +54,25 @@ final class StartupGate {
    */
   record Bounds(int term, LogPosition position, long keptIndex, int coldStartTerm) {}
 
-  private record ReceivedReply(ProbeReply reply, long round, long arrivalNanos) {}
+  /**
+   * The latest reply of a member.
+   *
+   * @param acceptedRound the first round that began after the replier was known to have accepted
+   *     this incarnation, or the maximum value
+   */
+  private record ReceivedReply(
+      ProbeReply reply, long round, long acceptedRound, long arrivalNanos) {}
 
   /** An incarnation that has probed this replica, and the first round that began after that. */
   private record Prober(long incarnation, long firstRound) {}
 
   private final ReplicaContext context;
   private final DataDirectory directory;
+  private final Membership membership;
   private final long incarnation;
   private final Map<Member, ReceivedReply> latestReplies = new HashMap<>();
   private final Map<Member, Prober> probers = new HashMap<>();
   private final RecentIncarnations probeSenders = new RecentIncarnations();
-
-  /** For each member with an unverified sender, the first round whose reply decides on it. */
-  private final Map<Member, Long> verifyingRounds = new HashMap<>();
 
   private long nextRound;
 
@@ -82,7 +90,9 @@ final class StartupGate {
   StartupGate(ReplicaContext context, DataDirectory directory) {
     this.context = context;
     this.directory = directory;
+    this.membership = context.members().getMembership();
     this.incarnation = context.createUniqueId();
+    membership.beginIncarnation(incarnation);
   }
 
   long getIncarnation() {
@@ -103,13 +113,13 @@ final class StartupGate {
         false,
         Integer.MAX_VALUE,
         coldStartTerm,
-        context.members().listSuperseded());
+        membership.createView());
   }
 
-  /** Probes the members for which {@link #verifySender} has failed, until they reply. */
   void probeUnverifiedMembers() {
-    if (!verifyingRounds.isEmpty()) {
-      probeMembers(List.copyOf(verifyingRounds.keySet()));
+    List<Member> members = context.members().listUnverified();
+    if (!members.isEmpty()) {
+      probeMembers(members);
     }
   }
 
@@ -119,11 +129,13 @@ final class StartupGate {
     checkpoints.addAll(directory.readHistory(Set.of()).listCheckpoints());
     Probe probe =
         new Probe(
-            context.identity().replica(), incarnation, requiredTerm, List.copyOf(checkpoints));
+            context.identity().replica(),
+            incarnation,
+            requiredTerm,
+            List.copyOf(checkpoints),
+            membership.listCurrent());
     for (Member member : members) {
-      context
-          .members()
-          .call(member, probe, ProbeReply.class, reply -> recordReply(member, reply, round));
+      context.members().sendProbe(member, probe, reply -> recordReply(member, reply, round));
     }
   }
 
@@ -135,24 +147,8 @@ final class StartupGate {
       latestReplies.computeIfPresent(
           member, (unused, received) -> isOutdated(member, received) ? null : received);
     }
-    verifySender(member, probe.incarnation());
-  }
-
-  /**
-   * Returns whether {@code senderIncarnation} is the one that last replied at the address of {@code
-   * member}. Any other may be a second process with that index, as on a replaced machine that has
-   * returned.
-   */
-  boolean verifySender(Member member, long senderIncarnation) {
-    ReceivedReply received = latestReplies.get(member);
-    boolean isVerified =
-        received != null
-            && received.reply().incarnation() == senderIncarnation
-            && !context.members().isSuperseded(member, senderIncarnation);
-    if (!isVerified && context.members().getOthers().contains(member)) {
-      verifyingRounds.put(member, nextRound);
-    }
-    return isVerified;
+    context.members().verifySender(new Incarnation(member, probe.incarnation()));
+    probe.currentIncarnations().forEach(context.members()::verifySender);
   }
 
   /** Returns the bounds with which the replica may run Raft, or null if it must wait. */
@@ -163,7 +159,9 @@ final class StartupGate {
     List<ProbeReply> witnesses = findWitnesses(comparison);
     conflict = comparison.findConflict(ownState);
     requiredTerm = 0;
-    if (conflict != DirectoryConflict.NONE || witnesses == null) {
+    if (conflict != DirectoryConflict.NONE
+        || witnesses == null
+        || !isAcceptedByWitnesses(comparison)) {
       return null;
     }
     long keptIndex = history.position().index();
@@ -187,6 +185,7 @@ final class StartupGate {
     int inheritedTerm =
         witnesses.stream().mapToInt(ProbeReply::coldStartTerm).reduce(-1, Math::max);
     coldStartTerm = inheritedTerm < 0 ? term : inheritedTerm;
+    membership.adoptViews(listViews());
     return new Bounds(term, findLastPosition(witnesses), keptIndex, coldStartTerm);
   }
 
@@ -235,16 +234,61 @@ final class StartupGate {
   }
 
   private void recordReply(Member member, ProbeReply reply, long round) {
-    reply.superseded().forEach(context.members()::recordSuperseded);
-    ReceivedReply received = new ReceivedReply(reply, round, context.loop().nanoTime());
+    ReceivedReply previous = latestReplies.get(member);
+    boolean isNew = previous == null || previous.reply().incarnation() != reply.incarnation();
+    long acceptedRound =
+        reply.view().isCurrent(membership.getOwnIncarnation())
+            ? Math.min(nextRound, previous == null || isNew ? nextRound : previous.acceptedRound())
+            : Long.MAX_VALUE;
+    ReceivedReply received =
+        new ReceivedReply(reply, round, acceptedRound, context.loop().nanoTime());
     if (isOutdated(member, received)) {
       return;
     }
-    verifyingRounds.computeIfPresent(member, (unused, first) -> round < first ? first : null);
-    ReceivedReply previous = latestReplies.put(member, received);
-    if (previous == null || previous.reply().incarnation() != reply.incarnation()) {
+    latestReplies.put(member, received);
+    if (isNew) {
       firstStableRound = nextRound;
     }
+  }
+
+  /** Returns the latest replies, without those of a superseded or disputed incarnation. */
+  private List<ReceivedReply> listValidReplies() {
+    List<MembershipView> views = listViews();
+    List<ReceivedReply> replies = new ArrayList<>();
+    latestReplies.forEach(
+        (member, received) -> {
+          if (membership.isCurrent(new Incarnation(member, received.reply().incarnation()))
+              && !membership.isDisputed(member, views)) {
+            replies.add(received);
+          }
+        });
+    return replies;
+  }
+
+  private List<MembershipView> listViews() {
+    return latestReplies.values().stream().map(received -> received.reply().view()).toList();
+  }
+
+  /** Returns whether the witnesses had accepted this incarnation before and after one instant. */
+  private boolean isAcceptedByWitnesses(HistoryComparison comparison) {
+    boolean hasRecoveredMajority = hasRecoveredMajority(comparison);
+    List<ReceivedReply> replies =
+        listValidReplies().stream()
+            .filter(received -> !hasRecoveredMajority || received.reply().recovered())
+            .toList();
+    int requiredCount =
+        hasRecoveredMajority
+            ? context.identity().getMajority()
+            : context.members().getOthers().size();
+    return requiredCount == 0
+        || replies.stream()
+            .anyMatch(last -> countAcceptances(replies, last.acceptedRound()) >= requiredCount);
+  }
+
+  private static long countAcceptances(List<ReceivedReply> replies, long round) {
+    return replies.stream()
+        .filter(received -> received.acceptedRound() <= round && received.round() >= round)
+        .count();
   }
 
   private boolean isOutdated(Member member, ReceivedReply received) {
@@ -264,7 +308,7 @@ final class StartupGate {
 
   private HistoryComparison compareHistories(ProbeReply ownState) {
     List<ProbeReply> states = new ArrayList<>(List.of(ownState));
-    latestReplies.values().forEach(received -> states.add(received.reply()));
+    listValidReplies().forEach(received -> states.add(received.reply()));
     return new HistoryComparison(states, context.identity().getMajority());
   }
 
@@ -281,7 +325,7 @@ final class StartupGate {
   }
 
   private boolean hasSimultaneousReplies() {
-    return latestReplies.values().stream()
+    return listValidReplies().stream()
             .filter(received -> received.round() >= firstStableRound)
             .count()
         == context.members().getOthers().size();

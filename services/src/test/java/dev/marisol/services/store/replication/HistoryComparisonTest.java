@@ -32,6 +32,12 @@ class HistoryComparisonTest {
       List<TermStart> starts, LogPosition position, int coldStartTerm) {
     History history = new History(starts, position, new LogPosition(1, 1), 1, false, Map.of());
     return new ProbeReply(
-        1, position.term(), history, false, position.term(), coldStartTerm, List.of());
+        1,
+        position.term(),
+        history,
+        false,
+        position.term(),
+        coldStartTerm,
+        new MembershipView(List.of(), List.of(), List.of(), List.of()));
   }
 }

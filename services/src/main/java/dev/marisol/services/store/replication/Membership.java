@@ -1,0 +1,201 @@
+package dev.marisol.services.store.replication;
+
+import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides which incarnation is each member. Two machines may run as one member, and if different
+ * replicas took part in Raft with each, there would be two majorities.
+ *
+ * <p>A replica accepts an incarnation that replies at the member's address from its start-up gate.
+ * That supersedes the previous one for good. A gate opens only once a majority has accepted it (see
+ * {@link StartupGate}), so every earlier incarnation has then lost its majority.
+ *
+ * <p>An incarnation that has passed its gate without this replica may be an earlier one, which no
+ * running process remembers. So it is accepted only if its gate knew of this process and of the
+ * accepted incarnation as superseded, or provisionally by a process that knows none and whose own
+ * gate compares views. Any other must start over. None of this needs a disk.
+ */
+final class Membership {
+  private static final int MAX_SHARED_INCARNATIONS_PER_MEMBER = 8;
+
+  /** No incarnation has this id. */
+  private static final long NONE = 0;
+
+  private final Member self;
+  private final long[] acceptedIds;
+
+  /** As {@code acceptedIds}, but {@link #NONE} for a superseded incarnation. */
+  private final AtomicLongArray currentIds;
+
+  /** For each provisionally accepted incarnation, its predecessors. */
+  private final Map<Member, List<Incarnation>> provisionalPredecessors = new HashMap<>();
+
+  private final RecentIncarnations superseded = new RecentIncarnations();
+  private final RecentIncarnations ownIncarnations = new RecentIncarnations();
+  private Incarnation ownIncarnation;
+  private List<Incarnation> acceptedAtOpening = List.of();
+  private List<Incarnation> ownPredecessors = List.of();
+
+  Membership(Member self, int replicaCount) {
+    this.self = self;
+    this.acceptedIds = new long[replicaCount];
+    this.currentIds = new AtomicLongArray(replicaCount);
+    this.ownIncarnation = new Incarnation(self, NONE);
+  }
+
+  Incarnation getOwnIncarnation() {
+    return ownIncarnation;
+  }
+
+  void beginIncarnation(long id) {
+    ownIncarnation = new Incarnation(self, id);
+    ownIncarnations.addIncarnation(self, id);
+    acceptedAtOpening = List.of();
+    ownPredecessors = List.of();
+  }
+
+  /** Returns whether {@code incarnation} is accepted and not superseded. Thread-safe. */
+  boolean isCurrent(Incarnation incarnation) {
+    int replica = incarnation.member().replica();
+    return replica >= 0
+        && replica < acceptedIds.length
+        && incarnation.id() != NONE
+        && currentIds.get(replica) == incarnation.id();
+  }
+
+  List<Incarnation> listCurrent() {
+    return listAccepted().stream().filter(this::isCurrent).toList();
+  }
+
+  boolean hasCurrentIncarnation(Member member) {
+    return currentIds.get(member.replica()) != NONE;
+  }
+
+  Incarnation getAccepted(Member member) {
+    return new Incarnation(member, acceptedIds[member.replica()]);
+  }
+
+  boolean isSuperseded(Incarnation incarnation) {
+    return superseded.hasIncarnation(incarnation.member(), incarnation.id());
+  }
+
+  void supersedeIncarnation(Incarnation incarnation) {
+    superseded.addIncarnation(incarnation.member(), incarnation.id());
+    if (isCurrent(incarnation)) {
+      currentIds.set(incarnation.member().replica(), NONE);
+    }
+  }
+
+  /** Returns whether the sender of {@code reply}, at the address of {@code member}, is current. */
+  boolean tryAcceptReply(Member member, ProbeReply reply) {
+    Incarnation sender = new Incarnation(member, reply.incarnation());
+    Incarnation previous = getAccepted(member);
+    if (isSuperseded(sender)) {
+      return false;
+    }
+    if (!sender.equals(previous)) {
+      List<Incarnation> predecessors = reply.view().predecessors();
+      if (reply.isInGate()) {
+        provisionalPredecessors.remove(member);
+      } else if (previous.id() == NONE) {
+        provisionalPredecessors.put(member, predecessors);
+      } else if (predecessors.contains(previous) && hasOpenedAfterThisProcess(reply.view())) {
+        provisionalPredecessors.replace(member, predecessors);
+      } else {
+        return false;
+      }
+      acceptIncarnation(sender);
+    }
+    reply.view().superseded().forEach(this::supersedeIncarnation);
+    reply.view().predecessors().forEach(this::supersedeIncarnation);
+    return true;
+  }
+
+  /** Returns whether one of {@code views} would refuse the provisional {@code member}. */
+  boolean isDisputed(Member member, Collection<MembershipView> views) {
+    List<Incarnation> predecessors = provisionalPredecessors.get(member);
+    return predecessors != null
+        && streamAccepted(member, views)
+            .anyMatch(other -> !other.equals(getAccepted(member)) && !predecessors.contains(other));
+  }
+
+  /**
+   * Ends the provisional acceptances as the gate opens, and takes over from {@code views} the
+   * members that have not replied. Where the views disagree, the member must start over.
+   */
+  void adoptViews(Collection<MembershipView> views) {
+    for (Member member : listOthers()) {
+      if (isDisputed(member, views)) {
+        supersedeIncarnation(getAccepted(member));
+      } else if (getAccepted(member).id() == NONE) {
+        List<Incarnation> known = streamAccepted(member, views).distinct().toList();
+        List<Incarnation> current = known.stream().filter(other -> !isSuperseded(other)).toList();
+        if (current.size() == 1) {
+          acceptIncarnation(current.get(0));
+        } else {
+          known.forEach(this::acceptIncarnation);
+          known.forEach(this::supersedeIncarnation);
+        }
+      }
+    }
+    provisionalPredecessors.clear();
+    acceptedAtOpening = listAccepted();
+    ownPredecessors = superseded.streamLatest(self, MAX_SHARED_INCARNATIONS_PER_MEMBER).toList();
+  }
+
+  MembershipView createView() {
+    List<Incarnation> accepted = listAccepted();
+    Stream<Incarnation> latestSuperseded =
+        listOthers().stream()
+            .flatMap(member -> superseded.streamLatest(member, MAX_SHARED_INCARNATIONS_PER_MEMBER));
+    return new MembershipView(
+        accepted,
+        Stream.concat(latestSuperseded, accepted.stream().filter(this::isSuperseded))
+            .distinct()
+            .toList(),
+        ownPredecessors,
+        acceptedAtOpening);
+  }
+
+  /** Otherwise, the shard may since have gone back to the predecessor, and on from there. */
+  private boolean hasOpenedAfterThisProcess(MembershipView view) {
+    return view.acceptedAtOpening().stream()
+        .anyMatch(other -> ownIncarnations.hasIncarnation(other.member(), other.id()));
+  }
+
+  private List<Incarnation> listAccepted() {
+    return listOthers().stream()
+        .map(this::getAccepted)
+        .filter(other -> other.id() != NONE)
+        .toList();
+  }
+
+  private void acceptIncarnation(Incarnation incarnation) {
+    Incarnation previous = getAccepted(incarnation.member());
+    if (previous.id() != NONE) {
+      supersedeIncarnation(previous);
+    }
+    int replica = incarnation.member().replica();
+    acceptedIds[replica] = incarnation.id();
+    currentIds.set(replica, isSuperseded(incarnation) ? NONE : incarnation.id());
+  }
+
+  private List<Member> listOthers() {
+    return IntStream.range(0, acceptedIds.length)
+        .filter(replica -> replica != self.replica())
+        .mapToObj(Member::new)
+        .toList();
+  }
+
+  private static Stream<Incarnation> streamAccepted(
+      Member member, Collection<MembershipView> views) {
+    return views.stream().flatMap(view -> view.findAccepted(member).stream());
+  }
+}
