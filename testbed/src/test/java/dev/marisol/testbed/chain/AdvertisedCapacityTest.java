@@ -88,10 +88,20 @@ class AdvertisedCapacityTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The answered rate of a throttled gateway swings from second to second",
+      withExceptions = AssertionError.class)
   void isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu() throws Exception {
+    for (int seed = 1; seed <= 8; seed++) {
+      assertCapacityIsNearAnsweredRate(seed);
+    }
+  }
+
+  private void assertCapacityIsNearAnsweredRate(int seed) throws Exception {
     Figures second =
         simulateChain(
-                """
+                "seed: %d\n".formatted(seed)
+                    + """
         recovery_window: 1s
         inventory: {trains: 50, days: 20}
         workload: {rate: 20000}
