@@ -20,6 +20,9 @@ public final class AmplificationCheck {
   private static final double BOUND = 1.1;
   private static final long WINDOW_NANOS = 10 * Nanos.SECOND;
 
+  /** A silence is noticed 2 s after the last sample, at the next whole second. */
+  private static final long MAX_SILENCE_NANOS = 3 * Nanos.SECOND;
+
   private final RunEvents events;
   private final Traffic traffic;
   private final long fromNanos;
@@ -28,6 +31,11 @@ public final class AmplificationCheck {
   private double perRiderAttempt;
   private double perFirstAttempt;
   private double checkedRatio;
+
+  /** The queries that a later sample shows to have arrived while a running replica was silent. */
+  private double undatedCount;
+
+  private String silence = "";
 
   /** Why the worst window exceeded the bound; empty if none did. */
   private String cause = "";
@@ -51,7 +59,7 @@ public final class AmplificationCheck {
     }
   }
 
-  /** A replica that runs and is not sampled could hide any number of queries. */
+  /** A replica that runs and is never sampled again could hide any number of queries. */
   private void checkSampleCoverage(int node) {
     Series arrivals = events.samples().getSeries(node, SampledMetric.STORE_ARRIVALS);
     List<Fault> faults =
@@ -60,14 +68,25 @@ public final class AmplificationCheck {
             .toList();
     for (long time = Nanos.SECOND; time <= events.endNanos(); time += Nanos.SECOND) {
       long timeNanos = time;
-      if (!arrivals.isSampledAt(timeNanos)
-          && faults.stream()
-              .noneMatch(fault -> fault.overlaps(timeNanos - Nanos.SECOND, timeNanos))) {
-        findings.markUndecided(
-            "%s has no count of queries at %s."
-                .formatted(events.run().nodes().get(node).name(), Nanos.formatTime(timeNanos)));
+      if (arrivals.isSampledAt(timeNanos)
+          || faults.stream()
+              .anyMatch(fault -> fault.overlaps(timeNanos - Nanos.SECOND, timeNanos))) {
+        continue;
+      }
+      silence =
+          "%s has no count of queries at %s."
+              .formatted(events.run().nodes().get(node).name(), Nanos.formatTime(timeNanos));
+      while (time <= events.endNanos() && !arrivals.isSampledAt(time)) {
+        time += Nanos.SECOND;
+      }
+      Interval gap = new Interval(timeNanos - MAX_SILENCE_NANOS, time);
+      // A process that ends in the gap takes its count with it.
+      if (time > events.endNanos()
+          || faults.stream().anyMatch(fault -> fault.overlaps(gap.startNanos(), gap.endNanos()))) {
+        findings.markUndecided(silence);
         return;
       }
+      undatedCount += arrivals.getIncrease(gap);
     }
   }
 
@@ -97,6 +116,8 @@ public final class AmplificationCheck {
                   Nanos.formatTime(window.startNanos()),
                   queryCount,
                   countedRequests));
+    } else if (Math.rint(queryCount + undatedCount) > BOUND * countedRequests) {
+      findings.markUndecided(silence);
     }
   }
 

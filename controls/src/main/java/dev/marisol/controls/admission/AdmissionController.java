@@ -163,7 +163,18 @@ public final class AdmissionController implements AdmissionStatistics {
   }
 
   private double getHedgeLimitNanos(
-      RequestContext context, double burstLimitNanos, long maxWaitNanos) {
+      RequestContext context,
+      double burstLimitNanos,
+      long maxWaitNanos) { // The next server refuses a retry sooner than a first attempt, whatever
+    // its priority.
+    boolean mayBeRefusedLate =
+        context.priority().isCritical()
+            && policy.isCriticalRetryRefused(context.deadline())
+            && !limit.isOverdue(context.priority(), context.deadline());
+    double maxLimitNanos =
+        mayBeRefusedLate
+            ? Math.min(burstLimitNanos, (double) limit.promptShedTime().toNanos())
+            : burstLimitNanos;
     return Math.min(
         Math.min(
             limit.getMaxRetryWaitNanos(context)
@@ -172,7 +183,7 @@ public final class AdmissionController implements AdmissionStatistics {
         policy.getLimitNanos(
             context.priority(),
             context.deadline(),
-            burstLimitNanos,
+            maxLimitNanos,
             queue.getIntervalNanos(),
             isChanging()));
   }
@@ -222,15 +233,22 @@ public final class AdmissionController implements AdmissionStatistics {
    * time.
    */
   public void recordDownstreamCall(long latencyNanos, boolean wasRefused) {
-    recordDownstreamCall(Deadline.NONE, latencyNanos, wasRefused);
+    recordDownstreamCall(RequestContext.DEFAULT, latencyNanos, wasRefused);
   }
 
-  /** The same for a request with {@code deadline}, which affects none with a longer timeout. */
+  /**
+   * The same for a request with {@code context}, which affects none with a longer timeout. While
+   * critical first attempts are refused, the limit holds for critical work too.
+   */
   public synchronized void recordDownstreamCall(
-      Deadline deadline, long latencyNanos, boolean wasRefused) {
+      RequestContext context, long latencyNanos, boolean wasRefused) {
+
     downstream.recordCall(latencyNanos, queue.waiting.count == 0);
     if (wasRefused || downstream.hasSlowed()) {
-      policy.recordDownstreamOverload(deadline);
+      policy.recordDownstreamOverload(context.deadline());
+    }
+    if (wasRefused && context.priority().isCritical()) {
+      policy.recordCriticalRefusal(context.deadline(), context.isRetry());
     }
   }
 

@@ -38,6 +38,8 @@ final class ShedPolicy {
   private final Episode criticalOverload;
 
   private final Episode downstreamOverload;
+  private final Episode criticalDownstreamOverload;
+  private final Episode criticalRetryRefusals;
   private final Episode hedgeOverload;
   private final Episode crowding;
 
@@ -54,6 +56,8 @@ final class ShedPolicy {
     this.rankedOverload = new Episode(clock, OVERLOAD_GAP_NANOS);
     this.criticalOverload = new Episode(clock, OVERLOAD_GAP_NANOS);
     this.downstreamOverload = new Episode(clock, OVERLOAD_GAP_NANOS);
+    this.criticalDownstreamOverload = new Episode(clock, OVERLOAD_GAP_NANOS);
+    this.criticalRetryRefusals = new Episode(clock, OVERLOAD_GAP_NANOS);
     this.hedgeOverload = new Episode(clock, CROWDING_GAP_NANOS);
     this.crowding = new Episode(clock, CROWDING_GAP_NANOS);
   }
@@ -70,6 +74,15 @@ final class ShedPolicy {
 
   void recordDownstreamOverload(Deadline deadline) {
     downstreamOverload.recordEvent(getLevel(deadline));
+  }
+
+  /** Records that the next server refused critical work, as it does sooner for a retry. */
+  void recordCriticalRefusal(Deadline deadline, boolean isRetry) {
+    (isRetry ? criticalRetryRefusals : criticalDownstreamOverload).recordEvent(getLevel(deadline));
+  }
+
+  boolean isCriticalRetryRefused(Deadline deadline) {
+    return criticalRetryRefusals.isActive(getLevel(deadline));
   }
 
   /** Records that a critical request was refused only because other work was waiting. */
@@ -150,7 +163,8 @@ final class ShedPolicy {
       return burstLimitNanos;
     }
     double share = QueueDelayLimit.getShare(priority);
-    if (downstreamOverload.isActive(getLevel(deadline)) && !priority.isCritical()) {
+    Episode refusals = priority.isCritical() ? criticalDownstreamOverload : downstreamOverload;
+    if (refusals.isActive(getLevel(deadline))) {
       return Math.min(burstLimitNanos, share * limit.promptShedTime().toNanos());
     }
     double drainedNanos = DRAIN_RATE * getOverload(priority).getDurationNanos(getLevel(deadline));

@@ -5,9 +5,9 @@ import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.retry.AmplificationLimiter;
 
 /**
- * Passes retries, whichever layer made them, only as an {@link AmplificationLimiter} allows. A call
- * may serve several requests, so each first attempt is charged to the next request to finish. Not
- * thread-safe.
+ * Passes retries, whichever layer made them, and delayed first attempts only as an {@link
+ * AmplificationLimiter} allows. A call may serve several requests, so each first attempt is charged
+ * to the next request to finish. Not thread-safe.
  *
  * @param <Q> the type of the requests
  * @param <R> the type of the replies
@@ -42,6 +42,10 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
   public void filterCall(Call<Q> call, ReplyListener<R> listener, Client<Q, R> next) {
     boolean isRetry = call.context().isRetry();
     if (!isRetry) {
+      if (!limiter.tryAcquireFirstAttempt(call.context().deadline().getElapsedNanos())) {
+        scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.SHED)));
+        return;
+      }
       unchargedAttemptCount++;
     } else if (!limiter.tryAcquireRetry()) {
       deniedCount++;

@@ -12,8 +12,10 @@ import java.util.Arrays;
  * <p>A retry lies in all windows that began less than one length ago, and must fit each. The part
  * of a window that is still to come is taken to have 3% of the recent request rate. So failover can
  * borrow a burst, which later requests repay. No retry takes a window past the bound, unless the
- * rate falls below that share for the rest of it, or it earns fewer than eight retries. First
- * attempts are never refused. See journal/amplification-bound.md.
+ * rate falls below that share for the rest of it.
+ *
+ * <p>A delayed first attempt lies in windows that lack its request. It must fit those, with the
+ * rest of each at the {@link BaselineRate}. See journal/amplification-bound.md.
  */
 public final class AmplificationLimiter {
   private static final int BUCKET_COUNT = 100;
@@ -32,6 +34,8 @@ public final class AmplificationLimiter {
     /** The highest balance at the start of any of them. */
     double maxBalance;
 
+    double startBalance;
+
     /**
      * The credit that the first of them, or else their mean, got from requests that began before.
      */
@@ -39,12 +43,16 @@ public final class AmplificationLimiter {
 
     /** The credit that its requests would have earned if each had needed an attempt. */
     double earnedCredit;
+
+    /** The first attempts since its start whose requests began before. */
+    int delayedAttemptCount;
   }
 
   private final double retryRatio;
   private final long bucketNanos;
   private final NanoClock clock;
   private final Bucket[] buckets = new Bucket[BUCKET_COUNT + 1];
+  private final BaselineRate creditRate;
   private int newestIndex;
   private long newestStartNanos;
 
@@ -67,6 +75,7 @@ public final class AmplificationLimiter {
     this.retryRatio = retryRatio;
     this.bucketNanos = window.toNanos() / BUCKET_COUNT;
     this.clock = clock;
+    this.creditRate = new BaselineRate(clock);
     this.newestStartNanos = clock.nanoTime();
     Arrays.setAll(buckets, index -> new Bucket());
   }
@@ -82,6 +91,7 @@ public final class AmplificationLimiter {
     long newestElapsedNanos = rotateBuckets();
     double credit = wasAttempted ? retryRatio : 1 + retryRatio;
     addCredit(credit);
+    creditRate.recordRequest(credit);
     // The backlog of a pause says nothing about the rate of requests to come.
     long borrowedNanos = BORROWED_BUCKET_COUNT * bucketNanos;
     getBucket(0).earnedCredit +=
@@ -96,6 +106,42 @@ public final class AmplificationLimiter {
     }
   }
 
+  /**
+   * Counts a first attempt and returns true, unless a window that began after its request could
+   * then exceed the bound. One that is delayed by under a hundredth of a window always passes.
+   *
+   * @param ageNanos the time since its first sender began the request
+   */
+  public boolean tryAcquireFirstAttempt(long ageNanos) {
+    if (ageNanos < bucketNanos) {
+      return true;
+    }
+    long oldestAge = Math.min(BUCKET_COUNT, (ageNanos - rotateBuckets()) / bucketNanos);
+    for (int age = 0; age <= oldestAge; age++) {
+      if (!fitsBaseline(age)) {
+        // Its request will count as one without an attempt, which says nothing about those to come.
+        creditRate.recordRequest(-1);
+        return false;
+      }
+    }
+    for (int age = 0; age <= oldestAge; age++) {
+      getBucket(age).delayedAttemptCount++;
+    }
+    return true;
+  }
+
+  /** Returns whether the windows of bucket {@code age} have room for one more attempt. */
+  private boolean fitsBaseline(int age) {
+    Bucket bucket = getBucket(age);
+    double baselineCredit =
+        Math.max(MAX_SPARSE_CREDIT, creditRate.getRate() * BUCKET_COUNT * bucketNanos / 1e9);
+    double delayedCredit =
+        Math.max(bucket.delayedCredit, (1 + retryRatio) * bucket.delayedAttemptCount);
+    double elapsedShare = (double) age / BUCKET_COUNT;
+    return baselineCredit == Double.POSITIVE_INFINITY
+        || balance - bucket.startBalance - delayedCredit + (1 - elapsedShare) * baselineCredit >= 1;
+  }
+
   /** Counts a retry and returns true, unless a window could then exceed the bound. */
   public boolean tryAcquireRetry() {
     rotateBuckets();
@@ -106,12 +152,14 @@ public final class AmplificationLimiter {
     }
     double savedCredit = balance - getBucket(BUCKET_COUNT / 10).maxBalance;
     double sparseCredit = Math.max(MIN_SPARSE_CREDIT, Math.min(MAX_SPARSE_CREDIT, savedCredit));
+
     double borrowedCredit = Math.max(sparseCredit, recentCredit);
     for (int age = 0; age <= BUCKET_COUNT; age++) {
       Bucket bucket = getBucket(age);
       double elapsedShare = (double) age / BUCKET_COUNT;
       double windowCredit = balance - bucket.maxBalance - elapsedShare * bucket.delayedCredit;
-      if (windowCredit + (1 - elapsedShare) * borrowedCredit < 1) {
+      if (windowCredit + (1 - elapsedShare) * borrowedCredit < 1
+          || (bucket.delayedAttemptCount > 0 && !fitsBaseline(age))) {
         return false;
       }
     }
@@ -144,6 +192,7 @@ public final class AmplificationLimiter {
       newestIndex = (newestIndex + 1) % buckets.length;
       buckets[newestIndex] = new Bucket();
       buckets[newestIndex].maxBalance = balance;
+      buckets[newestIndex].startBalance = balance;
     }
     return nowNanos - newestStartNanos;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.marisol.controls.ManualClock;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,70 @@ class AmplificationLimiterTest {
     recordRequests(limiter, 500, true, Duration.ofMillis(500));
 
     assertThat(500 + countSteadyRetries(limiter, 0.95)).isLessThanOrEqualTo(800);
+  }
+
+  /** Some requests wait out a pause, and every first attempt and retry that is granted is sent. */
+  @Property(tries = 50, seed = "1")
+  void noWindowExceedsTheBoundWhenPausesDelayFirstAttempts(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    AmplificationLimiter limiter = createLimiter();
+    int requestCount = random.nextInt(2, 10);
+    int delayedCount = random.nextInt(1, requestCount + 1);
+    int pauseStart = WINDOW_STEP_COUNT + random.nextInt(100);
+    int pauseEnd = pauseStart + random.nextInt(20, 600);
+    long[] attemptTotals = new long[4 * WINDOW_STEP_COUNT];
+    int grantedCount = 0;
+    for (int step = 1; step < attemptTotals.length; step++) {
+      clock.advance(STEP);
+      int attemptCount = requestCount - (step >= pauseStart && step < pauseEnd ? delayedCount : 0);
+      recordRequests(limiter, attemptCount, true, Duration.ZERO);
+      for (int index = 0;
+          step == pauseEnd && index < delayedCount * (pauseEnd - pauseStart);
+          index++) {
+        long ageNanos = STEP.toNanos() * (pauseEnd - pauseStart - index / delayedCount);
+        boolean isGranted = limiter.tryAcquireFirstAttempt(ageNanos);
+        limiter.recordRequest(isGranted, ageNanos);
+        grantedCount += isGranted ? 1 : 0;
+      }
+      attemptTotals[step] =
+          attemptTotals[step - 1]
+              + attemptCount
+              + (step == pauseEnd ? grantedCount : 0)
+              + acquireAllRetries(limiter);
+    }
+
+    int windowRequestCount = requestCount * WINDOW_STEP_COUNT;
+    assertThat(grantedCount).isPositive();
+    for (int end = WINDOW_STEP_COUNT; end < attemptTotals.length; end++) {
+      // Attempts that are delayed by under a hundredth of the window always pass.
+      assertThat((double) (attemptTotals[end] - attemptTotals[end - WINDOW_STEP_COUNT]))
+          .isLessThanOrEqualTo((1.01 + RETRY_RATIO) * windowRequestCount);
+    }
+  }
+
+  @Test
+  void delayedFirstAttemptsMayUseTheCreditOfTheRestOfAWindow() {
+    AmplificationLimiter limiter = createLimiter();
+    countSteadyRetries(limiter, 1);
+    clock.advance(Duration.ofSeconds(1));
+
+    long grantedCount =
+        IntStream.range(0, 1000)
+            .filter(index -> limiter.tryAcquireFirstAttempt(Duration.ofSeconds(1).toNanos()))
+            .count();
+
+    assertThat(grantedCount).isBetween(650L, 720L);
+  }
+
+  @Test
+  void delayedBurstAfterAnIdlePeriodPasses() {
+    AmplificationLimiter limiter = createLimiter();
+    countSteadyRetries(limiter, 1);
+    clock.advance(Duration.ofSeconds(12));
+
+    for (int count = 0; count < 10_000; count++) {
+      assertThat(limiter.tryAcquireFirstAttempt(Duration.ofSeconds(1).toNanos())).isTrue();
+    }
   }
 
   @Test

@@ -5,12 +5,14 @@ import dev.marisol.peers.PeerPreset;
 import dev.marisol.runtime.Environment;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.tier.AdmissionPolicy;
 import dev.marisol.services.tier.ChainedAdmission;
 import dev.marisol.services.tier.DeadlinePolicy;
 import dev.marisol.services.tier.MeasuredAdmission;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import dev.marisol.services.tier.NodeStage;
+import dev.marisol.services.tier.QueuedBookingLimit;
 import dev.marisol.services.tier.WorkerClock;
 import dev.marisol.services.tier.WorkerStage;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerLimitedStage implements ControlledStage {
   private final Tier tier;
   private final MeasuredAdmission measured;
+  private final AdmissionPolicy admission;
   private final WorkerStage stage;
   private boolean reportsBacklog;
 
@@ -34,13 +37,17 @@ final class WorkerLimitedStage implements ControlledStage {
             settings.cache().maxStalenessNanos(),
             settings.getStage(tier).queueTimeoutNanos());
     metrics.bind(Metric.BACKLOG_NANOS, measured::getQueueDelayNanos);
+    admission =
+        tier == Tier.GATEWAY || tier == Tier.BOOKING
+            ? new ChainedAdmission(new QueuedBookingLimit(clock, measured), measured)
+            : measured;
     stage =
         new WorkerStage(
             settings.getStage(tier),
             environment.loop(),
             clock,
             environment.random(),
-            measured,
+            admission,
             DeadlinePolicy.PER_ATTEMPT,
             metrics);
   }
@@ -60,7 +67,7 @@ final class WorkerLimitedStage implements ControlledStage {
       boolean hasAdmission, @Nullable PeerPreset peer, DeadlinePolicy deadlines) {
     measured.setMode(hasAdmission ? Mode.ENFORCE : Mode.OFF);
     stage.setPolicies(
-        peer == null ? measured : new ChainedAdmission(peer.createStagePolicy(), measured),
+        peer == null ? admission : new ChainedAdmission(peer.createStagePolicy(), admission),
         deadlines);
     // A shard always reports its backlog, which refill-pacing and deferred-expiry also read.
     reportsBacklog = hasAdmission || tier == Tier.STORE;

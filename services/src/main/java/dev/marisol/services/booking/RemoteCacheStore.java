@@ -80,13 +80,23 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     }
     CacheClient cache = downstream.getCache(key);
     Health health = cache.getHealth();
-    if (health == Health.DOWN) {
+    if (health == Health.DOWN || isFutileWait(key)) {
       return completedFuture(new CacheLookup.Unavailable<>());
     }
     PendingGet lookup = new PendingGet(key, context);
     return cache.isSlow() || health != Health.HEALTHY
         ? completedFuture(lookup.describeSilence())
         : lookup.send().promptResult;
+  }
+
+  /**
+   * Returns whether a lookup would queue at a node that lacks the feed of the key's shard, and so
+   * misses, while that shard is down. The read would then be refused late.
+   */
+  private boolean isFutileWait(int key) {
+    return staleFeeds.get(getFeedIndex(key))
+        && downstream.getCache(key).getEndpoint().getBacklogNanos() > 0
+        && downstream.getShardClient(key).getHealth() == Health.DOWN;
   }
 
   @Override

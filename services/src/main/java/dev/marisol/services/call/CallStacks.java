@@ -39,9 +39,9 @@ public final class CallStacks {
   private static final double STORE_RETRY_RATIO = 0.05;
 
   /** The promised 10%, less a margin for the queries that are in transit as a window begins. */
-  private static final double AMPLIFICATION_RATIO = 0.09;
+  public static final double AMPLIFICATION_RATIO = 0.09;
 
-  private static final Duration AMPLIFICATION_WINDOW = Duration.ofSeconds(10);
+  public static final Duration AMPLIFICATION_WINDOW = Duration.ofSeconds(10);
   private static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
 
   private final Environment environment;

@@ -213,6 +213,7 @@ final class LeaderQueries {
 
   private final class Query implements ServiceStage.Work, ReadBarrier.Read {
     private final Message request;
+    private final RequestContext context;
     private final Deadline deadline;
     private long round = barrier.getNextRound();
     private Responder responder;
@@ -220,6 +221,7 @@ final class LeaderQueries {
     private boolean isAnswered;
 
     Query(Message request, RequestContext context, Responder responder) {
+      this.context = context;
       this.deadline = context.deadline();
       this.request = request;
       this.responder = responder;
@@ -259,7 +261,7 @@ final class LeaderQueries {
         probeAfterRefusal(this);
         return;
       }
-      responder = stage.trackDownstream(deadline, responder);
+      responder = stage.trackDownstream(context, responder);
       if (!(request instanceof BookSeat booking)) {
         round = barrier.isRoundOld() ? barrier.getNextRound() : round;
         barrier.awaitRound(this);

@@ -1,6 +1,5 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
@@ -18,7 +17,7 @@ public interface AdmissionPolicy {
   @Nullable Ticket tryAdmit(Message request, RequestContext context);
 
   /** See {@link ServiceStage#trackDownstream}. */
-  default Responder trackDownstream(Deadline deadline, Responder responder) {
+  default Responder trackDownstream(RequestContext context, Responder responder) {
     return responder;
   }
 

@@ -1,6 +1,5 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
@@ -24,8 +23,8 @@ public record ChainedAdmission(AdmissionPolicy first, AdmissionPolicy second)
   }
 
   @Override
-  public Responder trackDownstream(Deadline deadline, Responder responder) {
-    return first.trackDownstream(deadline, second.trackDownstream(deadline, responder));
+  public Responder trackDownstream(RequestContext context, Responder responder) {
+    return first.trackDownstream(context, second.trackDownstream(context, responder));
   }
 
   private record TicketPair(Ticket first, Ticket second) implements Ticket {

@@ -1,6 +1,5 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.AdmissionController;
@@ -69,6 +68,16 @@ public final class MeasuredAdmission implements AdmissionPolicy {
     return controller.getQueueDelayNanos();
   }
 
+  /**
+   * Returns whether admission is enforced, and a refusal after the queue would be late. A first
+   * attempt that is already too old to refuse promptly is better served.
+   */
+  boolean shouldRefusePromptly(RequestContext context) {
+    return controller.getMode() == Mode.ENFORCE
+        && getQueueDelayNanos() > promptShedNanos
+        && (context.isRetry() || context.deadline().getElapsedNanos() <= promptShedNanos);
+  }
+
   @Override
   public @Nullable Ticket tryAdmit(Message request, RequestContext context) {
     long requestMaxWaitNanos =
@@ -103,14 +112,14 @@ public final class MeasuredAdmission implements AdmissionPolicy {
   }
 
   @Override
-  public Responder trackDownstream(Deadline deadline, Responder responder) {
+  public Responder trackDownstream(RequestContext context, Responder responder) {
     if (controller.getMode() == Mode.OFF) {
       return responder;
     }
     long servedNanos = clock.nanoTime();
     return reply -> {
       controller.recordDownstreamCall(
-          deadline, clock.nanoTime() - servedNanos, reply instanceof Refusal);
+          context, clock.nanoTime() - servedNanos, reply instanceof Refusal);
       if (reply instanceof SeatSnapshot snapshot) {
         recordAge(clock.getLoopNanos() - snapshot.currentAtNanos());
       }

@@ -1,6 +1,5 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
@@ -50,7 +49,7 @@ public interface ServiceStage {
    * Wraps the responder of work that was served just now, so that admission learns what follows the
    * stage.
    */
-  default Responder trackDownstream(Deadline deadline, Responder responder) {
+  default Responder trackDownstream(RequestContext context, Responder responder) {
     return responder;
   }
 

@@ -31,7 +31,7 @@ public final class StagedHandler implements RequestHandler {
     return new ServiceStage.Work() {
       @Override
       public void onServed() {
-        handler.handle(request, context, stage.trackDownstream(context.deadline(), responder));
+        handler.handle(request, context, stage.trackDownstream(context, responder));
       }
 
       @Override

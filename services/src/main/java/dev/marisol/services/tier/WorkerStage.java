@@ -1,6 +1,5 @@
 package dev.marisol.services.tier;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.EventLoop;
@@ -177,8 +176,8 @@ public final class WorkerStage implements NodeStage {
   }
 
   @Override
-  public Responder trackDownstream(Deadline deadline, Responder responder) {
-    return admission.trackDownstream(deadline, responder);
+  public Responder trackDownstream(RequestContext context, Responder responder) {
+    return admission.trackDownstream(context, responder);
   }
 
   @Override

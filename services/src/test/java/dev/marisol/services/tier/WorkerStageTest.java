@@ -379,10 +379,23 @@ class WorkerStageTest {
     WorkerStage stage = createStage(10_000, 1, createAdmission(isChained));
     offerLoad(stage, 20_000, 5 * SECOND, Priority.NORMAL);
     for (int step = 0; step < 500; step++) {
-      stage.trackDownstream(Deadline.NONE, reply -> {}).reply(Refusal.SHED);
+      stage.trackDownstream(RequestContext.DEFAULT, reply -> {}).reply(Refusal.SHED);
       world.runFor(MILLISECONDS.toNanos(10));
     }
     assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(20));
+    assertThat(metrics.getValue(Metric.SERVED)).isCloseTo(50_000, withinPercentage(1));
+  }
+
+  @Test
+  void queuesBookingsOnlyBrieflyWhileTheNextTierShedsThem() {
+    WorkerStage stage = createStage(10_000, 1, createAdmission());
+    offerLoad(stage, 20_000, 5 * SECOND, Priority.CRITICAL);
+    RequestContext booking = RequestContext.DEFAULT.withPriority(Priority.CRITICAL);
+    for (int step = 0; step < 500; step++) {
+      stage.trackDownstream(booking, reply -> {}).reply(Refusal.SHED);
+      world.runFor(MILLISECONDS.toNanos(10));
+    }
+    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(25));
     assertThat(metrics.getValue(Metric.SERVED)).isCloseTo(50_000, withinPercentage(1));
   }
 

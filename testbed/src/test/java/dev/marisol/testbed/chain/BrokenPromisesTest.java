@@ -9,14 +9,18 @@ import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues in which controls on break a promise. */
+/**
+ * Incidents in which controls on broke a promise. Those that still do are the README's known
+ * issues.
+ */
 class BrokenPromisesTest {
   @TempDir Path outputDirectory;
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void readsOfAShardThatIsDownAreRefusedInTimeBehindABusyCache() throws Exception {
     assertPromiseHolds(
         Promise.SHED_LATENCY,
@@ -122,7 +126,6 @@ class BrokenPromisesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void bookingsThatWaitedInAPausedGatewayKeepTheBoundOnStoreAttempts() throws Exception {
     assertPromiseHolds(
         Promise.AMPLIFICATION,
@@ -138,11 +141,11 @@ class BrokenPromisesTest {
         """);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void bookingsThatStayQueuedAfterASurgeKeepTheBoundOnStoreAttempts() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"AMPLIFICATION", "SHED_LATENCY", "RECOVERY"})
+  void bookingsThatStayQueuedAfterASurgeKeepEveryOverloadPromise(Promise promise) throws Exception {
     assertPromiseHolds(
-        Promise.AMPLIFICATION,
+        promise,
         """
         duration: 1s
         recovery_window: 5s
@@ -316,6 +319,23 @@ class BrokenPromisesTest {
         faults:
           - {at: 12s, type: surge, factor: 0.005, duration: 15s}
           - {at: 12s, type: error, target: store, share: 0.7, duration: 15s}
+        """);
+  }
+
+  @Test
+  void stepInTheRateWithoutRetriesKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 1000, booking_share: 1}
+        cache: {ttl: 3s}
+        store: {capacity: 3000}
+        faults:
+          - {at: 12s, type: surge, factor: 0.005, duration: 15s}
         """);
   }
 

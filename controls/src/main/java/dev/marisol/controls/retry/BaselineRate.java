@@ -1,0 +1,74 @@
+package dev.marisol.controls.retry;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.controls.NanoClock;
+import java.util.stream.LongStream;
+
+/**
+ * The rate to which a load is expected to return after a surge: the lower quartile of its last 120
+ * busy seconds. After 10 s without a request it is measured anew. Not thread-safe.
+ */
+public final class BaselineRate {
+  private static final long SAMPLE_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_IDLE_NANOS = SECONDS.toNanos(10);
+  private static final int MIN_SAMPLE_COUNT = 3;
+  private static final int MAX_SAMPLE_COUNT = 120;
+
+  /** A greater rise is the start of a load, and the requests before it are no baseline. */
+  private static final double MAX_SURGE_FACTOR = 100;
+
+  private final NanoClock clock;
+  private final double[] samples = new double[MAX_SAMPLE_COUNT];
+  private long sampleCount;
+  private long sampleStartNanos;
+  private double sampleSum;
+  private double rate = Double.POSITIVE_INFINITY;
+
+  /** Creates an estimate without samples. */
+  public BaselineRate(NanoClock clock) {
+    this.clock = clock;
+    this.sampleStartNanos = clock.nanoTime() - 2 * MAX_IDLE_NANOS;
+  }
+
+  /** Counts one request that has {@code weight}, or corrects one with a negative weight. */
+  public void recordRequest(double weight) {
+    long nowNanos = clock.nanoTime();
+    if (isIdle(nowNanos)) {
+      sampleCount = 0;
+      rate = Double.POSITIVE_INFINITY;
+      startSample(nowNanos);
+    } else if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
+      samples[(int) (sampleCount++ % MAX_SAMPLE_COUNT)] = Math.max(0, sampleSum);
+      if (sampleCount >= MIN_SAMPLE_COUNT) {
+        double recentRate = sortLatestSamples(MIN_SAMPLE_COUNT, 0)[MIN_SAMPLE_COUNT / 2];
+        double[] sorted = sortLatestSamples(MAX_SAMPLE_COUNT, recentRate / MAX_SURGE_FACTOR);
+        rate = sorted[sorted.length / 4];
+      }
+      startSample(nowNanos);
+    }
+    sampleSum += weight;
+  }
+
+  /** Returns the weight per second, or infinity until the load has lasted three seconds. */
+  public double getRate() {
+    return isIdle(clock.nanoTime()) ? Double.POSITIVE_INFINITY : rate;
+  }
+
+  private double[] sortLatestSamples(int maxCount, double minSample) {
+    return LongStream.range(Math.max(0, sampleCount - maxCount), sampleCount)
+        .mapToDouble(index -> samples[(int) (index % MAX_SAMPLE_COUNT)])
+        .filter(sample -> sample >= minSample)
+        .sorted()
+        .toArray();
+  }
+
+  private boolean isIdle(long nowNanos) {
+    return nowNanos - sampleStartNanos > SAMPLE_NANOS + MAX_IDLE_NANOS;
+  }
+
+  private void startSample(long nowNanos) {
+    sampleStartNanos = nowNanos;
+    sampleSum = 0;
+  }
+}
