@@ -54,6 +54,14 @@ class AmplificationTest extends RunTest {
     assertStatus(AMPLIFICATION, UNKNOWN);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, PASS", "180, UNKNOWN"})
+  void passesDespiteASilenceOnlyIfItsQueriesFitEveryWindow(double rate, PromiseStatus expected) {
+    run.storeQueriesPerSecond = time -> rate;
+    run.isStoreSilent = time -> time > 15_000 && time < 18_500;
+    assertStatus(AMPLIFICATION, expected);
+  }
+
   @Test
   void needsNoSamplesOfKilledReplicas() {
     run.lastSampleMillis = 20_000;

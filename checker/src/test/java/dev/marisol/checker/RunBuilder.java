@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongToDoubleFunction;
 
 /**
@@ -63,6 +64,7 @@ final class RunBuilder {
   double storeUtilization = 0.8;
   boolean secondShardIdle;
   long lastSampleMillis = END_MILLIS;
+  LongPredicate isStoreSilent = timeMillis -> false;
   long recoveryWindowMillis = 10_000;
   boolean cooperativeRiders = true;
   double gatewayCapacity = 0;
@@ -332,7 +334,7 @@ final class RunBuilder {
         leaderValues = Arrays.copyOf(leaderValues, metricNames.size());
         leaderValues[firstIndex] = Math.round(firstAttemptShare * queryCount / 2);
       }
-      for (int node = 4; node <= 7; node++) {
+      for (int node = 4; node <= 7 && !isStoreSilent.test(time); node++) {
         boolean working = node == 4 || (node == 7 && !secondShardIdle);
         long[] values = working ? leaderValues : new long[3];
         log.writeEvent(
