@@ -43,7 +43,6 @@ The fewer retries cost up to 8% more lost bookings in the first four rows, and 1
 
 ## Left
 
-First attempts are never refused. A queue of seconds that drains after a surge of bookings gives up to 6 without any
-fault. Refusing them would keep this promise by losing bookings that the store has room for, and by refusing late.
+First attempts were never refused, until [delayed-first-attempts.md](delayed-first-attempts.md).
 
 A node that earns fewer than eight retries in a window can borrow more than it repays: 32 nodes at 2.5 bookings/s gave 1.113.
