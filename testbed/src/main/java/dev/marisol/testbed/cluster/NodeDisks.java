@@ -64,6 +64,11 @@ public final class NodeDisks implements Closeable {
             .anyMatch(name -> getDataDirectory(nodeName).resolve(name).toFile().length() == 0);
   }
 
+  /** Returns whether a replica has a log, which is the first file that it creates. */
+  boolean hasLog(String nodeName) {
+    return getDataDirectory(nodeName).resolve("raft.log").toFile().length() > 0;
+  }
+
   private Optional<String> findLockKey(String nodeName) {
     try {
       return Optional.of(PinnedDirectory.readKey(getDataDirectory(nodeName).resolve(".lock")));

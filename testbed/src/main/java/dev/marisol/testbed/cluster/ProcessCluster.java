@@ -34,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The nodes of this host as real processes. Confined to the group's event loop. */
 public final class ProcessCluster implements ClusterControl, Closeable {
@@ -183,7 +184,19 @@ public final class ProcessCluster implements ClusterControl, Closeable {
         onReady,
         previous ->
             restarts.submitStart(
-                onStarted -> launchNode(node, true, false, conditions, onStarted), publish));
+                onStarted -> {
+                  if (hasShardLostAllLogs(node)) {
+                    reportDeath(
+                        node,
+                        "cannot start: no replica of its shard has a raft.log, so its seats would be"
+                            + " sold again. Put back %s, and restart it"
+                                .formatted(disks.getDataDirectory(topology.getNodeName(node))));
+                    group.getLoop().execute(onStarted);
+                  } else {
+                    launchNode(node, true, false, conditions, onStarted);
+                  }
+                },
+                publish));
   }
 
   @Override
@@ -277,6 +290,17 @@ public final class ProcessCluster implements ClusterControl, Closeable {
           }
         },
         onDone);
+  }
+
+  /** Returns whether {@code node} is a replica whose whole shard is on this host, without a log. */
+  private boolean hasShardLostAllLogs(int node) {
+    return topology.getTier(node) == Tier.STORE
+        && IntStream.range(0, topology.replicas())
+            .map(replica -> topology.getStoreIndex(topology.getShard(node), replica))
+            .allMatch(
+                other ->
+                    processesByNode.containsKey(other)
+                        && !disks.hasLog(topology.getNodeName(other)));
   }
 
   private void reportDeath(int node, String cause) {

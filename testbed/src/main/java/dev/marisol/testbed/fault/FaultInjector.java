@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -93,13 +94,18 @@ public final class FaultInjector {
   /** Injects {@code fault} for {@code duration} in place of its own. */
   public CompletableFuture<ActiveFault> injectFault(
       int faultIndex, Fault fault, Duration duration) {
+    return resolveFault(
+        faultIndex,
+        fault,
+        (targetNodes, fromNodes) ->
+            startFault(faultIndex, fault, duration, targetNodes, fromNodes));
+  }
 
-    return resolver
-        .resolveTargets("fault/" + faultIndex + "/target", fault.targets())
-        .thenCombine(
-            resolver.resolveTargets("fault/" + faultIndex + "/from", fault.from()),
-            (targetNodes, fromNodes) ->
-                startFault(faultIndex, fault, duration, targetNodes, fromNodes));
+  /**
+   * Agrees with the other hosts on the holders of the roles of {@code fault}, and applies nothing.
+   */
+  public CompletableFuture<?> skipFault(int faultIndex, Fault fault) {
+    return resolveFault(faultIndex, fault, (targetNodes, fromNodes) -> targetNodes);
   }
 
   /** Records {@code fault} on {@code hostNodes}, the nodes of its hosts, and applies nothing. */
@@ -196,6 +202,14 @@ public final class FaultInjector {
   public boolean hasIntactDisk(int node) {
     return samples.hasRecoveredAfter(node, nodes.get(node).getLastDamageNanos())
         && !cluster.hasLostFiles(node);
+  }
+
+  private <T> CompletableFuture<T> resolveFault(
+      int faultIndex, Fault fault, BiFunction<Set<Integer>, Set<Integer>, T> onResolved) {
+    return resolver
+        .resolveTargets("fault/" + faultIndex + "/target", fault.targets())
+        .thenCombine(
+            resolver.resolveTargets("fault/" + faultIndex + "/from", fault.from()), onResolved);
   }
 
   private ActiveFault startFault(

@@ -83,8 +83,11 @@ public final class ChainUnderTest implements SystemUnderTest {
   @Override
   public CompletableFuture<Void> runFault(int faultIndex, Fault fault) {
     if (fault.type() != FaultType.KILL && fault.getEnd().compareTo(missedPeriod) < 0) {
-      diskGuard.recordStart(faultIndex);
-      return Futures.getCompleted();
+      // The other hosts may still wait to start it, and need this one for their agreements.
+      return diskGuard
+          .waitUntilSafe(faultIndex)
+          .thenCompose(safe -> injector.skipFault(faultIndex, fault))
+          .thenRun(() -> diskGuard.recordStart(faultIndex));
     }
     if (fault instanceof Fault.External external) {
       return injector.declareFault(faultIndex, external, findHostNodes(external.hosts())).removed();

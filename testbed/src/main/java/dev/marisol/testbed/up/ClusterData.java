@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -145,6 +146,21 @@ public final class ClusterData {
         .map(topology::getShard)
         .forEach(shards::remove);
     return shards;
+  }
+
+  /** Returns a shard that has all its replicas among {@code localNodes}, and no directory yet. */
+  Optional<Integer> findNewShard(Topology topology, List<Integer> localNodes) {
+    List<String> share = listReplicaNames(topology, localNodes);
+    return IntStream.range(0, topology.storeShards())
+        .boxed()
+        .filter(
+            shard ->
+                listReplicaNames(topology, "store-" + shard).stream()
+                    .allMatch(
+                        name ->
+                            share.contains(name)
+                                && !Files.isDirectory(dataDirectory.resolve(name))))
+        .findFirst();
   }
 
   private Optional<StoredReplica> findReplica(String name) {

@@ -12,6 +12,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.cluster.ClusterLayout;
+import dev.marisol.testbed.cluster.NodeDisks;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.FaultInjector;
@@ -79,7 +80,6 @@ public final class InteractiveCluster {
                   topology, hosts, hosts.deriveRunToken(controls, "up\0" + scenario.yaml()));
       ClusterData data = new ClusterData(path);
       data.checkLayout(scenario, layout.listLocalNodes());
-      data.prepareStart(topology, layout.listLocalNodes());
       try (ProcessGroup group =
               new ProcessGroup(path, ClusterDirectory.ADDRESS_FILES, this::handleEvent);
           ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path)) {
@@ -132,6 +132,8 @@ public final class InteractiveCluster {
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
     }
+    requireNoReplacedShard(data.findNewShard(topology, layout.listLocalNodes()), otherHosts, group);
+    data.prepareStart(topology, layout.listLocalNodes());
     Set<Integer> lostShards = data.listLostShards(topology, layout.listLocalNodes());
     Optional<Integer> emptyShard =
         group.runOnLoop(
@@ -190,6 +192,28 @@ public final class InteractiveCluster {
         "Serving; addresses are in %s. Ctrl-C stops.%n", path.resolve(ClusterFile.FILE_NAME));
     out.printf("  live page  %s/%n", consoleUrl);
     out.printf("  try        curl %s/v1/trains/0/days/0/availability%n", gateways.get(0));
+  }
+
+  /** A new directory cannot tell a new chain from one whose shard has its only files elsewhere. */
+  private void requireNoReplacedShard(
+      Optional<Integer> newShard, OtherHosts otherHosts, ProcessGroup group)
+      throws IOException, InterruptedException {
+    if (newShard.isPresent()
+        && group.runOnLoop(
+            () ->
+                Futures.limitTime(
+                    group.getLoop(),
+                    STARTUP_TIMEOUT,
+                    "the wait for the other hosts",
+                    otherHosts.hasChainRun()))) {
+      Topology topology = scenario.topology();
+      Path replicaDirectory =
+          path.resolve(NodeDisks.DIRECTORY_NAME)
+              .resolve(topology.getNodeName(topology.getStoreIndex(newShard.get(), 0)));
+      throw new BadRequestException(
+          "the chain has run on another host, but %s has no files of store-%d, which only this host holds; give this host's earlier --output, or to start that shard without its bookings, create the directory %s"
+              .formatted(path, newShard.get(), replicaDirectory));
+    }
   }
 
   private CompletableFuture<Void> startNodes(

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -116,6 +117,24 @@ final class NetworkedHosts implements OtherHosts {
                       group.getLoop(), lostShard.isPresent() ? SILENCE_TIMEOUT.toNanos() : 0)
                   .thenApply(elapsed -> lostShard);
             });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasChainRun() {
+    BooleanSupplier hasRun =
+        () ->
+            reportsByHost.values().stream()
+                .map(ReceivedReport::report)
+                .anyMatch(report -> report.isServing() || !report.nodesWithFiles().isEmpty());
+    return Futures.waitUntil(
+            group.getLoop(),
+            () ->
+                hasRun.getAsBoolean()
+                    || ((!reportsByHost.isEmpty() || layout.hostCount() == 1)
+                        && IntStream.range(0, topology.storeShards())
+                            .flatMap(this::streamOtherReplicas)
+                            .allMatch(node -> findReport(node).isPresent())))
+        .thenApply(known -> hasRun.getAsBoolean());
   }
 
   @Override

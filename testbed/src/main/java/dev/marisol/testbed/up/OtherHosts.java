@@ -21,6 +21,11 @@ interface OtherHosts {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
+  /** Completes with whether another host serves or has a replica's files, once that is known. */
+  default CompletableFuture<Boolean> hasChainRun() {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /** Completes with a line for each host or node that switches later, or fails if a node died. */
   default CompletableFuture<String> forwardControls(
       HostMessage.Controls controls, Duration timeout) {

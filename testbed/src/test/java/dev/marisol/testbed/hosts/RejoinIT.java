@@ -14,6 +14,7 @@ import dev.marisol.testbed.MarisolProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,7 +54,7 @@ class RejoinIT {
   @Test
   void givesVerdictWhenRunnerIsKilledAndRejoins() throws Exception {
     Files.writeString(directory.resolve("rejoin.yaml"), SCENARIO);
-    List<Path> shares = runWithRejoin(directory.resolve("shares"));
+    List<Path> shares = runWithRejoin(directory.resolve("shares"), Duration.ZERO);
     HostNoise.removeHostSamples(shares);
 
     RunResult result = RunChecker.checkRun(shares);
@@ -73,7 +74,23 @@ class RejoinIT {
         .isEqualTo(PromiseStatus.PASS);
   }
 
-  private List<Path> runWithRejoin(Path output) throws Exception {
+  /** The disk fault is due, and would have ended, while a replica of its shard is down. */
+  @Test
+  void startsDelayedDiskFaultOnceTheHostHasRejoined() throws Exception {
+    Files.writeString(
+        directory.resolve("rejoin.yaml"),
+        SCENARIO + "  - {at: 5s, type: restart, target: store-0-0, disk: empty, duration: 1ms}\n");
+    List<Path> shares = runWithRejoin(directory.resolve("shares"), Duration.ofSeconds(3));
+    HostNoise.removeHostSamples(shares);
+
+    RunResult result = RunChecker.checkRun(shares);
+
+    assertThat(result.invalidReasons()).noneMatch(reason -> reason.contains("faults started"));
+    assertThat(result.faults()).anyMatch(Fault::damagedDisk);
+    assertThat(result.getPromise(Promise.DURABILITY).status()).isEqualTo(PromiseStatus.PASS);
+  }
+
+  private List<Path> runWithRejoin(Path output, Duration downtime) throws Exception {
     try (PortLease ports = new PortLease()) {
       int basePort = ports.acquirePorts(HOST_COUNT + 3 * CHAIN_PROCESS_COUNT);
       MarisolProcess first = startHost(output, 0, basePort);
@@ -84,6 +101,7 @@ class RejoinIT {
         killed.getHandle().destroyForcibly();
         children.forEach(ProcessHandle::destroyForcibly);
       }
+      Thread.sleep(downtime.toMillis());
       MarisolProcess restarted = startHost(output, 2, basePort);
       for (MarisolProcess host : List.of(restarted, first, second)) {
         assertThat(host.waitForExit()).as(host.readOutput()).isZero();

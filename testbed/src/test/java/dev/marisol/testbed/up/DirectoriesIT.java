@@ -165,6 +165,50 @@ class DirectoriesIT {
   }
 
   @Test
+  void refusesToRestartOnlyReplicaWithoutItsFiles() throws Exception {
+    restoreData();
+    Path replica = output.resolve("data/store-1-0");
+    String restart = "restart store-1-0 --duration=1ms --wait";
+    try (MarisolProcess up = startUp("--scale=0.1", TOPOLOGY)) {
+      up.waitForOutput("Serving");
+      Path moved = Files.move(replica, temporaryDirectory.resolve("moved"));
+
+      assertThat(new LiveChain(output).injectFault(3, restart)).contains("has a raft.log");
+      Files.move(moved, replica);
+      new LiveChain(output).injectFault(0, restart);
+    }
+  }
+
+  @Test
+  void refusesNewDirectoryForTheOnlyReplicaOfShardThatHasRun() throws Exception {
+    try (PortLease ports = new PortLease()) {
+      int basePort = ports.acquirePorts(3 + 3 * 6);
+      try (MarisolProcess first = startHost(TOPOLOGY, 2, 0, basePort)) {
+        try (MarisolProcess second = startHost(TOPOLOGY, 2, 1, basePort)) {
+          first.waitForOutput("Serving");
+          second.waitForOutput("Serving");
+          second.getHandle().destroy();
+          second.waitForExit();
+        }
+        Files.move(output.resolve("1"), output.resolve("moved"));
+        for (int attempt = 0; attempt < 2; attempt++) {
+          try (MarisolProcess second = startHost(TOPOLOGY, 2, 1, basePort)) {
+            MarisolProcess.waitUntil(
+                "a refusal or a start",
+                () -> !second.getHandle().isAlive() || second.readOutput().contains("Serving"));
+            assertThat(second.readOutput()).contains("has no files of store-0");
+            assertThat(second.waitForExit()).isEqualTo(2);
+          }
+        }
+        Files.createDirectories(output.resolve("1/data/store-0-0"));
+        try (MarisolProcess second = startHost(TOPOLOGY, 2, 1, basePort)) {
+          second.waitForOutput("Serving");
+        }
+      }
+    }
+  }
+
+  @Test
   void interruptedStartDeletesNoFileThatAppearedMeanwhile() throws Exception {
     try (MarisolProcess up = startUp("--scale=0.1", TOPOLOGY)) {
       up.waitForOutput("Starting");
@@ -181,12 +225,18 @@ class DirectoriesIT {
   }
 
   private MarisolProcess startHost(int hostIndex, int basePort) throws IOException {
+    String topology = TOPOLOGY.replace("store_shards: 2, replicas: 1", "store_shards: 1");
+    return startHost(topology, 3, hostIndex, basePort);
+  }
+
+  private MarisolProcess startHost(String topology, int hostCount, int hostIndex, int basePort)
+      throws IOException {
     return new MarisolProcess(
         Files.createTempDirectory(temporaryDirectory, "host"),
         "up",
         "--scale=0.1",
-        TOPOLOGY.replace("store_shards: 2, replicas: 1", "store_shards: 1"),
-        "--hosts=127.0.0.1,127.0.0.1,127.0.0.1",
+        topology,
+        "--hosts=127.0.0.1" + ",127.0.0.1".repeat(hostCount - 1),
         "--bind=127.0.0.1",
         "--host-index=" + hostIndex,
         "--base-port=" + basePort,

@@ -27,6 +27,11 @@ public final class DataDirectory {
   private final RaftLogFile log;
   private final HistoryReader historyReader;
 
+  /**
+   * The last index of a snapshot that was discarded because the ledger lacks its bookings, or 0.
+   */
+  private long discardedIndex;
+
   private DataDirectory(Storage storage, ReplicaIdentity identity, LedgerFile ledgerFile) {
     this.storage = storage;
     this.identity = identity;
@@ -52,6 +57,10 @@ public final class DataDirectory {
     DataDirectory directory = new DataDirectory(storage, identity, ledgerFile);
     boolean isLogIntact = directory.log.load();
     ledgerFile.loadBookings(directory.log.getSnapshot().bookingCount());
+    if (directory.canStartFromLedger() && directory.hasAcceptanceFile()) {
+      directory.startFromLedger();
+      isLogIntact = true;
+    }
     directory.finishLoading(isLogIntact);
     return directory;
   }
@@ -100,13 +109,23 @@ public final class DataDirectory {
    *
    * @param term the highest term of the shard, in which the replica counts as having voted
    * @param shardPosition the most advanced log position of the shard
-   * @throws DataDirectoryException if the ledger proves that the shard has lost committed entries
+   * @throws DataDirectoryException if a file proves that the shard has lost committed entries
    */
   public void rewriteFiles(int term, LogPosition shardPosition) throws IOException {
     if (shardPosition.index() < ledger.getLastLogIndex()) {
       throw new DataDirectoryException(
-          "%s has a booking at log index %d, but the shard's log ends at %d"
-              .formatted(LEDGER_NAME, ledger.getLastLogIndex(), shardPosition.index()));
+          "%s has a booking at log index %d, but the shard's log ends at %d%s"
+              .formatted(
+                  LEDGER_NAME,
+                  ledger.getLastLogIndex(),
+                  shardPosition.index(),
+                  describeLedgerStart()));
+    }
+    if (shardPosition.index() < discardedIndex) {
+      throw new DataDirectoryException(
+          "%s lacks bookings up to log index %d, and the shard's log ends at %d%s"
+              .formatted(
+                  LEDGER_NAME, discardedIndex, shardPosition.index(), describeLedgerStart()));
     }
     log.setTerm(term, identity.replica());
     // The log comes first, so that a ledger without a log is never the result of a crash.
@@ -135,16 +154,58 @@ public final class DataDirectory {
     if (damage != null) {
       if (identity.replicaCount() == 1) {
         throw new DataDirectoryException(
-            damage + ", and the shard has no other replica" + describeLostTail());
+            damage + ", and the shard has no other replica" + describeRepair());
       }
       LOGGER.warn("{}; the rest will be copied from the shard's leader", damage);
     }
     log.listRequests(ledger.getLastLogIndex(), log.getCommitIndex()).forEach(ledger::bookSeat);
   }
 
+  /** Returns whether the files do not match, as in a copy of a running chain. */
+  private boolean canStartFromLedger() throws IOException {
+    LogPosition lastPosition = log.getLastPosition();
+    return ledgerFile.exists()
+        && lastPosition.term() > 0
+        && (ledger.getLastLogIndex() > lastPosition.index()
+            || ledger.countBookings() < log.getSnapshot().bookingCount());
+  }
+
+  /** Replaces the log by a snapshot of the ledger, which by itself is a past state of the shard. */
+  private void startFromLedger() {
+    LOGGER.warn(
+        "starting with only the {} bookings of {}, since {} exists",
+        ledger.countBookings(),
+        LEDGER_NAME,
+        getAcceptanceFileName());
+    LogPosition lastPosition = log.getLastPosition();
+    long index = Math.max(lastPosition.index(), ledger.getLastLogIndex());
+    ledgerFile.markLoadedAsSaved();
+    log.setSnapshot(
+        new Snapshot(
+            new LogPosition(lastPosition.term(), index),
+            ledger.countBookings(),
+            log.listTermStarts(index)));
+  }
+
+  private String describeLedgerStart() throws IOException {
+    return ledgerFile.exists() && (discardedIndex > 0 || canStartFromLedger())
+        ? (". To start with only the %d bookings of %s, stop the chain, %screate the empty file %s"
+                + " beside it, and start again")
+            .formatted(
+                ledger.countBookings(),
+                LEDGER_NAME,
+                identity.replicaCount() == 1 ? "" : "move the shard's other directories away, ",
+                getAcceptanceFileName())
+        : "";
+  }
+
+  private boolean hasAcceptanceFile() throws IOException {
+    return storage.listFiles().contains(getAcceptanceFileName());
+  }
+
   /** Returns whether the operator has allowed a start without the lost end of the log. */
   private boolean isLossAccepted() throws IOException {
-    boolean isAccepted = hasLostTail() && storage.listFiles().contains(getAcceptanceFileName());
+    boolean isAccepted = hasLostTail() && hasAcceptanceFile();
     if (isAccepted) {
       LOGGER.warn(
           "starting without {} synced bytes of {}, since {} exists",
@@ -165,7 +226,10 @@ public final class DataDirectory {
         .formatted(logFile.countLostBytes(), (int) logFile.getSyncedPrefix().hash());
   }
 
-  private String describeLostTail() {
+  private String describeRepair() throws IOException {
+    if (discardedIndex > 0) {
+      return describeLedgerStart();
+    }
     if (hasLostTail()) {
       return (". Its last %d synced bytes are missing or corrupt, and may have held acknowledged"
               + " bookings. To start without them, create the empty file %s beside it")
@@ -183,6 +247,7 @@ public final class DataDirectory {
     // Bookings past the snapshot are also in the log, so only the count shows a loss.
     int expectedCount = log.getSnapshot().bookingCount();
     if (ledger.countBookings() < expectedCount) {
+      discardedIndex = log.getSnapshot().position().index();
       log.setSnapshot(Snapshot.NONE);
       return "%s has %d valid bookings, expected %d"
           .formatted(LEDGER_NAME, ledger.countBookings(), expectedCount);

@@ -61,6 +61,12 @@ final class LedgerFile {
         });
   }
 
+  /** Keeps {@link #rewriteTail} from truncating any booking. It must follow the loading. */
+  void markLoadedAsSaved() {
+    savedCount = ledger.countBookings();
+    savedPrefix = file.getSyncedPrefix();
+  }
+
   /** Writes the bookings after the synced prefix again, since only the page cache may have them. */
   void rewriteTail() throws IOException {
     if (savedCount > 0 && file.hasBytes(savedPrefix.size())) {

@@ -19,7 +19,9 @@ public enum DirectoryConflict {
       "holds bookings that may have been acknowledged, which another replica's later term lacks"),
 
   UNWRITABLE(5, "cannot be written"),
-  LOG_LOST(6, "has a bookings.log that is newer than every raft.log of its shard");
+  LOG_LOST(
+      6,
+      "has a bookings.log and a raft.log that do not match, and no replica holds the bookings between them");
 
   private final int code;
   private final String cause;
@@ -57,12 +59,13 @@ public enum DirectoryConflict {
       return ("%1$s does not vote or serve: its data directory %2$s, and DIR/logs/%1$s.log has the"
               + " error. If the disk is full, free 4 MiB for each replica, and room for new bookings."
               + " The replica tries again every second. If the directory was removed or replaced,"
-              + " restart the replica")
+              + " restart the replica, after you put it back if the shard has no other")
           .formatted(name, cause);
     }
     if (this == LOG_LOST) {
-      return ("%s does not vote or serve: its data directory %s. Its files are unchanged. Stop the"
-              + " chain, and put back the matching raft.log, or restore the whole shard from a backup")
+      return ("%1$s does not vote or serve: its data directory %2$s. Its files are unchanged. Stop the"
+              + " chain, and put back the matching file, or restore the whole shard from a backup."
+              + " DIR/logs/%1$s.log says how to start from bookings.log alone, if that is possible")
           .formatted(name, cause);
     }
     String repair =

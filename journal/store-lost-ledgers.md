@@ -1,0 +1,11 @@
+# A shard without any `bookings.log` started empty
+
+Found by a model tester. After a restore without those files, three replicas erased their valid logs, and a sold seat got 201 again.
+
+**Cause.** A replica discards a snapshot whose bookings its ledger lacks, and with it the proof that they existed. It then looked like a new one.
+
+**Fix.** It remembers the snapshot's index, and neither writes nor votes until some replica's log reaches it. `up` ends with the conflict.
+
+**Test.** `MismatchedFilesTest.shardWithoutAnyLedgerKeepsItsLogsAndDoesNotServe`.
+
+**Cost.** A replica with another chain's longer log and no ledger waits for the operator, where it was overwritten.
