@@ -74,7 +74,7 @@ public final class AdmissionAutoConfiguration {
                     // No controller runs for a preflight, and a browser cannot read its shed.
                     CorsUtils.isPreFlightRequest(request)
                         ? Priority.EXEMPT
-                        : priorities.obtain().findValue(request))
+                        : priorities.obtain().findConfiguredValue(request))
             .withPartitioner(request -> partitions.obtain().findValue(request))
             .withShedResponder(new CorsShedResponder(responder, beans));
     FilterRegistrationBean<AdmissionFilter> registration = new FilterRegistrationBean<>(filter);

@@ -4,6 +4,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.server.PathContainer;
+import org.springframework.http.server.RequestPath;
 import org.springframework.util.AntPathMatcher;
 import org.springframework.web.bind.annotation.RequestMethod;
 import org.springframework.web.util.ServletRequestPathUtils;
@@ -54,6 +55,12 @@ record RoutePattern(@Nullable RequestMethod method, String text, @Nullable PathP
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(message, e);
     }
+  }
+
+  /** Returns the path below the context path, which includes the prefix of its servlet. */
+  static PathContainer parseContextPath(HttpServletRequest request) {
+    return RequestPath.parse(request.getRequestURI(), request.getContextPath())
+        .pathWithinApplication();
   }
 
   /** Returns the path that handler mappings match, and leaves the request's attributes as found. */

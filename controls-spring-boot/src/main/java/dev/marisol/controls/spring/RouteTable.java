@@ -59,11 +59,25 @@ record RouteTable<V>(Map<RoutePattern, V> valuesByRoute, V defaultValue) {
     return new RouteTable<>(names, AdmissionRequest.DEFAULT_PARTITION);
   }
 
+  /** Matches as a handler mapping does, without the prefix of the request's servlet. */
   V findValue(HttpServletRequest request) {
-    PathContainer path = RoutePattern.parsePath(request);
+    return findValue(request.getMethod(), RoutePattern.parsePath(request));
+  }
+
+  /** Matches with or without that prefix, since a user may write a route either way. */
+  V findConfiguredValue(HttpServletRequest request) {
+    return findValue(
+        request.getMethod(),
+        RoutePattern.parsePath(request),
+        RoutePattern.parseContextPath(request));
+  }
+
+  private V findValue(String method, PathContainer... paths) {
     for (Map.Entry<RoutePattern, V> entry : valuesByRoute.entrySet()) {
-      if (entry.getKey().matchesRequest(request.getMethod(), path)) {
-        return entry.getValue();
+      for (PathContainer path : paths) {
+        if (entry.getKey().matchesRequest(method, path)) {
+          return entry.getValue();
+        }
       }
     }
     return defaultValue;

@@ -249,6 +249,18 @@ class StarterTest {
     assertThat(gate.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/priority/order", "/api/priority/order"})
+  void routeOfAPriorityMatchesWithAndWithoutTheServletPath(String route) throws Exception {
+    startApplication(
+        "server.servlet.context-path=/shop",
+        "spring.mvc.servlet.path=/api",
+        "marisol.admission.critical=" + route);
+    assertThat(sendRequest("/shop/api/priority/order", 100_000).get().body()).isEqualTo("254");
+    assertThat(sendRequest("/shop/api/priority/fare", 100_000).get().body())
+        .isEqualTo(Integer.toString(Priority.NORMAL.level()));
+  }
+
   @Test
   void dataSourceGateAdmitsOncePerThreadAndItsShedIsNotAServerError() throws Exception {
     startApplication("marisol.admission.gate-data-sources=true");

@@ -26,7 +26,7 @@ record FutureCall<T>(
       return;
     }
     CompletableFuture.completedFuture(attempt.getContext())
-        .thenCompose(sender)
+        .thenCompose(this::startAttempt)
         .whenComplete(
             (value, failure) -> {
               if (failure == null) {
@@ -39,6 +39,13 @@ record FutureCall<T>(
                         : failure);
               }
             });
+  }
+
+  /** An interceptor inside the sender reads the current context, and not the argument. */
+  private CompletionStage<T> startAttempt(RequestContext context) {
+    try (RequestContext.Scope unused = context.attach()) {
+      return sender.apply(context);
+    }
   }
 
   private void failAttempt(CallAttempt<Runnable> attempt, Throwable cause) {

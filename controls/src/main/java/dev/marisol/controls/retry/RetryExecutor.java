@@ -52,8 +52,8 @@ public final class RetryExecutor {
    * Calls {@code sender} until an attempt succeeds, and never after the deadline of {@code
    * context}. Cancelling the result prevents further attempts. Open attempts are not cancelled.
    *
-   * @param sender starts one attempt with the given context, without blocking, and applies its
-   *     timeout
+   * @param sender starts one attempt with the given context, which is also the current one, without
+   *     blocking, and applies its timeout
    * @param isRetryable whether another attempt may help after the given failure; false for a shed
    * @return the first success, or else the failure of the last attempt to end
    */

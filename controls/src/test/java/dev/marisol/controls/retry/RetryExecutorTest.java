@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.Mode;
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Threads;
@@ -196,6 +197,29 @@ class RetryExecutorTest {
     reply.complete("1");
 
     assertThat(seenContext).isCompletedWithValue(callerContext);
+  }
+
+  @Test
+  void eachAttemptStartsInItsOwnContext() {
+    addCredit(10);
+    RequestContext context = RequestContext.DEFAULT.withPriority(Priority.CRITICAL);
+    List<RequestContext> currentContexts = new ArrayList<>();
+
+    CompletableFuture<String> result =
+        builder
+            .maxRetries(1)
+            .build()
+            .execute(
+                context,
+                attemptContext -> {
+                  currentContexts.add(RequestContext.getCurrent());
+                  return CompletableFuture.failedFuture(new IOException());
+                },
+                failure -> true);
+    clock.advance(Duration.ofSeconds(1));
+
+    assertThat(result).isCompletedExceptionally();
+    assertThat(currentContexts).containsExactly(context, context.asRetry());
   }
 
   @Test
