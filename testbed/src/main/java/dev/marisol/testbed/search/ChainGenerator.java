@@ -30,6 +30,9 @@ final class ChainGenerator {
   private static final double MAX_UTILIZATION = 0.75;
   private static final double MAX_BOTTLENECK_UTILIZATION = 0.9;
 
+  private static final long SHORT_TIMEOUT_MILLIS = 200;
+  private static final double SMALL_CPU_LIMIT = 0.1;
+
   private final Scenario base;
   private ScenarioDocument document;
   private double busiestShardUtilization;
@@ -41,6 +44,33 @@ final class ChainGenerator {
 
   static ScenarioDocument drawChain(ScenarioDocument base, long seed, Set<Variation> variations) {
     return variations.isEmpty() ? base : new ChainGenerator(base).applyVariations(seed, variations);
+  }
+
+  /**
+   * Enlarges a drawn chain that its CPU would overload before any fault. This follows the draw of
+   * the faults, because a simulation charges for CPU only if a tier or a fault limits it.
+   */
+  static ScenarioDocument relieveCpu(ScenarioDocument incident, Set<Variation> variations) {
+    Scenario chain = incident.resolve();
+    NodeLoad load = new NodeLoad(chain);
+    ScenarioDocument relieved = incident;
+    // A node has one event loop, and so at most one core whatever its limit.
+    double gatewayCores = load.estimateCores(Tier.GATEWAY);
+    if (variations.contains(Variation.TOPOLOGY)
+        && chain.hasCpuLimit()
+        && gatewayCores > MAX_BOTTLENECK_UTILIZATION) {
+      int count = (int) Math.ceil(chain.topology().gateways() * gatewayCores / MAX_UTILIZATION);
+      relieved = YamlValues.setValue(relieved, "topology.gateways", count);
+    }
+    // Larger nodes batch the feed's messages, and longer timeouts outlast a throttled period.
+    double bookingCores = load.estimateCores(Tier.BOOKING) + load.estimateFeedCores();
+    if (variations.contains(Variation.CPU)
+        && chain.rider().calls().timeout().toMillis() <= SHORT_TIMEOUT_MILLIS
+        && chain.getCpuLimit(Tier.BOOKING) < Math.min(SMALL_CPU_LIMIT, bookingCores)) {
+      double cores = RandomStream.roundNumber(bookingCores / MAX_BOTTLENECK_UTILIZATION);
+      relieved = YamlValues.setValue(relieved, "booking.cpu", cores);
+    }
+    return relieved;
   }
 
   private ScenarioDocument applyVariations(long seed, Set<Variation> variations) {

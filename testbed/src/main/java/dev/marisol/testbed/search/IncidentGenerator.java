@@ -53,6 +53,7 @@ public final class IncidentGenerator {
         ChainGenerator.drawChain(base, incident.seed(), incident.variations());
     document = YamlValues.setValue(document, "name", "incident-" + incident.seed());
     document = YamlValues.setValue(document, "seed", incident.seed());
-    return YamlValues.setValue(document, "faults", incident.formatFaults());
+    document = YamlValues.setValue(document, "faults", incident.formatFaults());
+    return ChainGenerator.relieveCpu(document, incident.variations());
   }
 }

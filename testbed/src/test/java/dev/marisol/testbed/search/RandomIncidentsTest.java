@@ -1,4 +1,6 @@
 package dev.marisol.testbed.search;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,10 +72,10 @@ class RandomIncidentsTest {
     assertThat(results).noneMatch(RandomIncidentsTest::exceedsBaselineLoss);
   }
 
-  /** The CPU limits are drawn to be at most 90% used, from an estimate that is too low here. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void drawnChainIsHealthyBeforeItsFirstFault(@TempDir Path directory) throws Exception {
+  /** The first needs more than one core in each gateway. The second needs CPU for the feed. */
+  @ParameterizedTest
+  @ValueSource(longs = {8_101_491, 8_100_941})
+  void drawnChainIsHealthyBeforeItsFirstFault(long seed, @TempDir Path directory) throws Exception {
     IncidentGenerator generator =
         new IncidentGenerator(
             ScenarioDocument.parse("scale: 1", "chain").resolve(),
@@ -83,7 +85,7 @@ class RandomIncidentsTest {
 
     Trial trial =
         new IncidentRunner(generator, new SimulatedRunner(), ControlSet.ON, null, directory)
-            .runIncident(generator.drawIncident(8_101_491));
+            .runIncident(generator.drawIncident(seed));
 
     assertThat(trial.result().problems())
         .noneMatch(problem -> problem.contains("before the trigger"));
