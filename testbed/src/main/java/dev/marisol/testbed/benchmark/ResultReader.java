@@ -76,6 +76,10 @@ public final class ResultReader {
       for (JsonNode run : root.get("runs")) {
         if (run instanceof ObjectNode entry) {
           KEYS_SINCE_0_3_0.forEach(key -> entry.putIfAbsent(key, entry.nullNode()));
+          if (entry.path("variant").isTextual()) {
+            entry.put(
+                "scenario", entry.path("scenario").asText() + ": " + entry.get("variant").asText());
+          }
         }
       }
       return List.of(MAPPER.treeToValue(root.get("runs"), RunRecord[].class));

@@ -13,12 +13,16 @@ import java.util.stream.Stream;
  *
  * @param countFactor multiplies the counts of {@code expect}
  * @param ttlFactor multiplies {@code cache.ttl}, also where an action sets it
+ * @param entriesFactor multiplies {@code cache.max_entries}
  */
-record Reduction(double countFactor, double ttlFactor) {
-  static final Reduction NONE = new Reduction(1, 1);
+record Reduction(double countFactor, double ttlFactor, double entriesFactor) {
+  static final Reduction NONE = new Reduction(1, 1, 1);
 
   Reduction multiplyBy(Reduction other) {
-    return new Reduction(countFactor * other.countFactor, ttlFactor * other.ttlFactor);
+    return new Reduction(
+        countFactor * other.countFactor,
+        ttlFactor * other.ttlFactor,
+        entriesFactor * other.entriesFactor);
   }
 
   Field convertKeys(Field document) {
@@ -40,6 +44,13 @@ record Reduction(double countFactor, double ttlFactor) {
       Duration converted =
           Duration.ofMillis(Math.max(1, Math.min(millis, Field.MAX_DURATION.toMillis())));
       root = replaceText(root, ttl, Durations.format(converted));
+    }
+    if (entriesFactor != 1) {
+      Field entries = document.get("cache").get("max_entries");
+      long count = Math.round(entries.readInt(1, Integer.MAX_VALUE) * entriesFactor);
+      root =
+          replaceText(
+              root, entries, Long.toString(Math.max(1, Math.min(count, Integer.MAX_VALUE))));
     }
     return new Field("", root);
   }

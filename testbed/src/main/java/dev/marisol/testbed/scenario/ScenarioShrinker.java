@@ -7,6 +7,7 @@ import java.math.MathContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleFunction;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,12 @@ public final class ScenarioShrinker {
   private static final int MIN_CACHE_NODES = 4;
 
   private static final int TTL_BISECTION_STEPS = 10;
+  private static final int ENTRIES_BISECTION_STEPS = 13;
+  private static final double MAX_TTL_FACTOR = 2;
+  private static final double MAX_ENTRIES_FACTOR = 8;
+
+  /** The share by which a reduction may change the misses, and so the store's load. */
+  private static final double MISS_RATIO_TOLERANCE = 0.01;
 
   private final ScenarioDocument document;
   private final Scenario original;
@@ -107,31 +114,64 @@ public final class ScenarioShrinker {
   /** Multiplies the scale by {@code factor} and keeps the topology. */
   public ScenarioDocument reduceScale(double factor) {
     return setNumber(document, "scale", original.scale() * factor)
-        .withReduction(new Reduction(factor, 1));
+        .withReduction(new Reduction(factor, 1, 1));
   }
 
   /**
-   * Adjusts the TTL of {@code shrunk}, by at most a factor of two, to the original's hit ratio,
-   * which depends on the number of trains.
+   * Adjusts {@code shrunk} to the original's hit ratio, which depends on the number of trains. That
+   * changes the TTL by at most a factor of two, or the cache's size if misses come from eviction.
    */
   public ScenarioDocument restoreHitRatio(ScenarioDocument shrunk) {
     Scenario.Cache cache = original.cache();
-    double expectedHitRatio = Prediction.of(original).hitRatio();
-    if (expectedHitRatio == 0 || !cache.getEntryLifetime().equals(cache.ttl())) {
+    if (Prediction.of(original).hitRatio() == 0) {
       return shrunk;
     }
-    double lowFactor = 0.5;
-    double highFactor = 2;
-    for (int step = 0; step < TTL_BISECTION_STEPS; step++) {
+    ScenarioDocument byTtl =
+        cache.getEntryLifetime().equals(cache.ttl())
+            ? bisectFactor(
+                shrunk, factor -> new Reduction(1, factor, 1), MAX_TTL_FACTOR, TTL_BISECTION_STEPS)
+            : shrunk;
+    if (keepsHitRatio(byTtl)) {
+      return byTtl;
+    }
+    return Stream.of(shrunk, byTtl)
+        .map(
+            base ->
+                bisectFactor(
+                    base,
+                    factor -> new Reduction(1, 1, factor),
+                    MAX_ENTRIES_FACTOR,
+                    ENTRIES_BISECTION_STEPS))
+        .filter(this::keepsHitRatio)
+        .findFirst()
+        .orElse(byTtl);
+  }
+
+  /** Returns whether {@code shrunk} is predicted to miss as often as the original. */
+  public boolean keepsHitRatio(ScenarioDocument shrunk) {
+    double expectedHitRatio = Prediction.of(original).hitRatio();
+    return Math.abs(Prediction.of(shrunk.resolve()).hitRatio() - expectedHitRatio)
+        <= MISS_RATIO_TOLERANCE * (1 - expectedHitRatio);
+  }
+
+  private ScenarioDocument bisectFactor(
+      ScenarioDocument shrunk,
+      DoubleFunction<Reduction> reductionOfFactor,
+      double maxFactor,
+      int stepCount) {
+    double expectedHitRatio = Prediction.of(original).hitRatio();
+    double lowFactor = 1 / maxFactor;
+    double highFactor = maxFactor;
+    for (int step = 0; step < stepCount; step++) {
       double middleFactor = (lowFactor + highFactor) / 2;
-      Scenario candidate = shrunk.withReduction(new Reduction(1, middleFactor)).resolve();
+      Scenario candidate = shrunk.withReduction(reductionOfFactor.apply(middleFactor)).resolve();
       if (Prediction.of(candidate).hitRatio() < expectedHitRatio) {
         lowFactor = middleFactor;
       } else {
         highFactor = middleFactor;
       }
     }
-    return shrunk.withReduction(new Reduction(1, highFactor));
+    return shrunk.withReduction(reductionOfFactor.apply(highFactor));
   }
 
   /**

@@ -16,6 +16,11 @@ import java.util.stream.Collectors;
  * @param fixedTiers the tiers that must keep their node count
  */
 record ShrinkConstraint(Field key, double minFactor, Set<Tier> fixedTiers) {
+  private static final double MIN_POOL_SIZE = 10;
+
+  /** Such a pool keeps {@link #MIN_POOL_SIZE} at any scale that fits two cores. */
+  private static final int LARGE_POOL_SIZE = 250;
+
   private static final Set<Tier> ALL_TIERS = Set.of(Tier.values());
   private static final Set<Tier> ALIGNED_TIERS = Set.of(Tier.CACHE, Tier.STORE);
 
@@ -26,6 +31,9 @@ record ShrinkConstraint(Field key, double minFactor, Set<Tier> fixedTiers) {
     List<ShrinkConstraint> constraints = new ArrayList<>();
     for (Tier tier : Tier.values()) {
       constraints.addAll(constrainCpu(root.get(tier.getName()).get("cpu")));
+    }
+    for (Tier tier : List.of(Tier.GATEWAY, Tier.BOOKING)) {
+      constraints.addAll(constrainPool(root.get(tier.getName()).get("max_concurrency"), scenario));
     }
     Field randomCount = root.get("random_faults").get("count");
     if (randomCount.readInt(0, Integer.MAX_VALUE) > 0) {
@@ -49,6 +57,14 @@ record ShrinkConstraint(Field key, double minFactor, Set<Tier> fixedTiers) {
   /** CPU use is not proportional to the load: an idle node polls, and a busy one batches. */
   private static List<ShrinkConstraint> constrainCpu(Field cpu) {
     return cpu.isAbsent() ? List.of() : List.of(new ShrinkConstraint(cpu, 1, ALL_TIERS));
+  }
+
+  /** A pool is rounded to an integer, which must change it by at most 5%. */
+  private static List<ShrinkConstraint> constrainPool(Field size, Scenario scenario) {
+    int count = size.readInt(1, Integer.MAX_VALUE);
+    return count >= LARGE_POOL_SIZE
+        ? List.of()
+        : List.of(new ShrinkConstraint(size, MIN_POOL_SIZE / (count * scenario.scale()), Set.of()));
   }
 
   /** The train must exist, and its node in each tier must keep its share of the capacity. */

@@ -43,7 +43,8 @@ record NodeLoad(Scenario chain) {
 
   /** Returns the cores that a booking node uses for the change feed, beyond its estimate. */
   double estimateFeedCores() {
-    return computeCores(chain.workload().rateProfile().getMaxRate() * chain.workload().bookingShare(), 0.1, 0);
+    return computeCores(
+        chain.workload().rateProfile().getMaxRate() * chain.workload().bookingShare(), 0.1, 0);
   }
 
   private static double computeCores(double rate, double maxPollingCores, double requestSeconds) {

@@ -97,7 +97,9 @@ public record SweepPlan(
       return this;
     }
     ScenarioDocument reduced = shrinker.restoreHitRatio(shrinker.reduceScale(factor));
-    return new SweepPlan(reduced, x, y, rowCount, controls, seeds);
+    return shrinker.keepsHitRatio(reduced)
+        ? new SweepPlan(reduced, x, y, rowCount, controls, seeds)
+        : this;
   }
 
   /** Returns the scenario's own value of {@code axis}, or its upper bound if it has none. */

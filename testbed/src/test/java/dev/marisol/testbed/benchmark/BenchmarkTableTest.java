@@ -68,15 +68,17 @@ class BenchmarkTableTest {
         directory.resolve("result.json"),
         """
         {"format_version": 1, "runs": [{%s, "controls": "off"},
-          {%s, "controls": "on", "slow_lost_requests": 4, "max_p99_latency_ms": 81.5}]}
+          {%1$s, "controls": "on", "slow_lost_requests": 4, "max_p99_latency_ms": 81.5},
+          {%1$s, "controls": "on", "variant": "big store"}]}
         """
-            .formatted(commonKeys, commonKeys));
+            .formatted(commonKeys));
 
     assertThat(
             BenchmarkTable.formatTable(ResultReader.readRuns(List.of(directory)))
                 .replaceAll(" +", " "))
         .contains(
             "| off | 1 | 1 recovered | 9 | 1 | - | - |",
+            "| surge\\: big store | simulated, 43 nodes, scale 1.0 | on | 1 |",
             "| on | 1 | 1 recovered | 9 | 1 | 4 | 81.5 |");
   }
 

@@ -71,6 +71,20 @@ class MachineSizingTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{workload: {train_skew: 1.2}, cache: {ttl: 1h, max_entries: 2400}}",
+        "{cache: {ttl: 1h, max_entries: 5600}}",
+        "{cache: {ttl: 1h, max_entries: 5600, eviction: frequency}}"
+      })
+  void keepsTheHitRatioIfMissesComeFromEviction(String yaml) {
+    ScenarioDocument document = ScenarioDocument.parse(yaml, "test.yaml");
+
+    assertThat(Prediction.of(shrinkToCores(document, 3).resolve()).hitRatio())
+        .isCloseTo(Prediction.of(document.resolve()).hitRatio(), within(0.001));
+  }
+
   @Test
   void shrinksARetryStormOnAMachineThatFitsBoundedPools() {
     Machine machine = new Machine(16, 64 * GIBIBYTE);
@@ -95,6 +109,7 @@ class MachineSizingTest {
       delimiter = '|',
       value = {
         "gateway.cpu | gateway: {cpu: 0.3}",
+        "booking.max_concurrency | booking: {max_concurrency: 2}",
         "store.cpu | variants: [{name: small, set: {store.cpu: 0.3}}]",
         "faults.0.cpu | faults: [{at: 9s, type: cpu_limit, target: cache, cpu: 1, duration: 1s}]",
         "faults.0.train | faults: [{at: 9s, type: surge, train: 1399, share: 0.5, duration: 1s}]",

@@ -328,6 +328,9 @@ class SweepTest {
   @CsvSource({
     "gateway.cpu=0.3, workload.rate=30000..90000",
     "seed=1, gateway.cpu=0.1..2.0",
+    "booking.max_concurrency=2, workload.rate=30000..90000",
+    "seed=1, booking.max_concurrency=1..64",
+    "workload.train_skew=3, workload.rate=30000..90000",
     "seed=1, store.capacity=1000..9000"
   })
   void keepsTheScaleIfAReductionWouldChangeAPoint(String assignment, String axis) {
