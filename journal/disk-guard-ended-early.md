@@ -33,3 +33,8 @@ The read goes through the page cache, so it cannot see a sector that is bad only
 The same case on real processes now exits 2, and keeps all 50.
 
 **Cost.** A live disk fault waits for one read of the files, and is refused if that takes over 7 s.
+
+## An older copy that is larger
+
+A model tester saw in the code that a replica restarted on an older copy stayed intact if that copy was larger, as one from before a snapshot is. Larger files with fewer
+bookings now count as older too. The test is `LatestSamplesTest`. The case was not run on real processes.

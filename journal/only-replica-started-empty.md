@@ -11,3 +11,6 @@ other hosts with replicas, and exits 2 if one serves or has files. It creates th
 **Test.** `DirectoriesIT.refusesToRestartOnlyReplicaWithoutItsFiles`, `refusesNewDirectoryForTheOnlyReplicaOfShardThatHasRun`.
 
 **Cost.** At the first start with `replicas: 1`, a host starts its nodes only once it has heard from the others.
+
+Three hosts with three replicas did the same after a restore of `data/` that lacked one shard. A host that has other shards' files and no directory of a replica now waits
+for a host with that shard's files, as it did with a `data-layout.json`. `refusesToStartShardWhoseFilesEveryHostHasLost` covers it.

@@ -12,3 +12,6 @@ which also reopens the largest ledger that 0.3.0 could write.
 **Test.** `StoreSpaceTest.fullLedgerRefusesOnlyNewBookings`.
 
 **Cost.** One more uncontended lock per booking, not measured.
+
+A model tester reached the limit after 1.96 million bookings, with 8,192 seats and 20 million keys, where the manual said 18 million. The limit was right: the manual
+omitted the seat map of each booked key, and now states it.

@@ -44,15 +44,26 @@ public final class LatestSamples {
       recoveredSamplesByNode.remove(sample.node());
     } else if (sample.getValue(Metric.STORE_RECOVERING) == 0) {
       recoveredSamplesByNode.put(sample.node(), sample);
-    } else if (recovered != null
-        && sample.getValue(Metric.STORE_DISK_BYTES) < recovered.getValue(Metric.STORE_DISK_BYTES)) {
+    } else if (recovered != null && hasOlderFiles(sample, recovered)) {
       recoveredSamplesByNode.remove(sample.node());
     }
   }
 
   /**
+   * An older copy can be larger, since each snapshot shortens the log. The same files can show
+   * fewer bookings, since a commit is recorded only with the next write.
+   */
+  private static boolean hasOlderFiles(Sample sample, Sample recovered) {
+    long addedBytes =
+        sample.getValue(Metric.STORE_DISK_BYTES) - recovered.getValue(Metric.STORE_DISK_BYTES);
+    return addedBytes < 0
+        || (addedBytes > 0
+            && sample.getValue(Metric.STORE_BOOKINGS) < recovered.getValue(Metric.STORE_BOOKINGS));
+  }
+
+  /**
    * Returns whether a replica was caught up at some time after {@code nanoTime}, and has not since
-   * started on smaller or foreign files.
+   * started on older or foreign files.
    */
   boolean hasRecoveredAfter(int node, long nanoTime) {
     Sample recovered = recoveredSamplesByNode.get(node);

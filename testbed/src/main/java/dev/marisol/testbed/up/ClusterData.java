@@ -139,7 +139,10 @@ public final class ClusterData {
             .filter(
                 node ->
                     recordedLayout.isPresent()
-                        || findReplica(topology.getNodeName(node)).isPresent())
+                        || findReplica(topology.getNodeName(node)).isPresent()
+                        || (!replicas.isEmpty()
+                            && !Files.isDirectory(
+                                dataDirectory.resolve(topology.getNodeName(node)))))
             .map(topology::getShard)
             .collect(Collectors.toCollection(TreeSet::new));
     listNodesWithFiles(topology, localNodes).stream()

@@ -128,12 +128,10 @@ public final class InteractiveCluster {
     ClusterConsole console =
         new ClusterConsole(scenario, controls, group, cluster, injector, otherHosts);
     group.getLoop().execute(() -> otherHosts.startReports(console));
-    out.printf("Starting %d nodes with controls %s.%n", layout.listLocalNodes().size(), controls);
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
     }
     requireNoReplacedShard(data.findNewShard(topology, layout.listLocalNodes()), otherHosts, group);
-    data.prepareStart(topology, layout.listLocalNodes());
     Set<Integer> lostShards = data.listLostShards(topology, layout.listLocalNodes());
     Optional<Integer> emptyShard =
         group.runOnLoop(
@@ -145,9 +143,11 @@ public final class InteractiveCluster {
                     otherHosts.findShardWithoutFiles(lostShards)));
     if (emptyShard.isPresent()) {
       throw new BadRequestException(
-          "no host has files of store-%d; restore them, or to start that shard without its bookings, delete %s and any damaged files of the shard on every host"
+          "no host has files of store-%d; restore them, or to start that shard without its bookings, delete %s and any damaged files of the shard, and create its replicas' directories, on every host"
               .formatted(emptyShard.get(), DataLayout.FILE_NAME));
     }
+    data.prepareStart(topology, layout.listLocalNodes());
+    out.printf("Starting %d nodes with controls %s.%n", layout.listLocalNodes().size(), controls);
     group.runOnLoop(
         () ->
             Futures.limitTime(

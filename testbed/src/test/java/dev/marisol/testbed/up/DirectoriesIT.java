@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.BeforeAll;
@@ -137,10 +138,12 @@ class DirectoriesIT {
     assertThat(file).hasContent("{\"format_version\": 1}");
   }
 
-  @Test
-  void refusesToStartShardWhoseFilesEveryHostHasLost() throws Exception {
+  /** Without {@code data-layout.json}, only the other shard's files show that the chain has run. */
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "data-layout.json data/store-0-0 data/store-0-1 data/store-0-2"})
+  void refusesToStartShardWhoseFilesEveryHostHasLost(String lostPaths) throws Exception {
     try (PortLease ports = new PortLease()) {
-      int basePort = ports.acquirePorts(3 + 3 * 6);
+      int basePort = ports.acquirePorts(3 + 3 * 9);
       for (boolean hasFiles : List.of(true, false)) {
         try (MarisolProcess first = startHost(0, basePort);
             MarisolProcess second = startHost(1, basePort);
@@ -158,7 +161,9 @@ class DirectoriesIT {
           }
         }
         for (int hostIndex = 0; hostIndex < 3; hostIndex++) {
-          PathUtils.deleteDirectory(output.resolve(hostIndex + "/data"));
+          for (String lostPath : lostPaths.split(" ", -1)) {
+            FileUtils.deleteQuietly(output.resolve(hostIndex + "/" + lostPath).toFile());
+          }
         }
       }
     }
@@ -225,7 +230,7 @@ class DirectoriesIT {
   }
 
   private MarisolProcess startHost(int hostIndex, int basePort) throws IOException {
-    String topology = TOPOLOGY.replace("store_shards: 2, replicas: 1", "store_shards: 1");
+    String topology = TOPOLOGY.replace("replicas: 1", "replicas: 3");
     return startHost(topology, 3, hostIndex, basePort);
   }
 
