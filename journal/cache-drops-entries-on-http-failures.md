@@ -10,3 +10,6 @@ It matches names, since the core has no dependency.
 **Tests.** `LookAsideCacheTest.transientFailureIsReportedAndKeepsTheExpiredEntry` and `FailoverRequestFactoryTest.cacheKeepsItsEntryOnlyAfterATransientFailure`.
 
 **Cost.** None known.
+
+**Third test round.** A model tester found two more. After a lost connection, a transactional loader's rollback throws "Connection is closed" without SQLSTATE, which hides the cause.
+And Spring has no exception type for an I/O error within a body. Both are now transient (`cacheKeepsItsEntryIfTheBodyBreaksOff`, and a case of the first test).

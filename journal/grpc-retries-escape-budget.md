@@ -10,4 +10,7 @@ Found by a model that read the manual's limits. A retry after a lost connection,
 
 **Cost.** Without credit, a lost connection reaches the caller. Not measured.
 
-**Still open.** gRPC has no way to cancel one attempt of a call, so a hedge beside an open attempt is sent without credit. `hedgeNeedsCredit` is expected to fail.
+**Hedges.** gRPC cannot cancel one attempt of a call, so hedges were sent without credit. But it waits for the call's credentials before each attempt. `AttemptBarrier` wraps them, and never answers
+for a hedge without credit. If only such hedges remain, the call ends with the last status (`hedgeNeedsCredit`, `callWithDeniedHedgesEndsWithItsOnlyAttempt`).
+
+An interceptor that runs later and replaces the credentials removes the barrier. One that sets them only if there are none must run earlier.

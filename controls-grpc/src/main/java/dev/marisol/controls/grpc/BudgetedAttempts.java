@@ -1,11 +1,11 @@
 package dev.marisol.controls.grpc;
 
+import io.grpc.Attributes;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +13,21 @@ import org.jspecify.annotations.Nullable;
  * only a stream tracer sees each attempt. Without credit, it adds a negative pushback to a failed
  * attempt's trailers, which the retry policy reads next. It does so only for a status that would be
  * retried, since gRPC charges every negative pushback to {@code retryThrottling}. A retry that this
- * misses, as after a lost connection, is stopped by cancelling the call.
+ * misses, as after a lost connection, is stopped by cancelling the call. A hedge without credit
+ * stays behind the {@link AttemptBarrier}.
  */
 final class BudgetedAttempts extends ClientStreamTracer.Factory {
   private final RetryReservations reservations;
   private final RetriedStatuses retriedStatuses;
   private final String methodName;
   private final Context.CancellableContext callContext;
-  private final AtomicInteger openCount = new AtomicInteger();
+  private final AttemptBarrier barrier;
+
+  /** The open attempts that may be sent. */
+  private int allowedCount;
+
+  private boolean hasDeniedAttempt;
+  private volatile boolean hasReplyHeaders;
   private boolean isFinished;
   private volatile @Nullable Failure lastFailure;
   private volatile @Nullable Failure unretriedFailure;
@@ -34,7 +41,9 @@ final class BudgetedAttempts extends ClientStreamTracer.Factory {
       RetryReservations reservations,
       RetriedStatuses retriedStatuses,
       String methodName,
-      Context.CancellableContext callContext) {
+      Context.CancellableContext callContext,
+      AttemptBarrier barrier) {
+    this.barrier = barrier;
     this.callContext = callContext;
     this.reservations = reservations;
     this.retriedStatuses = retriedStatuses;
@@ -46,18 +55,33 @@ final class BudgetedAttempts extends ClientStreamTracer.Factory {
       ClientStreamTracer.StreamInfo info, Metadata headers) {
     Status.Code retriedStatus = lastStatus;
     lastStatus = null;
-    boolean isHedge = openCount.getAndIncrement() > 0;
-    Failure failure = lastFailure;
-    if (info.getPreviousAttempts() > 0 && !info.isTransparentRetry()) {
-      if (!reservations.spendReservation(this) && !isHedge && failure != null) {
-        unretriedFailure = failure;
-        callContext.cancel(null);
+    boolean isRetry = info.getPreviousAttempts() > 0 && !info.isTransparentRetry();
+    boolean isAllowed = !isRetry || reservations.spendReservation(this);
+    if (isRetry && retriedStatus != null) {
+      retriedStatuses.recordRetry(methodName, retriedStatus);
+    }
+    if (isAllowed) {
+      barrier.allowAttempt();
+    }
+    recordAttempts(isAllowed ? 1 : 0, !isAllowed);
+    return new AttemptTracer(isAllowed);
+  }
+
+  /** Cancels the call and returns true if gRPC would now wait for denied attempts alone. */
+  private boolean recordAttempts(int allowedChange, boolean isDenied) {
+    synchronized (this) {
+      allowedCount += allowedChange;
+      hasDeniedAttempt |= isDenied;
+      // Reply headers commit the call to their attempt, which cancels the others.
+      if (allowedCount > 0 || !hasDeniedAttempt || hasReplyHeaders || lastFailure == null) {
+        return false;
       }
-      if (retriedStatus != null) {
-        retriedStatuses.recordRetry(methodName, retriedStatus);
+      if (unretriedFailure == null) {
+        unretriedFailure = lastFailure;
       }
     }
-    return new AttemptTracer();
+    callContext.cancel(null);
+    return true;
   }
 
   /** Returns the failure whose retry was stopped by cancelling the call, or null. */
@@ -75,7 +99,26 @@ final class BudgetedAttempts extends ClientStreamTracer.Factory {
   }
 
   private final class AttemptTracer extends ClientStreamTracer {
+    private final boolean isAllowed;
+
+    /** The barrier only counts, so a denied attempt that overtakes an allowed one replaces it. */
+    private volatile boolean isSent;
+
     private volatile @Nullable Metadata trailers;
+
+    AttemptTracer(boolean isAllowed) {
+      this.isAllowed = isAllowed;
+    }
+
+    @Override
+    public void streamCreated(Attributes transportAttributes, Metadata headers) {
+      isSent = true;
+    }
+
+    @Override
+    public void inboundHeaders() {
+      hasReplyHeaders = true;
+    }
 
     @Override
     public void inboundTrailers(Metadata receivedTrailers) {
@@ -89,8 +132,9 @@ final class BudgetedAttempts extends ClientStreamTracer.Factory {
           status.isOk()
               ? null
               : new Failure(status, Objects.requireNonNullElseGet(receivedTrailers, Metadata::new));
-      openCount.decrementAndGet();
-      if (status.isOk() || receivedTrailers == null) {
+      if (recordAttempts(isAllowed || isSent ? -1 : 0, /* isDenied= */ false)
+          || status.isOk()
+          || receivedTrailers == null) {
         return;
       }
       boolean hasPushback =

@@ -18,8 +18,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Sends the current {@link RequestContext} with each call, and credits a {@link RetryBudget} for
- * each call that is not marked as a retry. The retries of the channel's retry policy are paid from
- * that budget, and stop when it is empty.
+ * each call that is not marked as a retry. The retries and hedges of the channel's policy are paid
+ * from that budget, and stop when it is empty.
  */
 public final class PropagationInterceptor implements ClientInterceptor {
   private final RetryBudget budget;
@@ -43,15 +43,19 @@ public final class PropagationInterceptor implements ClientInterceptor {
     // only while the call listens to it.
     Context callerContext = Context.current();
     Context.CancellableContext callContext = callerContext.withCancellation();
+    AttemptBarrier barrier = new AttemptBarrier(options.getCredentials());
     BudgetedAttempts attempts =
         new BudgetedAttempts(
-            reservations, retriedStatuses, method.getFullMethodName(), callContext);
+            reservations, retriedStatuses, method.getFullMethodName(), callContext, barrier);
     ClientCall<RequestT, ReplyT> call;
     Context previous = callContext.attach();
     try {
       call =
           next.newCall(
-              method, applyDeadline(options, context.deadline()).withStreamTracerFactory(attempts));
+              method,
+              applyDeadline(options, context.deadline())
+                  .withStreamTracerFactory(attempts)
+                  .withCallCredentials(barrier));
     } finally {
       callContext.detach(previous);
     }
@@ -82,6 +86,7 @@ public final class PropagationInterceptor implements ClientInterceptor {
               @Override
               public void onClose(Status status, Metadata trailers) {
                 attempts.finishCall();
+                barrier.finishCall();
                 BudgetedAttempts.Failure failure =
                     status.getCode() == Status.Code.CANCELLED
                         ? attempts.getUnretriedFailure()

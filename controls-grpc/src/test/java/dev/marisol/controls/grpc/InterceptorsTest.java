@@ -13,10 +13,14 @@ import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
+import dev.marisol.controls.cache.KeyValueCacheStore;
+import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.retry.RetryBudget;
+import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
+import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -50,6 +54,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -60,7 +66,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class InterceptorsTest {
@@ -349,29 +354,105 @@ class InterceptorsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void hedgeNeedsCredit() throws InterruptedException {
-    Map<String, ?> methodConfig =
-        Map.of(
-            "name",
-            List.of(Map.of("service", "test")),
-            "hedgingPolicy",
-            Map.of("maxAttempts", 2.0, "hedgingDelay", "0s"));
-    ManagedChannel hedging =
-        NettyChannelBuilder.forAddress(address)
-            .usePlaintext()
-            .defaultServiceConfig(Map.of("methodConfig", List.of(methodConfig)))
-            .intercept(new PropagationInterceptor(new RetryBudget(0)))
-            .build();
+    RetryBudget emptyBudget = new RetryBudget(0);
+    ManagedChannel hedging = createHedgingChannel(emptyBudget);
     try {
-      var unused =
+      Future<String> call =
           ClientCalls.futureUnaryCall(hedging.newCall(STREAM, CallOptions.DEFAULT), "ignore");
       seenContexts.take();
+      while (emptyBudget.getDeniedCount() < 2) {
+        Thread.sleep(1);
+      }
 
-      assertThat(seenContexts.poll(20, TimeUnit.SECONDS)).isNull();
+      assertThat(seenContexts.poll(1, TimeUnit.SECONDS)).isNull();
+      call.cancel(true);
+      assertThat(hedging.shutdown().awaitTermination(50, TimeUnit.SECONDS)).isTrue();
     } finally {
       hedging.shutdownNow();
     }
+  }
+
+  @Test
+  void hedgeWithCreditIsSentWithTheCallersCredentials() throws InterruptedException {
+    CallCredentials credentials =
+        new CallCredentials() {
+          @Override
+          public void applyRequestMetadata(
+              RequestInfo info, Executor executor, MetadataApplier applier) {
+            Metadata headers = new Metadata();
+            GrpcHeaders.setValue(headers, "Request-Priority", "9");
+            applier.apply(headers);
+          }
+        };
+    ManagedChannel hedging = createHedgingChannel(budget);
+    try {
+      var unused =
+          ClientCalls.futureUnaryCall(
+              hedging.newCall(STREAM, CallOptions.DEFAULT.withCallCredentials(credentials)),
+              "ignore");
+
+      assertThat(List.of(seenContexts.take(), seenContexts.take()))
+          .allMatch(context -> context.priority().level() == 9);
+    } finally {
+      hedging.shutdownNow();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"reply,OK", "fail,NOT_FOUND", "aborted,ABORTED"})
+  void callWithDeniedHedgesEndsWithItsOnlyAttempt(String request, Status.Code expected) {
+    for (int index = 0; index < 20; index++) {
+      ManagedChannel hedging = createHedgingChannel(new RetryBudget(0));
+      try {
+        Throwable failure =
+            catchThrowable(
+                () -> ClientCalls.blockingUnaryCall(hedging, STREAM, CallOptions.DEFAULT, request));
+
+        assertThat(failure == null ? Status.Code.OK : Status.fromThrowable(failure).getCode())
+            .isEqualTo(expected);
+      } finally {
+        hedging.shutdownNow();
+      }
+    }
+    assertThat(seenContexts).hasSize(20);
+  }
+
+  @Test
+  void endOfOneCallerDoesNotCancelASharedLoad() {
+    List<Context> loadContexts = new ArrayList<>();
+    LookAsideCache<String, String> cache =
+        LookAsideCache.<String, String>builder(
+                new KeyValueCacheStore<>(
+                    key -> CompletableFuture.completedFuture(null),
+                    (key, text) -> {},
+                    value -> value,
+                    text -> text),
+                (key, context) -> {
+                  loadContexts.add(Context.current());
+                  return CompletableFuture.completedFuture("value");
+                })
+            .ttl(Duration.ofMinutes(1))
+            .maxStaleness(Duration.ofMinutes(1))
+            .build();
+
+    try (Context.CancellableContext caller = Context.current().withCancellation()) {
+      caller.run(() -> cache.get("a"));
+    }
+
+    assertThat(loadContexts).singleElement().matches(context -> !context.isCancelled());
+  }
+
+  private ManagedChannel createHedgingChannel(RetryBudget retryBudget) {
+    Map<String, ?> policy =
+        Map.of("maxAttempts", 3.0, "hedgingDelay", "0s", "nonFatalStatusCodes", List.of("ABORTED"));
+    Map<String, ?> methodConfig =
+        Map.of("name", List.of(Map.of("service", "test")), "hedgingPolicy", policy);
+    return NettyChannelBuilder.forAddress(address)
+        .usePlaintext()
+        .defaultServiceConfig(Map.of("methodConfig", List.of(methodConfig)))
+        .intercept(new PropagationInterceptor(retryBudget))
+        .build();
   }
 
   private void sendWithRetryPolicy(RetryBudget retryBudget, String request, int callCount) {

@@ -28,7 +28,7 @@ public record CacheEntry<V>(
 
   /** Returns an upper bound on the time since the value was current. */
   public long ageNanos() {
-    return clock.nanoTime() - currentAtNanos;
+    return clock.nanoTime() - currentAtNanos + maxClockSkewNanos;
   }
 
   /** Returns the time until the entry expires; zero or negative once it has. */

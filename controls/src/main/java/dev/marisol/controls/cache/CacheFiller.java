@@ -132,7 +132,7 @@ final class CacheFiller<K, V> {
     CompletableFuture<CacheEntry<V>> loaded = new CompletableFuture<>();
     BacklogSource.Call call =
         failsAtDeadline || !isPaced ? backlog.recordStart() : recordBoundedCall(backlog, context);
-    CompletionStage<V> load = Stages.start(() -> startLoad(key, context));
+    CompletionStage<V> load = Stages.startIsolated(() -> startLoad(key, context));
     if (load instanceof QueuedLoad<V> queued) {
       queued.setStartListener(() -> startNanos.set(floors.dateLoad(key)));
     }

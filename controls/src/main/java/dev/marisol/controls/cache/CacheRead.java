@@ -69,7 +69,9 @@ final class CacheRead<K, V> {
       Function<RequestContext, CompletionStage<CacheLookup<V>>> lookup) {
     isStarted = true;
     Stages.subscribe(
-        Stages.start(() -> lookup.apply(context)), this::onLookup, result::completeExceptionally);
+        Stages.startIsolated(() -> lookup.apply(context)),
+        this::onLookup,
+        result::completeExceptionally);
     return result;
   }
 

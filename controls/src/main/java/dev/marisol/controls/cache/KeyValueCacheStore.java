@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -19,16 +20,17 @@ import org.jspecify.annotations.Nullable;
  * A store on a server that maps keys to text, such as Redis or Memcached. Thread-safe if its
  * functions are.
  *
- * <p>The text is {@code CURRENT_AT:EXPIRES_AT:VALUE}, with both times in epoch milliseconds. So an
- * age is only as exact as the wall clocks of the writing and the reading process agree. Text that
- * cannot be decoded, or that is dated over 1 s ahead, is a miss, and the next load replaces it.
+ * <p>The text is {@code CURRENT_AT:EXPIRES_AT:VALUE}, with both times in epoch milliseconds. An
+ * entry of another process counts as older by the {@linkplain #withMaxClockSkew maximum clock
+ * skew}. Text that cannot be decoded, or that is dated over 1 s and that skew ahead, is a miss, and
+ * the next load replaces it.
  *
  * @param <K> the key type
  * @param <V> the value type
  */
 public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
   private static final Pattern HEADER = Pattern.compile("([0-9]{1,15}):([0-9]{1,15}):");
-  static final long MAX_CLOCK_SKEW_MILLIS = 1000;
+  private static final long DEFAULT_CLOCK_SKEW_MILLIS = 1000;
 
   private static final int MAX_TRACKED_WRITE_COUNT = 16_384;
 
@@ -43,6 +45,7 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
   private final Function<String, V> decoder;
   private final InstantSource wallClock;
   private final NanoClock clock;
+  final long maxClockSkewNanos;
 
   /**
    * Creates a store on the system's wall clock.
@@ -67,12 +70,43 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
       Function<String, V> decoder,
       InstantSource wallClock,
       NanoClock clock) {
+    this(
+        reader,
+        writer,
+        encoder,
+        decoder,
+        wallClock,
+        clock,
+        MILLISECONDS.toNanos(DEFAULT_CLOCK_SKEW_MILLIS));
+  }
+
+  private KeyValueCacheStore(
+      Function<K, ? extends CompletionStage<@Nullable String>> reader,
+      BiConsumer<K, String> writer,
+      Function<V, String> encoder,
+      Function<String, V> decoder,
+      InstantSource wallClock,
+      NanoClock clock,
+      long maxClockSkewNanos) {
+    this.maxClockSkewNanos = maxClockSkewNanos;
     this.reader = reader;
     this.writer = writer;
     this.encoder = encoder;
     this.decoder = decoder;
     this.wallClock = wallClock;
     this.clock = clock;
+  }
+
+  /**
+   * Returns a copy for processes whose wall clocks differ by at most {@code maxClockSkew}. The
+   * default is 1 s. Processes share no entries unless {@code maxStaleness} is longer.
+   */
+  public KeyValueCacheStore<K, V> withMaxClockSkew(Duration maxClockSkew) {
+    if (maxClockSkew.isNegative() || maxClockSkew.compareTo(Duration.ofHours(1)) > 0) {
+      throw new IllegalArgumentException("maxClockSkew must be from 0 to 1 h, got " + maxClockSkew);
+    }
+    return new KeyValueCacheStore<>(
+        reader, writer, encoder, decoder, wallClock, clock, maxClockSkew.toNanos());
   }
 
   @Override
@@ -129,13 +163,15 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
     boolean isOwn = isOwnWrite(new Write(key.hashCode(), currentAtMillis, text.hashCode()));
     long ageMillis = nowMillis - currentAtMillis;
     long ttlMillis = Long.parseLong(header.group(2)) - nowMillis;
-    return value == null || ageMillis < -MAX_CLOCK_SKEW_MILLIS
+    return value == null
+            || -ageMillis
+                > Math.max(DEFAULT_CLOCK_SKEW_MILLIS, NANOSECONDS.toMillis(maxClockSkewNanos))
         ? null
         : new CacheEntry<>(
             value,
             clock,
             nowNanos - MILLISECONDS.toNanos(Math.max(0, ageMillis)),
             nowNanos + MILLISECONDS.toNanos(ttlMillis),
-            isOwn ? 0 : MILLISECONDS.toNanos(MAX_CLOCK_SKEW_MILLIS));
+            isOwn ? 0 : maxClockSkewNanos);
   }
 }

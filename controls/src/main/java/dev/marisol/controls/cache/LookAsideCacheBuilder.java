@@ -246,7 +246,9 @@ public final class LookAsideCacheBuilder<K, V> {
     StalenessBound<K> bound = new StalenessBound<>(maxStalenessNanos, floors);
     // From the innermost store outward.
     CacheStore<K, V> stores =
-        store instanceof KeyValueCacheStore ? new ReloadKeepingStore<>(store, floors) : store;
+        store instanceof KeyValueCacheStore<K, V> shared
+            ? new ReloadKeepingStore<>(shared, bound)
+            : store;
     if (storeTimeoutNanos.isPresent()) {
       stores = new TimeoutCacheStore<>(stores, storeTimeoutNanos.getAsLong(), scheduler, listener);
     }

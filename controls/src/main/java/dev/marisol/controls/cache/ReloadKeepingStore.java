@@ -1,7 +1,5 @@
 package dev.marisol.controls.cache;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.marisol.controls.RequestContext;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -9,20 +7,23 @@ import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the entries that this process loads just after an invalidation. It cannot trust those of
- * other processes from that time, so without a copy they would overwrite each other at every read.
- * Thread-safe if {@code main} is.
+ * Keeps the entries that this process loads just after an invalidation, or under a staleness bound
+ * that is near the clock skew. It cannot trust those of other processes then, so without a copy
+ * they would overwrite each other at every read. Thread-safe if {@code main} is.
  */
 final class ReloadKeepingStore<K, V> implements CacheStore<K, V> {
   private static final int MAX_ENTRY_COUNT = 16_384;
 
-  private final CacheStore<K, V> main;
-  private final FreshnessFloors<K> floors;
+  /** Half of a bound can go to a request's margin, and a quarter is left for the load. */
+  private static final int MIN_BOUND_PER_SKEW = 4;
+
+  private final KeyValueCacheStore<K, V> main;
+  private final StalenessBound<K> bound;
   private final Map<K, CacheEntry<V>> reloads = new LinkedHashMap<>();
 
-  ReloadKeepingStore(CacheStore<K, V> main, FreshnessFloors<K> floors) {
+  ReloadKeepingStore(KeyValueCacheStore<K, V> main, StalenessBound<K> bound) {
     this.main = main;
-    this.floors = floors;
+    this.bound = bound;
   }
 
   @Override
@@ -30,16 +31,19 @@ final class ReloadKeepingStore<K, V> implements CacheStore<K, V> {
     return main.get(key, context)
         .thenApply(
             lookup -> {
-              CacheEntry<V> entry = lookup.entry();
-              return entry == null || floors.mayServe(key, entry) ? lookup : findReload(key);
+              boolean isUsable =
+                  lookup.entry() == null || bound.findEntry(key, lookup, context) != null;
+              return isUsable ? lookup : findReload(key);
             });
   }
 
   @Override
   public void put(K key, CacheEntry<V> entry) {
-    long skewNanos = MILLISECONDS.toNanos(KeyValueCacheStore.MAX_CLOCK_SKEW_MILLIS);
-    setReload(
-        key, floors.wasInvalidatedAfter(key, entry.currentAtNanos() - skewNanos) ? entry : null);
+    long skewNanos = main.maxClockSkewNanos;
+    boolean isKept =
+        bound.maxNanos() < MIN_BOUND_PER_SKEW * skewNanos
+            || bound.floors().wasInvalidatedAfter(key, entry.currentAtNanos() - skewNanos);
+    setReload(key, isKept ? entry : null);
     main.put(key, entry);
   }
 

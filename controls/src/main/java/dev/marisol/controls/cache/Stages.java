@@ -2,9 +2,12 @@ package dev.marisol.controls.cache;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
+import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -13,6 +16,11 @@ import java.util.function.Supplier;
 
 /** Callbacks on stages that, unlike {@code whenComplete}, never build a stack trace. */
 final class Stages {
+  private static final List<CancellationIsolator> ISOLATORS =
+      ServiceLoader.load(CancellationIsolator.class, Stages.class.getClassLoader()).stream()
+          .map(ServiceLoader.Provider::get)
+          .toList();
+
   private Stages() {}
 
   /**
@@ -44,6 +52,21 @@ final class Stages {
     if (!future.isDone()) {
       Timer timer = scheduler.schedule(Math.max(0, delayNanos), task);
       subscribe(future, value -> timer.cancel(), failure -> timer.cancel());
+    }
+  }
+
+  /** As {@link #start}, for work that the cancellation of the current request must not end. */
+  static <T> CompletionStage<T> startIsolated(Supplier<? extends CompletionStage<T>> action) {
+    return startIsolated(action, 0);
+  }
+
+  private static <T> CompletionStage<T> startIsolated(
+      Supplier<? extends CompletionStage<T>> action, int isolatorIndex) {
+    if (isolatorIndex == ISOLATORS.size()) {
+      return start(action);
+    }
+    try (Scope unused = ISOLATORS.get(isolatorIndex).isolateThread()) {
+      return startIsolated(action, isolatorIndex + 1);
     }
   }
 

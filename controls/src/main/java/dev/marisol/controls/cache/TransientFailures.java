@@ -1,6 +1,7 @@
 package dev.marisol.controls.cache;
 
 import dev.marisol.controls.admission.ShedException;
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
@@ -10,6 +11,7 @@ import java.sql.SQLRecoverableException;
 import java.sql.SQLTransientException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,6 +25,7 @@ final class TransientFailures {
       List.of(
           ShedException.class,
           RejectedExecutionException.class,
+          CancellationException.class,
           InterruptedIOException.class,
           SocketException.class,
           ClosedChannelException.class,
@@ -38,7 +41,7 @@ final class TransientFailures {
 
   /** The message of gRPC's exceptions starts with the status code. */
   private static final Pattern GRPC_CODES =
-      Pattern.compile("DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE");
+      Pattern.compile("CANCELLED|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE");
 
   /**
    * Connection exception, rollback, insufficient resources, lock timeout, and cancellation or
@@ -46,18 +49,35 @@ final class TransientFailures {
    */
   private static final List<String> SQL_STATE_PREFIXES = List.of("08", "40", "53", "55P03", "57");
 
+  /** A pool's error for a broken connection has no SQLSTATE, and a rollback hides the cause. */
+  private static final Pattern CLOSED_CONNECTION = Pattern.compile("(?i)connection.* closed");
+
   private TransientFailures() {}
 
   /** Returns whether {@code failure} or one of its causes is known to be transient. */
   static boolean isTransient(Throwable failure) {
-    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-        .limit(MAX_CAUSE_DEPTH)
+    return hasBrokenBody(failure)
+        || streamCauses(failure)
+            .anyMatch(
+                cause ->
+                    TYPES.stream().anyMatch(type -> type.isInstance(cause))
+                        || hasTransientTypeName(cause)
+                        || hasTransientGrpcCode(cause)
+                        || hasTransientState(cause));
+  }
+
+  private static Stream<Throwable> streamCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSE_DEPTH);
+  }
+
+  /** Spring has no type for an I/O error after the headers. Jackson's are about the content. */
+  private static boolean hasBrokenBody(Throwable failure) {
+    return streamCauses(failure)
+        .dropWhile(cause -> !cause.getClass().getName().startsWith("org.springframework.web."))
         .anyMatch(
             cause ->
-                TYPES.stream().anyMatch(type -> type.isInstance(cause))
-                    || hasTransientTypeName(cause)
-                    || hasTransientGrpcCode(cause)
-                    || hasTransientState(cause));
+                cause instanceof IOException
+                    && !cause.getClass().getName().startsWith("com.fasterxml."));
   }
 
   /** The timeouts of the JDK's HTTP client, Netty, Lettuce and JPA share no supertype. */
@@ -75,7 +95,12 @@ final class TransientFailures {
 
   /** Some drivers, such as PostgreSQL's, use one exception class for all errors. */
   private static boolean hasTransientState(Throwable cause) {
-    String state = cause instanceof SQLException exception ? exception.getSQLState() : null;
-    return state != null && SQL_STATE_PREFIXES.stream().anyMatch(state::startsWith);
+    if (!(cause instanceof SQLException exception)) {
+      return false;
+    }
+    String state = exception.getSQLState();
+    return state == null
+        ? CLOSED_CONNECTION.matcher(String.valueOf(cause.getMessage())).find()
+        : SQL_STATE_PREFIXES.stream().anyMatch(state::startsWith);
   }
 }

@@ -7,8 +7,12 @@ import dev.marisol.controls.ManualClock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes share a key-value server, and the other one's wall clock is 500 ms ahead. */
@@ -18,13 +22,7 @@ class ClockSkewTest {
   private final ManualClock clock = new ManualClock();
   private final Map<String, String> server = new HashMap<>();
   private int loadCount;
-  private final LookAsideCache<String, String> cache =
-      LookAsideCache.builder(
-              createStore(0), (key, context) -> completedFuture("load " + ++loadCount))
-          .ttl(MAX_STALENESS)
-          .maxStaleness(MAX_STALENESS)
-          .scheduler(clock)
-          .build();
+  private final LookAsideCache<String, String> cache = createCache(createStore(0), MAX_STALENESS);
   private final CacheEntry<String> oldEntry =
       new CacheEntry<>("old", clock, clock.nanoTime(), clock.nanoTime() + MAX_STALENESS.toNanos());
 
@@ -50,7 +48,6 @@ class ClockSkewTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void noAnswerIsOlderThanTheBound() {
     createStore(500).put("a", oldEntry);
     clock.advance(MAX_STALENESS.plusMillis(100));
@@ -58,7 +55,57 @@ class ClockSkewTest {
     assertThat(cache.get("a")).isEqualTo("load 1");
   }
 
-  private CacheStore<String, String> createStore(int skewMillis) {
+  @ParameterizedTest
+  @CsvSource({"1000, 2", "100, 1"})
+  void processesLoadOnceEachUnderABoundThatIsWithinTheSkew(int maxSkewMillis, int expectedCount) {
+    List<LookAsideCache<String, String>> caches =
+        Stream.generate(() -> createStore(0).withMaxClockSkew(Duration.ofMillis(maxSkewMillis)))
+            .limit(2)
+            .map(store -> createCache(store, Duration.ofSeconds(1)))
+            .toList();
+
+    for (int index = 0; index < 20; index++) {
+      caches.get(index % 2).get("a");
+      clock.advance(Duration.ofMillis(10));
+    }
+
+    assertThat(loadCount).isEqualTo(expectedCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reader cannot order two entries that are dated within the skew",
+      withExceptions = AssertionError.class)
+  void lateWriteOfAFastClockDoesNotReplaceALaterValue() {
+    clock.advance(Duration.ofMillis(100));
+    String later = cache.get("a");
+    clock.advance(Duration.ofMillis(500));
+    createStore(500).put("a", oldEntry);
+
+    assertThat(cache.get("a")).isEqualTo(later);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The server has no conditional write, and processes have no channel",
+      withExceptions = AssertionError.class)
+  void invalidationReachesTheLoadOfAnotherProcess() {
+    createCache(createStore(0), MAX_STALENESS).invalidate("a");
+    createStore(0).put("a", oldEntry);
+
+    assertThat(cache.get("a")).isEqualTo("load 1");
+  }
+
+  private LookAsideCache<String, String> createCache(
+      CacheStore<String, String> store, Duration maxStaleness) {
+    return LookAsideCache.builder(store, (key, context) -> completedFuture("load " + ++loadCount))
+        .ttl(maxStaleness)
+        .maxStaleness(maxStaleness)
+        .scheduler(clock)
+        .build();
+  }
+
+  private KeyValueCacheStore<String, String> createStore(int skewMillis) {
     return new KeyValueCacheStore<>(
         key -> completedFuture(server.get(key)),
         server::put,

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -409,6 +410,8 @@ class LookAsideCacheTest {
         new HttpTimeoutException("request timed out"),
         new SQLException("lock timeout", "55P03"),
         new SQLException("deadlock", "40P01"),
+        new IllegalStateException("rollback failed", new SQLException("Connection is closed")),
+        new CancellationException(),
         new EOFException());
   }
 

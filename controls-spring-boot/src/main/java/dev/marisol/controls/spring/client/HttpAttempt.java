@@ -8,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The body of one attempt, and the outcome that follows from its use. A client that follows
@@ -19,16 +20,19 @@ final class HttpAttempt implements HttpRequest.BodyPublisher {
   private static final int MAX_VERIFIED_JDK = 25;
 
   private final HttpCall call;
-  private final ResendAllowance allowance;
+
+  /** Of the client. From then on, a resend may be that of a stream which was not processed. */
+  private final AtomicBoolean hasSeenHttp2;
+
   private final boolean refusesResend;
   private final HttpRequest.BodyPublisher body;
   private volatile boolean mayBeSent;
 
-  HttpAttempt(HttpCall call, HttpClient client, ResendAllowance allowance) {
-    this.allowance = allowance;
+  HttpAttempt(HttpCall call, HttpClient client, AtomicBoolean hasSeenHttp2) {
+    this.hasSeenHttp2 = hasSeenHttp2;
     refusesResend =
         (client.version() == HttpClient.Version.HTTP_1_1
-                || (call.isReadOnly() && !allowance.hasSeenHttp2()))
+                || (call.isReadOnly() && !hasSeenHttp2.get()))
             && client.followRedirects() == HttpClient.Redirect.NEVER
             && client.authenticator().isEmpty()
             && client.getClass().getModule().equals(HttpClient.class.getModule())
@@ -39,7 +43,7 @@ final class HttpAttempt implements HttpRequest.BodyPublisher {
 
   @Override
   public long contentLength() {
-    if (mayBeSent && refusesResend && !allowance.tryAcquireResend()) {
+    if (mayBeSent && refusesResend) {
       // The JDK's client resends a GET after a lost connection, outside the retry budget.
       throw new UncheckedIOException(new IOException("the connection closed before the response"));
     }
@@ -54,7 +58,9 @@ final class HttpAttempt implements HttpRequest.BodyPublisher {
   }
 
   HttpReply classifyResponse(HttpResponse<byte[]> response) {
-    allowance.recordResponse(response.version());
+    if (response.version() != HttpClient.Version.HTTP_1_1) {
+      hasSeenHttp2.set(true);
+    }
     HttpReply reply = HttpReply.fromResponse(response);
     return reply.outcome() != Outcome.SHED || !mayFollowExecution(response) || call.isReadOnly()
         ? reply

@@ -18,6 +18,7 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the client stack of each HTTP call. Thread-safe. */
@@ -38,7 +39,7 @@ final class HttpStacks {
       };
 
   private final HttpClient client;
-  private final ResendAllowance allowance = new ResendAllowance();
+  private final AtomicBoolean hasSeenHttp2 = new AtomicBoolean();
   private final List<OriginClient> replicas;
   private final @Nullable Client<HttpCall, HttpReply> balancer;
   private final CallFilter<HttpCall, HttpReply> retries;
@@ -46,7 +47,8 @@ final class HttpStacks {
 
   HttpStacks(HttpClient client, RetryBudget budget, List<URI> origins) {
     this.client = client;
-    replicas = origins.stream().map(origin -> new OriginClient(client, origin, allowance)).toList();
+    replicas =
+        origins.stream().map(origin -> new OriginClient(client, origin, hasSeenHttp2)).toList();
     balancer = replicas.size() < 2 ? null : createBalancer(replicas);
     retries = createRetries(RetryExecutor.builder(budget, Scheduler.SYSTEM));
     hedgedRetries =
@@ -59,7 +61,7 @@ final class HttpStacks {
     // A server may answer 409 to the hedge of a write whose Idempotency-Key is in progress.
     return balancer != null && replicas.stream().anyMatch(replica -> replica.servesUri(uri))
         ? stack.add(call.isReadOnly() ? hedgedRetries : retries).build(balancer)
-        : stack.add(retries).build(new OriginClient(client, uri, allowance));
+        : stack.add(retries).build(new OriginClient(client, uri, hasSeenHttp2));
   }
 
   private static CallFilter<HttpCall, HttpReply> createRetries(RetryExecutor.Builder executor) {

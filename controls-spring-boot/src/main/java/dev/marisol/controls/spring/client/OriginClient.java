@@ -13,6 +13,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Sends attempts to one HTTP server, whichever origin their request names. Thread-safe. */
 final class OriginClient implements Client<HttpCall, HttpReply> {
@@ -21,11 +22,11 @@ final class OriginClient implements Client<HttpCall, HttpReply> {
 
   private final HttpClient client;
   private final String origin;
-  private final ResendAllowance allowance;
+  private final AtomicBoolean hasSeenHttp2;
   private volatile long reconnectNanos = System.nanoTime();
 
-  OriginClient(HttpClient client, URI uri, ResendAllowance allowance) {
-    this.allowance = allowance;
+  OriginClient(HttpClient client, URI uri, AtomicBoolean hasSeenHttp2) {
+    this.hasSeenHttp2 = hasSeenHttp2;
     this.client = client;
     origin = getOrigin(uri);
   }
@@ -49,7 +50,7 @@ final class OriginClient implements Client<HttpCall, HttpReply> {
       listener.onReply(HttpReply.PROTOCOL.createRefusal(Outcome.SHED));
       return;
     }
-    HttpAttempt attempt = new HttpAttempt(call.request(), client, allowance);
+    HttpAttempt attempt = new HttpAttempt(call.request(), client, hasSeenHttp2);
     CompletableFuture<HttpResponse<byte[]>> exchange =
         client.sendAsync(createAttempt(call, attempt), HttpResponse.BodyHandlers.ofByteArray());
     call.request().addExchange(exchange);

@@ -46,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.http.HttpMethod;
 import org.springframework.web.client.RestClient;
+import org.springframework.web.client.RestClientException;
 
 /** The budget's clock stands still, so its credit does not depend on the speed of the host. */
 @Timeout(60)
@@ -294,13 +295,19 @@ class FailoverRequestFactoryTest {
   }
 
   @Test
-  void readOnADroppedKeepAliveConnectionNeedsNoCredit() throws IOException {
+  void readOnADroppedKeepAliveConnectionIsResentOnlyWithCredit() throws IOException {
     Server server = new Server(200);
     RestClient client = createClient(server);
     sendRequests(client, "GET", 1);
     server.firstStatuses.add(DISCONNECTING);
 
+    assertThatThrownBy(() -> sendRequests(client, "GET", 1)).hasCauseInstanceOf(IOException.class);
+    assertThat(server.requests).hasSize(2);
+
+    sendRequests(client, "GET", 10);
+    server.firstStatuses.add(DISCONNECTING);
     assertThat(sendRequests(client, "GET", 1)).containsExactly(200);
+    assertThat(budget.getGrantedCount()).isOne();
   }
 
   @Test
@@ -381,7 +388,6 @@ class FailoverRequestFactoryTest {
   @CsvSource({"0, true", "429, true", "503, true", "404, false"})
   void cacheKeepsItsEntryOnlyAfterATransientFailure(int status, boolean isKept) throws IOException {
     RestClient client = createClient(new Server(status));
-    Map<String, String> texts = new HashMap<>();
     Queue<CompletableFuture<String>> loads = new ArrayDeque<>();
     loads.add(CompletableFuture.completedFuture("12.50"));
     try (RequestContext.Scope unused =
@@ -390,6 +396,22 @@ class FailoverRequestFactoryTest {
           CompletableFuture.failedFuture(
               catchThrowable(() -> client.get().retrieve().toBodilessEntity())));
     }
+    assertThat(isEntryKept(loads)).isEqualTo(isKept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cacheKeepsItsEntryIfTheBodyBreaksOff(boolean isIoError) {
+    Exception cause = isIoError ? new IOException("closed") : new IllegalArgumentException();
+    Queue<CompletableFuture<String>> loads = new ArrayDeque<>();
+    loads.add(CompletableFuture.completedFuture("12.50"));
+    loads.add(CompletableFuture.failedFuture(new RestClientException("while extracting", cause)));
+
+    assertThat(isEntryKept(loads)).isEqualTo(isIoError);
+  }
+
+  private static boolean isEntryKept(Queue<CompletableFuture<String>> loads) {
+    Map<String, String> texts = new HashMap<>();
     CacheStore<String, String> store =
         new KeyValueCacheStore<>(
             key -> CompletableFuture.completedFuture(texts.get(key)),
@@ -407,7 +429,7 @@ class FailoverRequestFactoryTest {
       read = cache.getAsync("fare", RequestContext.DEFAULT);
     } while (!loads.isEmpty());
 
-    assertThat(read.isCompletedExceptionally()).isEqualTo(!isKept);
+    return !read.isCompletedExceptionally();
   }
 
   @Test

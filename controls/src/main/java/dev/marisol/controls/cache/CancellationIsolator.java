@@ -1,0 +1,13 @@
+package dev.marisol.controls.cache;
+
+import dev.marisol.controls.RequestContext.Scope;
+
+/**
+ * Detaches a thread from a framework's own cancellation, so that the end of one caller does not
+ * cancel a lookup or load that others share. For adapters; {@link java.util.ServiceLoader} finds
+ * the implementations.
+ */
+public interface CancellationIsolator {
+  /** Work that this thread starts until the scope is closed is not cancelled with its request. */
+  Scope isolateThread();
+}

@@ -1,0 +1,11 @@
+# One gRPC caller cancelled the cache's shared load
+
+Found by a model tester. A reply from an expired entry cancelled its refresh, which removed the entry: 20 of 20 next reads failed. A caller with a short deadline also failed those that had joined it.
+
+**Cause.** The loader ran in the first caller's `io.grpc.Context`, and `CANCELLED` counted as a possible absence.
+
+**Fix.** The gRPC module provides a `CancellationIsolator`, so lookups and loads start in a fork of that context. A cancellation is transient.
+
+**Test.** `InterceptorsTest.endOfOneCallerDoesNotCancelASharedLoad`.
+
+**Cost.** A loader's channel without `PropagationInterceptor` no longer inherits the first caller's deadline.
