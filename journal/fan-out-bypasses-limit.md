@@ -13,6 +13,24 @@ for it or for a free worker, whichever comes first. The gate cannot see whether 
 **Cost.** The tasks of a fan-out now queue, and can be shed. Not measured.
 
 **Second test round.** A model tester chained 25,000 tasks, each submitted from inside the previous one. They shared one worker, and its release overflowed the stack.
-Sharing now ends two levels down (`chainOfTasksSharesAWorkerToABoundedDepth`). Such a chain can still run three times the limit;
-`holderThatDoesNotWaitForItsTaskStaysWithinAFixedLimit` is expected to fail. A fixed gate also deadlocked if the task was submitted before its submitter entered
+Sharing now ends two levels down (`chainOfTasksSharesAWorkerToABoundedDepth`). Such a chain could still run three times the limit.
+A fixed gate also deadlocked if the task was submitted before its submitter entered
 (`taskUsesThePermitThatItsSubmitterAcquiredLater`).
+
+## Lend only while the holder waits
+
+The depth bound made tasks that wait for each other three levels deep deadlock. So did an ancestor that got its permit after its task had begun to wait.
+
+**Fix.** Under a fixed limit, a permit lends its worker only while its holder has no thread, or that thread is parked on something other than a lock (`PermitHolder`).
+A waiting task polls all its ancestors, at most 8 ms apart. The task that would borrow next also joins the queue, and is not shed on arrival. A delay replaces the depth bound:
+100 ms for the third level, and 100 ms more for each further one. An adaptive limit is soft, so it lends without looking at the thread.
+
+**Tests.** `TaskTreeTest` runs seeded random trees on real threads. Before, 11 of its 12 seeds deadlocked and the other exceeded the limit.
+Three tests of `WorkerGateTest` modelled a waiting holder by a running thread; their holders now have no thread.
+
+**Cost.** A holder that polls for its task with `sleep`, or waits for it on a lock, a monitor or with a timed `Thread.join`, no longer lends. It deadlocks a full fixed gate as it would a semaphore.
+On a full gate, a tree that is four levels deep takes 300 ms longer.
+
+**Still open.** A holder that parks for another reason, as on a remote call's future or a virtual thread's socket, is counted once with its task
+(`holderThatWaitsForAnotherFutureStaysWithinAFixedLimit`). So is one that wakes while a task that it did not await still runs. The gate sees the same parked thread
+in both cases, and a future does not tell which task completes it. So it must either lend in both or deadlock in one. The delay bounds such a chain: three tasks for calls of up to 100 ms, and about six for 1 s.

@@ -14,3 +14,6 @@ On a busy machine, `benchmarks/run` gave it 329 and 326 answers/s for seeds 1 an
 
 **Second test round.** A model tester showed that one hung request cost the route the last tenth again. Hung requests now count only above a tenth of the running ones
 (`oneHungRequestDoesNotMakeASlowRouteStalled`).
+
+**The last 0.1%.** Random bursts at 80% load reach the last 2% of the threads. They are now refused only once a request has waited 20 ms for a thread (`randomBurstsOfASlowRouteMayUseEveryThread`, where 58 were shed).
+So while a slow route is overloaded, other routes can wait that long.

@@ -1,14 +1,34 @@
 # Overloads that the gate detects late
 
-Found by a model in simulation. All are open, and `LateDetectionTest` shows each as expected to fail.
+Found by a model in simulation. `LateDetectionTest` shows each. [Rare misses](cache-hits-hide-misses.md) are fixed.
 
-| case | cause |
+## Slowdowns
+
+Without a known knee, evidence takes one to three slow service times, and the requests admitted meanwhile take seconds to drain. The figures are shares of the capacity, over 16 seeds.
+
+| rule | tenfold, exponential | 24-fold at 30% load | healthy services that lose over 0.1% |
+|---|--:|--:|--:|
+| 0.2.0, which started at a limit of 20 | 0.75 | 0.64 | |
+| Rank test at e^-14 | 0.67 | 0.53 | 1 of 7,500 |
+| At e^-10 (kept) | 0.76 | 0.55 | |
+| At e^-6, from 12 pending requests | 0.83 | 0.56 | 0 of 300 |
+| A provisional limit once a request is ten service times old | 0.86 | 0.82 | 8 of 300, up to 45% |
+
+The second case stays open. Only the last rule repairs it, by acting before there is evidence.
+
+## Cases that look healthy
+
+Until a request ends, the gate sees only arrivals and ages. Each of these has a healthy twin with the same ones, which may lose at most 0.1%. So no gate can pass both.
+
+| open case | healthy twin |
 |---|---|
-| A 24-fold slowdown at 30% load keeps 0.53 of the capacity (0.2.0: 0.64), and a tenfold one with exponential service times 0.68 (0.75) | Without a known knee, evidence takes one to three slow service times. In traces of the second, 110 to 240 requests were running by then, and took 3 to 6 s to drain |
-| No shed in a stall's first second, or for 30 s without deadlines. No limit for a route whose first 30 requests hang | Nothing completes, so a healthy slow route looks the same. 0.2.0 started at a limit of 20, and shed both |
-| Closed-loop clients without think time get no limit | They show only one concurrency |
-| With nine hits to each miss on one route, the misses time out in an overload. Three hits to each miss got no limit either | The median latency does not rise, and concurrency grows by only 0.05 per start |
+| No shed in a stall's first second | Latency steps from 25 ms to 950 ms at any concurrency. A request must then be judged on 50 ms of difference |
+| None for 30 s without deadlines | Latency steps to 15 s |
+| No limit for a route whose first 30 requests hang | Calls of 10 s from the start, as in `HealthyServiceTest.startsEveryRequestAtOnce` |
+| `LookAsideCache` sheds no load before any has ended (`MeasuredBacklogTest`) | A cold cache on a source that takes 2 s |
+| Closed-loop clients without think time get no limit | 100 clients of a service that always takes 250 ms. Only an experiment tells them apart, and it halves the twin's throughput |
 
-**Failed attempt, for rare misses.** A second `BacklogDetector` on the slowest of each 32 requests found the queue within a second. But the verifier's pairs were mostly
-hits, so it withdrew the limit, and each repeated experiment blocked the hits for up to 6 s. It was removed. A gate around the misses alone, such as
-`gate-data-sources`, does not have the problem.
+## A steep ramp with little spare time
+
+Verification delays requests past their deadlines (`LimitVerifierTest.shedsNothingInARampThatLeavesLittleSpareTime`). A failed attempt started each waiter just before its spare time ran out.
+The loss in a ramp from 20 to 400 ms with a 450 ms timeout fell only from 118 to 86 requests, since the mean service time lags. And real overloads lost their evidence: the two slowdowns above fell to 0.50 and 0.25.

@@ -10,6 +10,8 @@ import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
+import java.io.IOException;
+import java.util.IdentityHashMap;
 
 /**
  * Closes the permit of an asynchronous request when its work ends. After a timeout or a disconnect
@@ -19,6 +21,7 @@ import jakarta.servlet.http.HttpServletRequestWrapper;
 final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncListener {
   private final WorkerGate gate;
   private final Permit permit;
+  private final IdentityHashMap<AsyncContext, AsyncContext> proxies = new IdentityHashMap<>(2);
   private volatile boolean isAbandoned;
   private volatile boolean isComplete;
 
@@ -36,6 +39,11 @@ final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncLi
   @Override
   public AsyncContext startAsync(ServletRequest request, ServletResponse response) {
     return wrapContext(super.startAsync(request, response));
+  }
+
+  @Override
+  public AsyncContext getAsyncContext() {
+    return wrapContext(super.getAsyncContext());
   }
 
   @Override
@@ -64,7 +72,59 @@ final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncLi
     event.getAsyncContext().addListener(this);
   }
 
-  private AsyncContext wrapContext(AsyncContext context) {
-    return ReleasingProxy.create(AsyncContext.class, context, permit, methodName -> isComplete);
+  /** Returns one proxy for each context, since applications keep them in sets. */
+  private synchronized AsyncContext wrapContext(AsyncContext context) {
+    return proxies.computeIfAbsent(
+        context,
+        target ->
+            ReleasingProxy.create(
+                AsyncContext.class,
+                target,
+                permit,
+                methodName -> isComplete,
+                argument ->
+                    argument instanceof AsyncListener listener
+                        ? new ProxyingListener(listener, target)
+                        : argument));
+  }
+
+  /** Gives a listener's events the proxy that it was added to. */
+  private final class ProxyingListener implements AsyncListener {
+    private final AsyncListener listener;
+    private final AsyncContext context;
+
+    ProxyingListener(AsyncListener listener, AsyncContext context) {
+      this.listener = listener;
+      this.context = context;
+    }
+
+    @Override
+    public void onComplete(AsyncEvent event) throws IOException {
+      listener.onComplete(wrapEvent(event));
+    }
+
+    @Override
+    public void onTimeout(AsyncEvent event) throws IOException {
+      listener.onTimeout(wrapEvent(event));
+    }
+
+    @Override
+    public void onError(AsyncEvent event) throws IOException {
+      listener.onError(wrapEvent(event));
+    }
+
+    /** The new cycle's context need not come from this request. */
+    @Override
+    public void onStartAsync(AsyncEvent event) throws IOException {
+      listener.onStartAsync(event);
+    }
+
+    private AsyncEvent wrapEvent(AsyncEvent event) {
+      return new AsyncEvent(
+          wrapContext(context),
+          event.getSuppliedRequest(),
+          event.getSuppliedResponse(),
+          event.getThrowable());
+    }
   }
 }

@@ -9,6 +9,8 @@ import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.WorkerGate;
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
@@ -21,6 +23,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -46,6 +49,24 @@ class AdmissionFilterTest {
   private final BlockingQueue<AsyncContext> suspended = new LinkedBlockingQueue<>();
   private final BlockingQueue<RequestContext> seenContexts = new LinkedBlockingQueue<>();
 
+  private final class ContextRecorder implements AsyncListener {
+    @Override
+    public void onComplete(AsyncEvent event) {
+      suspended.add(event.getAsyncContext());
+    }
+
+    @Override
+    public void onTimeout(AsyncEvent event) {
+      suspended.add(event.getAsyncContext());
+    }
+
+    @Override
+    public void onError(AsyncEvent event) {}
+
+    @Override
+    public void onStartAsync(AsyncEvent event) {}
+  }
+
   private final class TestServlet extends HttpServlet {
     @Override
     protected void doGet(HttpServletRequest request, HttpServletResponse response)
@@ -53,6 +74,12 @@ class AdmissionFilterTest {
       seenContexts.add(RequestContext.getCurrent());
       switch (request.getRequestURI()) {
         case "/suspend" -> suspended.add(request.startAsync());
+        case "/subscribe" -> {
+          AsyncContext context = request.startAsync();
+          context.setTimeout(10);
+          context.addListener(new ContextRecorder());
+          suspended.addAll(List.of(context, request.getAsyncContext()));
+        }
         case "/async-complete" -> request.startAsync().complete();
         case "/async-dispatch" -> request.startAsync().dispatch("/ok");
         case "/async-timeout" -> request.startAsync().setTimeout(10);
@@ -146,6 +173,14 @@ class AdmissionFilterTest {
     secondCycle.complete();
     assertThat(response.get().statusCode()).isEqualTo(200);
     assertOneRequestWasAdmittedAndReleased();
+  }
+
+  @Test
+  void requestAndEventsGiveTheContextThatWasStarted() throws Exception {
+    sendRequest("/subscribe").get();
+
+    AsyncContext started = suspended.take();
+    assertThat(List.of(suspended.take(), suspended.take(), suspended.take())).containsOnly(started);
   }
 
   private void assertOneRequestWasAdmittedAndReleased() throws InterruptedException {

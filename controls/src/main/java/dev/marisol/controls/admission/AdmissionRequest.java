@@ -18,7 +18,7 @@ public record AdmissionRequest(
   /** The partition of a request that names none. */
   public static final String DEFAULT_PARTITION = "";
 
-  private static final double FULL_SHARE = 0.9;
+  static final double FULL_SHARE = 0.9;
   private static final double EXHAUSTED_SHARE = 0.98;
 
   /** Rejects null components. */

@@ -67,7 +67,9 @@ final class BacklogDetector {
 
   private void addSample(LatencySample sample) {
     // A CUSUM test for the end of the growth.
-    expectedConcurrency = Math.max(sample.concurrency, expectedConcurrency + MIN_GROWTH);
+    // Twice the share, since the fast requests of a heavy tail count as bypasses too.
+    double growth = MIN_GROWTH * Math.min(1, 2 * sample.partition.getBottleneckShare());
+    expectedConcurrency = Math.max(sample.concurrency, expectedConcurrency + growth);
     if (expectedConcurrency > (1 + MAX_LAG_SHARE) * sample.concurrency + MAX_LAG_COUNT) {
       samples.clear();
       expectedConcurrency = sample.concurrency;

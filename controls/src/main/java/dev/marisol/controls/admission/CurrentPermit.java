@@ -3,18 +3,16 @@ package dev.marisol.controls.admission;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.Scheduler;
-import dev.marisol.controls.Timer;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The permits of the request that this thread serves. A thread never waits at a gate whose permit
- * it holds, and the tasks that it submits use that permit one at a time. While it waits for a
+ * it holds, and the tasks that it submits can use that permit one at a time. While it waits for a
  * resource that has a limit of its own, its worker is free for other requests, so that cache hits
  * do not wait behind misses.
  */
@@ -23,15 +21,11 @@ public final class CurrentPermit {
    * What one task of a request holds.
    *
    * @param attached the permit that an adapter attached, or an untracked one outside a request
-   * @param permits those that this task acquired
-   * @param inherited those that its ancestors held when it was submitted
-   * @param submitterPermits the live {@code permits} of the task that submitted it
+   * @param holder the task itself
+   * @param ancestors its submitter and theirs, nearest first. Each may acquire a permit later, and
+   *     then wait for this task
    */
-  private record Holdings(
-      Permit attached,
-      Collection<SharedPermit> permits,
-      List<SharedPermit> inherited,
-      Collection<SharedPermit> submitterPermits) {}
+  private record Holdings(Permit attached, PermitHolder holder, List<PermitHolder> ancestors) {}
 
   /** Longer than a lookup in a cache server, which should not free a connection's permit. */
   private static final long SUSPENSION_DELAY_NANOS = 10_000_000;
@@ -41,22 +35,21 @@ public final class CurrentPermit {
 
   private static final Permit NO_REQUEST = new NotifyingPermit(UntrackedPermit.GRANTED, () -> {});
 
-  private static final ThreadLocal<Holdings> CURRENT =
+  /** The holdings of a thread outside any scope. */
+  private static final ThreadLocal<Holdings> ROOT =
       ThreadLocal.withInitial(
-          () -> new Holdings(NO_REQUEST, new CopyOnWriteArrayList<>(), List.of(), List.of()));
+          () ->
+              new Holdings(
+                  NO_REQUEST, new PermitHolder(List.of(), Thread.currentThread()), List.of()));
+
+  private static final ThreadLocal<Holdings> CURRENT = ThreadLocal.withInitial(ROOT::get);
 
   private CurrentPermit() {}
 
   /** Makes {@code permit} the current one of this thread until the scope is closed. */
   public static Scope attach(Permit permit) {
     Holdings current = CURRENT.get();
-    Scope scope =
-        attachHoldings(
-            new Holdings(
-                permit,
-                new CopyOnWriteArrayList<>(current.permits()),
-                current.inherited(),
-                current.submitterPermits()));
+    Scope scope = startTask(permit, current.holder().permits, current.ancestors());
     recordPermit(permit);
     return scope;
   }
@@ -68,34 +61,30 @@ public final class CurrentPermit {
   public static Supplier<Scope> capturePermits() {
     Holdings current = CURRENT.get();
     Permit attached = current.attached();
-    List<SharedPermit> inherited =
-        current.permits().isEmpty() && current.submitterPermits().isEmpty()
-            ? current.inherited()
-            : Stream.concat(current.permits().stream(), streamInherited(current))
-                .filter(held -> !held.isClosed())
-                .distinct()
-                .toList();
-    // Outside a request, the thread's later permits belong to unrelated work.
-    Collection<SharedPermit> submitterPermits =
-        attached.equals(NO_REQUEST) ? List.of() : current.permits();
-    return () ->
-        attachHoldings(
-            new Holdings(attached, new CopyOnWriteArrayList<>(), inherited, submitterPermits));
+    List<PermitHolder> ancestors = listSubmitters(current);
+    return () -> startTask(attached, List.of(), ancestors);
+  }
+
+  private static List<PermitHolder> listSubmitters(Holdings current) {
+    PermitHolder holder = current.holder();
+    if (holder.equals(ROOT.get().holder())) {
+      // Outside any scope, the thread's later permits belong to unrelated work.
+      return holder.permits.isEmpty() ? List.of() : List.of(new PermitHolder(holder.permits, null));
+    }
+    return current.ancestors().isEmpty()
+        ? List.of(holder)
+        : streamHolders(current).filter(PermitHolder::isActive).toList();
   }
 
   /**
    * Takes the current request out of its gate's adaptive limit until the result is closed, on any
    * thread. Use it only around a wait that something else bounds. It has no effect on a fixed
-   * limit.
+   * limit. The request first keeps its worker for as long as it usually runs outside such waits.
    */
   public static Permit suspend() {
-    if (!(CURRENT.get().attached() instanceof GatePermit permit)) {
-      return UntrackedPermit.GRANTED;
-    }
-    permit.queue.ignoreLatency(permit);
-    permit.queue.addSuspensions(permit, 1);
-    return new NotifyingPermit(
-        UntrackedPermit.GRANTED, () -> permit.queue.addSuspensions(permit, -1));
+    return CURRENT.get().attached() instanceof GatePermit permit
+        ? permit.queue.suspendPermit(permit)
+        : UntrackedPermit.GRANTED;
   }
 
   /**
@@ -110,7 +99,8 @@ public final class CurrentPermit {
     }
     Holdings current = CURRENT.get();
     List<GatePermit> permits =
-        Stream.concat(current.permits().stream(), streamInherited(current))
+        streamHolders(current)
+            .flatMap(holder -> holder.permits.stream())
             .filter(held -> held instanceof GatePermit && !held.isClosed() && !held.queue.isFixed())
             .map(GatePermit.class::cast)
             .toList();
@@ -119,14 +109,8 @@ public final class CurrentPermit {
           permit.equals(current.attached())
               ? ATTACHED_SUSPENSION_DELAY_NANOS
               : SUSPENSION_DELAY_NANOS;
-      Timer timer = scheduler.schedule(delayNanos, () -> suspendUntilDone(permit, result));
-      var unused = result.whenComplete((value, failure) -> timer.cancel());
+      permit.queue.suspendUntilDone(permit, result, delayNanos, scheduler);
     }
-  }
-
-  private static void suspendUntilDone(GatePermit permit, CompletableFuture<?> result) {
-    permit.queue.addSuspensions(permit, 1);
-    var unused = result.whenComplete((value, failure) -> permit.queue.addSuspensions(permit, -1));
   }
 
   /** Counts {@code permit} as the current request's until it is released. */
@@ -134,9 +118,7 @@ public final class CurrentPermit {
     if (permit instanceof NotifyingPermit wrapper) {
       recordPermit(wrapper.delegate);
     } else if (permit instanceof SharedPermit sharedPermit) {
-      Collection<SharedPermit> permits = CURRENT.get().permits();
-      permits.removeIf(SharedPermit::isClosed);
-      permits.add(sharedPermit);
+      sharedPermit.setHolder(CURRENT.get().holder());
     }
   }
 
@@ -146,30 +128,27 @@ public final class CurrentPermit {
   }
 
   static boolean holdsPermit(GateQueue queue) {
-    return CURRENT.get().permits().stream()
+    return CURRENT.get().holder().permits.stream()
         .anyMatch(held -> held.queue == queue && !held.isClosed());
   }
 
-  /** Returns the open permits of {@code queue} that this task's ancestors hold, nearest first. */
-  static List<SharedPermit> findInheritedPermits(GateQueue queue) {
-    Holdings current = CURRENT.get();
-    if (current.inherited().isEmpty() && current.submitterPermits().isEmpty()) {
-      return List.of();
-    }
-    return streamInherited(current)
-        .filter(held -> held.queue == queue && !held.isClosed())
-        .distinct()
-        .toList();
+  /** Returns the tasks that submitted the current one, nearest first. */
+  static List<PermitHolder> getAncestors() {
+    return CURRENT.get().ancestors();
   }
 
-  /** A submitter may acquire its permit later, and then wait for its task. */
-  private static Stream<SharedPermit> streamInherited(Holdings holdings) {
-    return Stream.concat(holdings.submitterPermits().stream(), holdings.inherited().stream());
+  private static Stream<PermitHolder> streamHolders(Holdings holdings) {
+    return Stream.concat(Stream.of(holdings.holder()), holdings.ancestors().stream());
   }
 
-  private static Scope attachHoldings(Holdings holdings) {
+  private static Scope startTask(
+      Permit attached, Collection<SharedPermit> permits, List<PermitHolder> ancestors) {
     Holdings previous = CURRENT.get();
-    CURRENT.set(holdings);
-    return () -> CURRENT.set(previous);
+    PermitHolder holder = new PermitHolder(permits, Thread.currentThread());
+    CURRENT.set(new Holdings(attached, holder, ancestors));
+    return () -> {
+      holder.thread = null;
+      CURRENT.set(previous);
+    };
   }
 }

@@ -39,7 +39,7 @@ final class GatePermit extends SharedPermit {
       Permit controllerPermit,
       AdmissionRequest request,
       long arrivalNanos) {
-    super(queue);
+    super(queue, /* depth= */ 0, arrivalNanos);
     this.partition = partition;
     this.controllerPermit = controllerPermit;
     this.priority = request.context().priority();

@@ -4,6 +4,7 @@ import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.Timer;
 import dev.marisol.controls.admission.GatePermit.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,13 +31,18 @@ final class GateQueue {
   /** Of the limit for a burst. The rest is for the wait in the kernel, which is not measured. */
   private static final double SERVER_QUEUE_SHARE = 0.7;
 
+  /** A shorter delay of a suspension is not worth a timer. */
+  private static final long MIN_SUSPENSION_DELAY_NANOS = 2_000_000;
+
+  private static final int MEAN_WINDOW_SIZE = 8;
+
   /** Bounds every wait, in case running requests never end. */
   static final long MAX_WAIT_NANOS = 30_000_000_000L;
 
+  final Scheduler scheduler;
   private final ConcurrencyLimit bounds;
   private final int maxWaitingCount;
   private final QueueDelayLimit delayLimit;
-  private final Scheduler scheduler;
   private final PartitionTable partitions;
   private final AdaptiveLimit limit;
   private final ShedPolicy serverQueuePolicy;
@@ -78,6 +84,18 @@ final class GateQueue {
     return lock.callLocked(() -> decideRequest(request));
   }
 
+  /** Like {@link #submitRequest}, but refuses the request only once its wait has expired. */
+  CompletableFuture<Permit> enqueueRequest(AdmissionRequest request) {
+    return lock.callLocked(
+        () -> {
+          Partition partition = partitions.getPartition(request.partition());
+          Permit granted =
+              partition.controller.grantPermit(request.context().priority(), /* isProbe= */ false);
+          return startOrEnqueue(
+              new GatePermit(this, partition, granted, request, scheduler.nanoTime()));
+        });
+  }
+
   /** No caller has the returned future yet, so completing it under the lock runs no callback. */
   private CompletableFuture<Permit> decideRequest(AdmissionRequest request) {
     long nowNanos = scheduler.nanoTime();
@@ -113,8 +131,7 @@ final class GateQueue {
         && partitions.displacesHigherPriority(partition, context, nowNanos)) {
       return refuseRequest(ShedReason.QUEUE_DELAY);
     }
-    boolean canStart =
-        partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, limit.getLimit());
+    boolean canStart = canStart(partition);
     if (!canStart) {
       partition.limitedNanos = nowNanos;
       if (!bounds.isFixed()
@@ -143,8 +160,15 @@ final class GateQueue {
     if (reason != null) {
       return deferOrRefuse(request, partition, reason);
     }
-    GatePermit permit = new GatePermit(this, partition, controllerPermit, request, nowNanos);
-    if (canStart) {
+    return startOrEnqueue(new GatePermit(this, partition, controllerPermit, request, nowNanos));
+  }
+
+  private boolean canStart(Partition partition) {
+    return partition.waiters.isEmpty() && partitions.hasFreeWorker(partition, limit.getLimit());
+  }
+
+  private CompletableFuture<Permit> startOrEnqueue(GatePermit permit) {
+    if (canStart(permit.partition)) {
       startPermit(permit);
       permit.decision.complete(permit);
     } else {
@@ -192,18 +216,32 @@ final class GateQueue {
           sample.isIgnored |= !isMeasured;
           permit.partition.slowdownDetector.recordEnd(sample);
           if (isMeasured) {
-            permit.partition.previousServiceNanos =
-                permit.partition.controller.getServiceTimeNanos();
-            permit.controllerPermit.close();
-            long nowNanos = scheduler.nanoTime();
-            sample.latencyNanos = nowNanos - sample.startNanos;
-            permit.partition.peakLatency.addSample(sample.latencyNanos, nowNanos);
-            releaseHungWorkers(sample, nowNanos);
-            limit.recordCompletion(sample, partitions.getWorkerCount(), nowNanos);
+            recordCompletion(permit, sample);
           } else {
             permit.controllerPermit.discard();
           }
         });
+  }
+
+  private void recordCompletion(GatePermit permit, LatencySample sample) {
+    Partition partition = permit.partition;
+    long nowNanos = scheduler.nanoTime();
+    long elapsedNanos = nowNanos - sample.startNanos;
+    sample.latencyNanos = sample.getAgeNanos(nowNanos);
+    partition.previousServiceNanos = partition.controller.getServiceTimeNanos();
+    if (partition.recordCompletion(elapsedNanos, limit.isProvisional(), nowNanos)) {
+      sample.isIgnored = partition.isMixed();
+      permit.controllerPermit.discard();
+    } else {
+      permit.controllerPermit.close();
+    }
+    partition.peakLatency.addSample(elapsedNanos, nowNanos);
+    if (sample.hasPaused) {
+      partition.unsuspendedNanos +=
+          (sample.latencyNanos - partition.unsuspendedNanos) / MEAN_WINDOW_SIZE;
+    }
+    releaseHungWorkers(sample, nowNanos);
+    limit.recordCompletion(sample, partitions.getWorkerCount(), nowNanos);
   }
 
   /**
@@ -228,9 +266,93 @@ final class GateQueue {
     lock.callLocked(() -> Objects.requireNonNull(permit.sample).isAsynchronous = true);
   }
 
-  /** Hides the latency of {@code permit} from the adaptive limit, if it can be suspended. */
-  void ignoreLatency(GatePermit permit) {
-    lock.callLocked(() -> Objects.requireNonNull(permit.sample).isIgnored |= canSuspend(permit));
+  /**
+   * Returns the routes that may be long polls, and frees the workers of their requests. There are
+   * none once a limit is known, since it must hold for a route that has stalled.
+   */
+  List<String> suspendLongWaitRoutes() {
+    List<String> routes = new ArrayList<>();
+    updateState(
+        () -> {
+          if (limit.getLimit() >= bounds.initial()) {
+            routes.addAll(partitions.findLongWaitRoutes(scheduler.nanoTime()));
+          }
+          for (String route : routes) {
+            for (GatePermit permit : List.copyOf(partitions.getPartition(route).runningPermits)) {
+              Objects.requireNonNull(permit.sample).isIgnored = true;
+              permit.controllerPermit.discard();
+              permit.suspensionCount++;
+              partitions.setRunning(permit, false);
+            }
+          }
+        });
+    return routes;
+  }
+
+  /** Returns whether {@code route} has been measured, and its requests do not wait long. */
+  boolean isFastRoute(String route) {
+    return lock.callLocked(
+        () -> {
+          Partition partition = partitions.getPartition(route);
+          long serviceNanos = partition.controller.getServiceTimeNanos();
+          return serviceNanos > 0
+              && serviceNanos < Partition.LONG_WAIT_NANOS
+              && !partition.hasLongWaits(scheduler.nanoTime());
+        });
+  }
+
+  /** Returns the mean service time of the route, or 0 if that may be a wait for an event. */
+  long getWorkNanos(GatePermit permit) {
+    return lock.callLocked(
+        () ->
+            Objects.requireNonNull(permit.sample).isAsynchronous
+                ? 0
+                : permit.partition.controller.getServiceTimeNanos());
+  }
+
+  /**
+   * Excludes the time until the result is closed from the latency of {@code permit}, and frees its
+   * worker. That is delayed by the time that such requests run outside their suspensions. Otherwise
+   * one worker would admit the whole queue, which then runs at once.
+   */
+  Permit suspendPermit(GatePermit permit) {
+    LatencySample sample = Objects.requireNonNull(permit.sample);
+    long delayNanos =
+        lock.callLocked(
+            () -> {
+              if (!canSuspend(permit)) {
+                return -1L;
+              }
+              sample.startPause(scheduler.nanoTime());
+              return permit.partition.unsuspendedNanos;
+            });
+    if (delayNanos < 0) {
+      return UntrackedPermit.GRANTED;
+    }
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    suspendUntilDone(permit, end, delayNanos, scheduler);
+    return new NotifyingPermit(
+        UntrackedPermit.GRANTED,
+        () -> {
+          updateState(() -> sample.endPause(scheduler.nanoTime()));
+          end.complete(true);
+        });
+  }
+
+  /** Frees the worker of {@code permit} from {@code delayNanos} on until {@code end} completes. */
+  void suspendUntilDone(
+      GatePermit permit, CompletableFuture<?> end, long delayNanos, Scheduler timers) {
+    Runnable suspension =
+        () -> {
+          addSuspensions(permit, 1);
+          var unused = end.whenComplete((value, failure) -> addSuspensions(permit, -1));
+        };
+    if (delayNanos < MIN_SUSPENSION_DELAY_NANOS) {
+      suspension.run();
+    } else {
+      Timer timer = timers.schedule(delayNanos, suspension);
+      var unused = end.whenComplete((value, failure) -> timer.cancel());
+    }
   }
 
   private boolean canSuspend(GatePermit permit) {
@@ -248,7 +370,7 @@ final class GateQueue {
    * Adds {@code count}, 1 or -1, to the suspensions of {@code permit}. It takes its worker back
    * without waiting, which a fixed limit does not allow.
    */
-  void addSuspensions(GatePermit permit, int count) {
+  private void addSuspensions(GatePermit permit, int count) {
     updateState(
         () -> {
           if (canSuspend(permit)) {
@@ -305,15 +427,18 @@ final class GateQueue {
 
   /**
    * The server's last tenth of threads is kept from a route that holds many of them for unusually
-   * long. A route that is always slow may use all but the last few.
+   * long. A route that is always slow may use them all, until requests wait for a thread.
    */
   private boolean isBlockingServer(
       Partition partition, RequestContext context, AdmissionRequest serverRequest, long nowNanos) {
     long ageNanos = partition.getOldestAgeNanos(nowNanos);
+    boolean hasThreadQueue =
+        serverRequest.isServerExhausted()
+            && serverRequest.serverQueueNanos() > delayLimit.promptShedTime().toNanos();
     return ageNanos
             > delayLimit.getLimitNanos(
                 context.priority(), context.deadline(), Double.POSITIVE_INFINITY)
-        && (serverRequest.isServerExhausted() || ageNanos > partition.getOverdueAgeNanos(nowNanos))
+        && (hasThreadQueue || ageNanos > partition.getOverdueAgeNanos(nowNanos))
         && partitions.isAmongLargest(partition);
   }
 

@@ -43,6 +43,13 @@ final class LatencySample {
   /** The request that a {@link KneeEstimator} compares with this one. */
   @Nullable LatencySample paired;
 
+  /** Whether it has waited for a resource with a limit of its own. Latency excludes that time. */
+  boolean hasPaused;
+
+  private int pauseCount;
+  private long pauseStartNanos;
+  private long pausedNanos;
+
   LatencySample(Partition partition, int concurrency, long startNanos, long timeoutNanos) {
     this.partition = partition;
     this.concurrency = concurrency;
@@ -113,7 +120,26 @@ final class LatencySample {
   }
 
   long getMinLatencyNanos(long nowNanos) {
-    return latencyNanos >= 0 ? latencyNanos : nowNanos - startNanos;
+    return latencyNanos >= 0 ? latencyNanos : getAgeNanos(nowNanos);
+  }
+
+  /** Returns the time since the start, without pauses. */
+  long getAgeNanos(long nowNanos) {
+    return (pauseCount > 0 ? pauseStartNanos : nowNanos) - startNanos - pausedNanos;
+  }
+
+  /** Pauses may overlap. Each needs a call of {@link #endPause}. */
+  void startPause(long nowNanos) {
+    hasPaused = true;
+    if (pauseCount++ == 0) {
+      pauseStartNanos = nowNanos;
+    }
+  }
+
+  void endPause(long nowNanos) {
+    if (--pauseCount == 0) {
+      pausedNanos += nowNanos - pauseStartNanos;
+    }
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -39,7 +40,7 @@ final class LimitVerifier {
     }
 
     boolean isCensored(long nowNanos) {
-      return nowNanos - low.startNanos < getTargetNanos(nowNanos);
+      return low.getAgeNanos(nowNanos) < getTargetNanos(nowNanos);
     }
   }
 
@@ -154,6 +155,11 @@ final class LimitVerifier {
       return Result.PENDING;
     }
     untestedCount = 0;
+    for (Pair pair : pairs) {
+      if (pair.low.isIgnored && !pair.high.isIgnored) {
+        Objects.requireNonNull(unpairedSamples.get(pair.high.partition)).add(pair.high);
+      }
+    }
     pairs.removeIf(pair -> pair.low.isIgnored || pair.high.isIgnored);
     double score = computeScore(Pair::confirmingRatio, nowNanos);
     if (score >= DECISIVE_SCORE || (isTimedOut && isBacklogged(nowNanos))) {
@@ -208,7 +214,7 @@ final class LimitVerifier {
     double sum = 0;
     double squareSum = 0;
     for (Pair pair : pairs) {
-      long maxNanos = isCensored ? nowNanos - pair.low.startNanos : Long.MAX_VALUE;
+      long maxNanos = isCensored ? pair.low.getAgeNanos(nowNanos) : Long.MAX_VALUE;
       double fallNanos =
           Math.min(pair.getTargetNanos(nowNanos), (double) maxNanos)
               - pair.low.getMinLatencyNanos(nowNanos);

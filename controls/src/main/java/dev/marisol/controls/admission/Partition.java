@@ -2,6 +2,7 @@ package dev.marisol.controls.admission;
 
 import dev.marisol.controls.Priority;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 
 /** The FIFO queue of one route of a gate. Guarded by the lock of its {@link GateQueue}. */
@@ -25,6 +26,21 @@ final class Partition {
 
   private static final long SERVICE_TIME_EXPIRY_NANOS = 5_000_000_000L;
 
+  /** A request bypasses the bottleneck if most running ones are this many times older. */
+  private static final int BYPASS_FACTOR = 20;
+
+  /** Finding the median takes linear time, so it runs once for each such fraction of requests. */
+  private static final int MEDIAN_PERIOD_DIVISOR = 16;
+
+  private static final int SHARE_WINDOW_SIZE = 128;
+  private static final double MIN_BOTTLENECK_SHARE = 1.0 / 32;
+
+  /** Above this share, the fast requests are the low end of one distribution. */
+  private static final double MAX_MIXED_SHARE = 0.75;
+
+  /** An asynchronous request that is this old may be a long poll. */
+  static final long LONG_WAIT_NANOS = 2_000_000_000;
+
   final AdmissionController controller;
   final PeakLatency peakLatency = new PeakLatency();
   final KneeEstimator kneeEstimator = new KneeEstimator();
@@ -41,8 +57,19 @@ final class Partition {
 
   long lastStartNanos;
 
+  /** The share of its recent completions that did not bypass the bottleneck. */
+  private double bottleneckShare = 1;
+
+  /** The median age of its running requests, and the completions since that was found. */
+  private long medianAgeNanos;
+
+  private int completionCount;
+
   /** The mean service time before the latest completion, or 0. */
   long previousServiceNanos;
+
+  /** The mean latency of its requests that were suspended, without their suspensions. */
+  long unsuspendedNanos;
 
   /** The mean service time when there was last known to be no contention, or 0. */
   private long uncontendedNanos;
@@ -97,6 +124,55 @@ final class Partition {
   /** Returns whether all of its running requests may be hung, which only a new one can show. */
   boolean isProbeDue(long nowNanos) {
     return !runningPermits.isEmpty() && exceedsHangTimeout(nowNanos - lastStartNanos, nowNanos);
+  }
+
+  /**
+   * Notes a completion, and returns whether it bypassed the route's bottleneck, as a cache hit
+   * does. Such a latency says nothing about the requests that hold the workers.
+   *
+   * @param isVerifying whether a new limit is on trial. It can make every new request far faster
+   */
+  boolean recordCompletion(long latencyNanos, boolean isVerifying, long nowNanos) {
+    if (++completionCount > runningPermits.size() / MEDIAN_PERIOD_DIVISOR) {
+      completionCount = 0;
+      medianAgeNanos = findMedianAgeNanos(nowNanos);
+    }
+    boolean isBypass = medianAgeNanos > BYPASS_FACTOR * latencyNanos;
+    if (!isVerifying) {
+      bottleneckShare += ((isBypass ? 0 : 1) - bottleneckShare) / SHARE_WINDOW_SIZE;
+    }
+    return isBypass;
+  }
+
+  /** Returns 0 for fewer than two running requests, since one hung request is no bottleneck. */
+  private long findMedianAgeNanos(long nowNanos) {
+    int remainingCount = Math.max(1, runningPermits.size() / 2);
+    for (GatePermit permit : runningPermits) {
+      if (remainingCount-- == 0) {
+        return Objects.requireNonNull(permit.sample).getAgeNanos(nowNanos);
+      }
+    }
+    return 0;
+  }
+
+  /** Returns whether so many requests bypass the bottleneck that they would hide its queue. */
+  boolean isMixed() {
+    return bottleneckShare < MAX_MIXED_SHARE;
+  }
+
+  double getBottleneckShare() {
+    return Math.max(MIN_BOTTLENECK_SHARE, bottleneckShare);
+  }
+
+  /** Returns whether most of its running requests may be long polls. */
+  boolean hasLongWaits(long nowNanos) {
+    long longWaitCount =
+        runningPermits.stream()
+            .map(permit -> Objects.requireNonNull(permit.sample))
+            .filter(
+                sample -> sample.isAsynchronous && nowNanos - sample.startNanos > LONG_WAIT_NANOS)
+            .count();
+    return 2 * longWaitCount > runningPermits.size();
   }
 
   void recordServerLoad(double busyThreadShare) {

@@ -51,6 +51,13 @@ final class PartitionTable {
     return partitionsByName.values().stream().map(partition -> partition.controller).toList();
   }
 
+  List<String> findLongWaitRoutes(long nowNanos) {
+    return partitionsByName.entrySet().stream()
+        .filter(entry -> entry.getValue().hasLongWaits(nowNanos))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   int getWorkerCount() {
     return workerCount;
   }

@@ -5,6 +5,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Ties a permit to a handle of another API, such as a JDBC connection. For adapters. */
@@ -17,8 +18,26 @@ public final class ReleasingProxy {
    */
   public static <T> T create(
       Class<T> type, T target, Permit permit, Predicate<String> isReleasing) {
+    return create(type, target, permit, isReleasing, argument -> argument);
+  }
+
+  /** Also passes each argument that is not null through {@code argumentMapper}. */
+  public static <T> T create(
+      Class<T> type,
+      T target,
+      Permit permit,
+      Predicate<String> isReleasing,
+      UnaryOperator<Object> argumentMapper) {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
+          if (method.getDeclaringClass() == Object.class) {
+            return forwardCall(proxy, target, method, arguments);
+          }
+          for (int index = 0; index < method.getParameterCount(); index++) {
+            if (arguments[index] != null) {
+              arguments[index] = argumentMapper.apply(arguments[index]);
+            }
+          }
           boolean releasesPermit = isReleasing.test(method.getName());
           try {
             return forwardCall(proxy, target, method, arguments);

@@ -1,5 +1,7 @@
 package dev.marisol.controls.admission;
 
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +18,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * throughput and sheds what exceeds it. Real latencies would include the backlog that enforcement
  * prevents. Only where the configured maximum is the bottleneck does a shadow hold its worker for
  * its partition's mean service time.
+ *
+ * <p>The same holds for the wait for a server thread. A shadow waits only for the growth of the
+ * real wait that the earlier sheds would not have removed.
  */
 @SuppressWarnings("CollectionUndefinedEquality") // A CompletableFuture equals only itself.
 final class ShadowAdmission {
@@ -27,6 +32,12 @@ final class ShadowAdmission {
   /** The decisions of the waiting and running shadows, in arrival order. No set is empty. */
   private final Map<String, Set<CompletableFuture<Permit>>> shadowsByRoute = new HashMap<>();
 
+  /** The wait for a server thread: that of the last request, or -1, and that under enforcement. */
+  private long realWaitNanos = -1;
+
+  private long shadowWaitNanos;
+  private long lastArrivalNanos;
+
   ShadowAdmission(GateQueue queue, Scheduler scheduler) {
     this.queue = queue;
     this.scheduler = scheduler;
@@ -37,7 +48,7 @@ final class ShadowAdmission {
     boolean exceedsMaximum =
         inFlightCount.incrementAndGet() > queue.getMaxLimit()
             && queue.getLimit() == queue.getMaxLimit();
-    CompletableFuture<Permit> decision = queue.submitRequest(request);
+    CompletableFuture<Permit> decision = lock.callLocked(() -> submitShadow(request));
     GatePermit started = decision.getNow(null) instanceof GatePermit shadow ? shadow : null;
     if (exceedsMaximum && (started == null || getServiceTimeNanos(started) > 0)) {
       var unused = decision.thenAccept(this::simulateService);
@@ -49,6 +60,36 @@ final class ShadowAdmission {
     var unused = decision.thenApply(permit -> permit.isGranted() || removeShadow(route, decision));
     return new NotifyingPermit(
         started == null ? UntrackedPermit.GRANTED : started, () -> endShadow(route, decision));
+  }
+
+  private CompletableFuture<Permit> submitShadow(AdmissionRequest request) {
+    if (request.serverQueueNanos() == 0 && !request.isServerFull()) {
+      return queue.submitRequest(request);
+    }
+    long nowNanos = scheduler.nanoTime();
+    long intervalNanos = realWaitNanos < 0 ? 0 : nowNanos - lastArrivalNanos;
+    long growthNanos = realWaitNanos < 0 ? 0 : request.serverQueueNanos() - realWaitNanos;
+    realWaitNanos = request.serverQueueNanos();
+    lastArrivalNanos = nowNanos;
+    shadowWaitNanos = Math.max(0, Math.min(realWaitNanos, shadowWaitNanos + growthNanos));
+    RequestContext context = request.context();
+    Deadline deadline = context.deadline();
+    if (deadline.getTimeoutNanos() != Deadline.NEVER) {
+      long elapsedNanos = deadline.getElapsedNanos() - (realWaitNanos - shadowWaitNanos);
+      deadline =
+          Deadline.of(scheduler, nowNanos - Math.max(0, elapsedNanos), deadline.getTimeoutNanos());
+    }
+    CompletableFuture<Permit> decision =
+        queue.submitRequest(
+            new AdmissionRequest(
+                context.withDeadline(deadline),
+                request.partition(),
+                shadowWaitNanos,
+                Math.min(AdmissionRequest.FULL_SHARE, request.busyThreadShare())));
+    if (!decision.getNow(UntrackedPermit.GRANTED).isGranted()) {
+      shadowWaitNanos -= intervalNanos;
+    }
+    return decision;
   }
 
   /** Ends a request's own shadow, or the oldest of its route if its own is not running. */

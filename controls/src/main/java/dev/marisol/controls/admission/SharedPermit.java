@@ -7,17 +7,27 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A permit whose holder shares its worker with one of its tasks at a time. A holder that waits for
- * its tasks then cannot deadlock a full gate, and a fan-out does not bypass the limit. The worker
- * is released once the holder and that task have both ended. Thread-safe.
+ * A permit that lends its worker to one task of its holder at a time. Under a fixed limit it does
+ * so only while the holder waits. A holder that waits for its tasks then cannot deadlock a full
+ * gate, and one that works beside them does not exceed the limit. The worker is released once the
+ * holder and that task have both ended. Thread-safe. See journal/fan-out-bypasses-limit.md.
  */
 @SuppressWarnings("CollectionUndefinedEquality") // A CompletableFuture equals only itself.
 abstract class SharedPermit implements Permit {
-  /** A task may pass the worker on once more. A longer chain of tasks needs another worker. */
-  private static final int MAX_DEPTH = 2;
+  /**
+   * A holder may wait for something other than its task, which looks the same. So from the second
+   * level of lending, a permit must be older by this much for each level before it lends.
+   */
+  private static final long LEVEL_DELAY_NANOS = 100_000_000;
+
+  /** Nothing signals that a thread has begun to wait, so its task polls with this backoff. */
+  private static final long MIN_POLL_NANOS = 250_000;
+
+  private static final long MAX_POLL_NANOS = 8_000_000;
 
   final GateQueue queue;
   private final int depth;
+  private final long createdNanos;
 
   /** The decisions of tasks that also wait in the gate's queue. */
   private final Set<CompletableFuture<Permit>> waiters = new LinkedHashSet<>();
@@ -25,14 +35,12 @@ abstract class SharedPermit implements Permit {
   private boolean hasChild;
   private boolean isMeasured;
   private volatile boolean isClosed;
+  private @Nullable PermitHolder holder;
 
-  SharedPermit(GateQueue queue) {
-    this(queue, 0);
-  }
-
-  private SharedPermit(GateQueue queue, int depth) {
-    this.depth = depth;
+  SharedPermit(GateQueue queue, int depth, long createdNanos) {
     this.queue = queue;
+    this.depth = depth;
+    this.createdNanos = createdNanos;
   }
 
   /** Called once, without a lock. */
@@ -42,27 +50,76 @@ abstract class SharedPermit implements Permit {
     return isClosed;
   }
 
+  /** Makes this a permit of {@code newHolder}, which is the current task. */
+  final synchronized void setHolder(PermitHolder newHolder) {
+    if (isClosed) {
+      return;
+    }
+    newHolder.permits.removeIf(permit -> permit.isClosed() || permit.equals(this));
+    newHolder.permits.add(this);
+    // An enclosing scope on the same thread outlasts the new one.
+    if (holder == null || !Thread.currentThread().equals(holder.thread)) {
+      holder = newHolder;
+    }
+  }
+
+  /** Returns the open permits of {@code queue} that {@code ancestors} hold, in their order. */
+  static List<SharedPermit> findPermits(GateQueue queue, List<PermitHolder> ancestors) {
+    return ancestors.isEmpty()
+        ? List.of()
+        : ancestors.stream()
+            .flatMap(ancestor -> ancestor.permits.stream())
+            .filter(permit -> permit.queue == queue && !permit.isClosed())
+            .toList();
+  }
+
   /**
    * Returns a future of the worker of any of {@code ancestors} or of the decision of {@code queue},
    * whichever comes first. The nearest ancestor may end while another still waits for the task.
+   *
+   * @param blockingThread the thread that will wait for the result, or null
    */
   static CompletableFuture<Permit> acquireForTask(
-      GateQueue queue, List<SharedPermit> ancestors, AdmissionRequest request) {
-    for (SharedPermit ancestor : ancestors) {
-      if (ancestor.tryReserveWorker()) {
-        return CompletableFuture.completedFuture(new ChildPermit(ancestor));
+      GateQueue queue,
+      List<PermitHolder> ancestors,
+      AdmissionRequest request,
+      @Nullable Thread blockingThread) {
+    boolean isNextBorrower = false;
+    for (SharedPermit lender : findPermits(queue, ancestors)) {
+      if (lender.tryReserveWorker(blockingThread)) {
+        return CompletableFuture.completedFuture(new ChildPermit(lender));
       }
+      isNextBorrower |= lender.isUnclaimed();
     }
-    CompletableFuture<Permit> decision = queue.submitRequest(request);
-    ancestors.forEach(ancestor -> ancestor.addWaiter(decision));
+    // The next borrower needs no worker of its own, so a full queue is no reason to shed it.
+    CompletableFuture<Permit> decision =
+        isNextBorrower ? queue.enqueueRequest(request) : queue.submitRequest(request);
+    pollAncestors(queue, ancestors, decision, MIN_POLL_NANOS);
     return decision;
   }
 
-  private void addWaiter(CompletableFuture<Permit> decision) {
-    synchronized (this) {
-      waiters.add(decision);
+  private static void pollAncestors(
+      GateQueue queue,
+      List<PermitHolder> ancestors,
+      CompletableFuture<Permit> decision,
+      long delayNanos) {
+    if (decision.isDone() || ancestors.stream().noneMatch(PermitHolder::isActive)) {
+      return;
     }
-    var unused = decision.whenComplete((permit, failure) -> removeWaiter(decision));
+    findPermits(queue, ancestors).forEach(lender -> lender.addWaiter(decision));
+    long nextDelayNanos = Math.min(MAX_POLL_NANOS, 2 * delayNanos);
+    queue.scheduler.schedule(
+        delayNanos, () -> pollAncestors(queue, ancestors, decision, nextDelayNanos));
+  }
+
+  private void addWaiter(CompletableFuture<Permit> decision) {
+    boolean isNew;
+    synchronized (this) {
+      isNew = waiters.add(decision);
+    }
+    if (isNew) {
+      var unused = decision.whenComplete((permit, failure) -> removeWaiter(decision));
+    }
     grantToWaiter();
   }
 
@@ -91,6 +148,9 @@ abstract class SharedPermit implements Permit {
       }
       isClosed = true;
       isMeasured = isSample;
+      if (holder != null) {
+        holder.permits.remove(this);
+      }
       if (hasChild) {
         return;
       }
@@ -98,8 +158,16 @@ abstract class SharedPermit implements Permit {
     releaseWorker(isSample);
   }
 
-  private synchronized boolean tryReserveWorker() {
-    boolean isFree = !hasChild && !isClosed && depth < MAX_DEPTH;
+  private synchronized boolean isUnclaimed() {
+    return !hasChild && !isClosed && waiters.isEmpty();
+  }
+
+  private synchronized boolean tryReserveWorker(@Nullable Thread blockingThread) {
+    boolean isFree =
+        !hasChild
+            && !isClosed
+            && queue.scheduler.nanoTime() - createdNanos >= (depth - 1) * LEVEL_DELAY_NANOS
+            && (!queue.isFixed() || (holder != null && holder.isWaiting(blockingThread)));
     hasChild |= isFree;
     return isFree;
   }
@@ -111,7 +179,7 @@ abstract class SharedPermit implements Permit {
   private void grantToWaiter() {
     CompletableFuture<Permit> decision;
     synchronized (this) {
-      if (waiters.isEmpty() || !tryReserveWorker()) {
+      if (waiters.isEmpty() || !tryReserveWorker(null)) {
         return;
       }
       decision = waiters.iterator().next();
@@ -139,7 +207,7 @@ abstract class SharedPermit implements Permit {
     private final SharedPermit parent;
 
     ChildPermit(SharedPermit parent) {
-      super(parent.queue, parent.depth + 1);
+      super(parent.queue, parent.depth + 1, parent.queue.scheduler.nanoTime());
       this.parent = parent;
     }
 

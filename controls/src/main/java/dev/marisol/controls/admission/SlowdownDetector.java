@@ -25,8 +25,8 @@ final class SlowdownDetector {
   /** A pending request is slower than a completed one once it has run this many times as long. */
   private static final double LATENCY_MARGIN = 1.25;
 
-  /** The rank test's significance level is e to the minus this, about one in a million. */
-  private static final double MIN_SCORE = 14;
+  /** The rank test's significance level is e to the minus this. A verifier checks the result. */
+  private static final double MIN_SCORE = 10;
 
   private static final int MIN_PENDING_COUNT = 24;
   private static final int MAX_PRECEDING_COUNT = 256;
@@ -147,7 +147,7 @@ final class SlowdownDetector {
       if (fasterCount == 0) {
         break;
       }
-      slowerCount += sample.isIgnored ? 0 : 1;
+      slowerCount += sample.isIgnored || sample.hasPaused ? 0 : 1;
       // Jensen's inequality makes this a lower bound for the hypergeometric distribution.
       double odds = slowerCount / (earlyCount - (fasterCount - 1) / 2.0);
       score = Math.max(score, fasterCount * StrictMath.log1p(odds));

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ConcurrencyLimit} with a deadline-aware queue in front of it. The queue that would form
@@ -28,6 +30,9 @@ public final class WorkerGate implements AdmissionStatistics {
 
   private final GateQueue queue;
   private final ShadowAdmission shadow;
+  private final GateQueue longWaitQueue;
+  private final ShadowAdmission longWaitShadow;
+  private final @Nullable LongWaitRoutes longWaitRoutes;
   private final Scheduler scheduler;
   private final long abandonedWorkTimeoutNanos;
   private volatile Mode mode = Mode.ENFORCE;
@@ -51,9 +56,15 @@ public final class WorkerGate implements AdmissionStatistics {
 
   private WorkerGate(Builder builder) {
     this.scheduler = builder.scheduler;
-    this.queue =
-        new GateQueue(builder.limit, builder.maxWaitingCount, builder.queueDelayLimit, scheduler);
+    this.queue = builder.createQueue();
     this.shadow = new ShadowAdmission(queue, scheduler);
+    this.longWaitQueue = builder.createQueue();
+    this.longWaitShadow = new ShadowAdmission(longWaitQueue, scheduler);
+    // A configured maximum must hold for all routes together.
+    this.longWaitRoutes =
+        builder.limit.isFixed() || builder.limit.max() < ConcurrencyLimit.ADAPTIVE.max()
+            ? null
+            : new LongWaitRoutes(queue, longWaitQueue, scheduler);
     this.abandonedWorkTimeoutNanos = builder.abandonedWorkTimeout.toNanos();
   }
 
@@ -76,7 +87,7 @@ public final class WorkerGate implements AdmissionStatistics {
    * @throws InterruptedException if interrupted while waiting, in which case nothing is held
    */
   public Permit acquire(AdmissionRequest request) throws InterruptedException {
-    CompletableFuture<Permit> decision = acquireAsync(request);
+    CompletableFuture<Permit> decision = submitRequest(request, Thread.currentThread());
     boolean isLimited = !decision.isDone() || decision.join() instanceof GatePermit;
     if (!isLimited) {
       return awaitDecision(decision);
@@ -109,14 +120,26 @@ public final class WorkerGate implements AdmissionStatistics {
    * queue. If {@code cancel} returns false the permit was delivered and must be closed.
    */
   public CompletableFuture<Permit> acquireAsync(AdmissionRequest request) {
+    return submitRequest(request, /* blockingThread= */ null);
+  }
+
+  private CompletableFuture<Permit> submitRequest(
+      AdmissionRequest request, @Nullable Thread blockingThread) {
     boolean isExempt =
-        request.context().priority().equals(Priority.EXEMPT) || CurrentPermit.holdsPermit(queue);
-    List<SharedPermit> inherited = CurrentPermit.findInheritedPermits(queue);
+        request.context().priority().equals(Priority.EXEMPT)
+            || CurrentPermit.holdsPermit(queue)
+            || CurrentPermit.holdsPermit(longWaitQueue);
+    boolean isLongWait =
+        longWaitRoutes != null && longWaitRoutes.containsRoute(request.partition());
+    GateQueue target = isLongWait ? longWaitQueue : queue;
+    List<PermitHolder> ancestors = CurrentPermit.getAncestors();
     return switch (isExempt ? Mode.OFF : mode) {
-      case ENFORCE -> SharedPermit.acquireForTask(queue, inherited, request);
+      case ENFORCE -> SharedPermit.acquireForTask(target, ancestors, request, blockingThread);
       case OBSERVE_ONLY ->
           CompletableFuture.completedFuture(
-              inherited.isEmpty() ? shadow.observeRequest(request) : UntrackedPermit.GRANTED);
+              SharedPermit.findPermits(target, ancestors).isEmpty()
+                  ? (isLongWait ? longWaitShadow : shadow).observeRequest(request)
+                  : UntrackedPermit.GRANTED);
       case OFF -> CompletableFuture.completedFuture(UntrackedPermit.GRANTED);
     };
   }
@@ -145,12 +168,18 @@ public final class WorkerGate implements AdmissionStatistics {
   /**
    * Marks a permit whose caller has left while its work may still run. The work keeps its worker
    * until it closes the permit. In case it never does, the permit is discarded after the {@link
-   * Builder#abandonedWorkTimeout}.
+   * Builder#abandonedWorkTimeout}. An adaptive gate in which half of the maximum runs discards it
+   * at once, since the work may be a long poll that has ended.
    */
   public void abandonPermit(Permit permit) {
+    if (!queue.isFixed() && getRunningCount() > Math.max(1, queue.getMaxLimit() / 2)) {
+      permit.discard();
+      return;
+    }
+    GatePermit gatePermit = findGatePermit(permit);
+    long workNanos = gatePermit == null ? 0 : gatePermit.queue.getWorkNanos(gatePermit);
     scheduler.schedule(
-        Math.max(abandonedWorkTimeoutNanos, ABANDONED_SERVICE_TIMES * getServiceTimeNanos()),
-        permit::discard);
+        Math.max(abandonedWorkTimeoutNanos, ABANDONED_SERVICE_TIMES * workNanos), permit::discard);
   }
 
   /**
@@ -158,37 +187,44 @@ public final class WorkerGate implements AdmissionStatistics {
    * age is then no sign that its route has stalled.
    */
   public void markAsynchronous(Permit permit) {
-    if (permit instanceof NotifyingPermit wrapper) {
-      markAsynchronous(wrapper.delegate);
-    } else if (permit instanceof GatePermit gatePermit) {
+    GatePermit gatePermit = findGatePermit(permit);
+    if (gatePermit != null) {
       gatePermit.queue.markAsynchronous(gatePermit);
     }
   }
 
-  /** Returns the current concurrency limit. */
+  private static @Nullable GatePermit findGatePermit(Permit permit) {
+    if (permit instanceof NotifyingPermit wrapper) {
+      return findGatePermit(wrapper.delegate);
+    }
+    return permit instanceof GatePermit gatePermit ? gatePermit : null;
+  }
+
+  /** Returns the current concurrency limit. Routes of long asynchronous waits have another. */
   public int getLimit() {
     return queue.getLimit();
   }
 
   @Override
   public long getAdmittedCount() {
-    return queue.getAdmittedCount();
+    return queue.getAdmittedCount() + longWaitQueue.getAdmittedCount();
   }
 
   @Override
   public long getShedCount(ShedReason reason) {
-    return queue.getShedCount(reason);
+    return queue.getShedCount(reason) + longWaitQueue.getShedCount(reason);
   }
 
   @Override
   public int getWaitingCount() {
     return (int) readControllers(AdmissionController::getWaitingCount).sum()
-        + queue.getDeferredCount();
+        + queue.getDeferredCount()
+        + longWaitQueue.getDeferredCount();
   }
 
   @Override
   public int getRunningCount() {
-    return queue.getRunningCount();
+    return queue.getRunningCount() + longWaitQueue.getRunningCount();
   }
 
   /** Returns the longest predicted queue delay of any partition. */
@@ -228,7 +264,9 @@ public final class WorkerGate implements AdmissionStatistics {
   }
 
   private LongStream readControllers(ToLongFunction<AdmissionController> getter) {
-    return queue.getControllers().stream().mapToLong(getter);
+    return Stream.of(queue, longWaitQueue)
+        .flatMap(source -> source.getControllers().stream())
+        .mapToLong(getter);
   }
 
   /** The settings of a gate. Not thread-safe. */
@@ -269,7 +307,8 @@ public final class WorkerGate implements AdmissionStatistics {
 
     /**
      * Sets how long asynchronous work keeps its worker after its caller has left, if it never
-     * reports its end. The default is 5 s. Ten mean service times apply if they are longer.
+     * reports its end. The default is 5 s. Ten mean service times of its route apply if they are
+     * longer, unless it may be a {@linkplain #markAsynchronous long poll}.
      */
     public Builder abandonedWorkTimeout(Duration abandonedWorkTimeout) {
       if (abandonedWorkTimeout.isNegative()) {
@@ -284,6 +323,10 @@ public final class WorkerGate implements AdmissionStatistics {
     public Builder scheduler(Scheduler scheduler) {
       this.scheduler = Objects.requireNonNull(scheduler, "scheduler");
       return this;
+    }
+
+    private GateQueue createQueue() {
+      return new GateQueue(limit, maxWaitingCount, queueDelayLimit, scheduler);
     }
 
     /** Returns a new gate in {@link Mode#ENFORCE}. */

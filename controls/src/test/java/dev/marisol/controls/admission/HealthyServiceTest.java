@@ -38,7 +38,7 @@ class HealthyServiceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {9_001_532, 9_004_898})
+  @ValueSource(longs = {9_000_342, 9_001_532, 9_001_719, 9_004_898})
   void doesNotConfirmALimitFromAHeavyTail(long seed) {
     assertThat(new HealthyService(seed).measureShedShare(5000)).isLessThanOrEqualTo(0.001);
   }

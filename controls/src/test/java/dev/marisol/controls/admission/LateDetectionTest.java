@@ -10,7 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs: overloads and stalls that a default gate detects late or never. */
+/** Overloads and stalls that are hard to detect. See journal/late-detection.md. */
 class LateDetectionTest {
   private final ManualClock clock = new ManualClock();
   private final WorkerGate gate = WorkerGate.builder().scheduler(clock).build();
@@ -22,13 +22,11 @@ class LateDetectionTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepsMostOfTheCapacityInASlowdownOfANoisyService() {
     assertThat(measureSlowdownGoodput(Model.EXPONENTIAL, 0.7, 10)).isGreaterThan(0.95 * 0.75);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rareMissesDoNotTimeOutInAnOverload() {
     SimulatedService service = new SimulatedService(Model.CACHED, 1);
     service.requestsPerMiss = 10;

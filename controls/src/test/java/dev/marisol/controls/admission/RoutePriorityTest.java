@@ -83,6 +83,22 @@ class RoutePriorityTest {
     assertThat(critical.getShedShare()).isLessThan(0.01);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 1", "2, 2", "3, 3", "3, 4", "5, 5"})
+  void adaptiveGateDoesNotShedCriticalMissesAmongHitsAndMisses(int requestsPerMiss, long seed) {
+    SimulatedService service = new SimulatedService(SimulatedService.Model.CACHED, seed);
+    service.slowdownFactor = 5;
+    service.requestsPerMiss = requestsPerMiss;
+    double loadFactor = 160.0 * requestsPerMiss / SimulatedService.Model.CACHED.capacity;
+    service.offerLoad(loadFactor / 5, 6);
+    service.offerLoad(loadFactor, 20);
+
+    service.criticalShare = 0.125 / requestsPerMiss;
+    service.offerLoad(loadFactor, 60);
+
+    assertThat(service.criticalCounts.getShedShare()).isLessThan(0.01);
+  }
+
   private Counts scheduleLoad(String route, Priority priority, int rate, int serviceMillis) {
     Counts counts = new Counts();
     AdmissionRequest request =

@@ -33,7 +33,6 @@ class ShadowAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void doesNotCountShedsForABacklogInTheServerQueue() {
     ManualClock clock = new ManualClock();
     WorkerGate gate = WorkerGate.builder().scheduler(clock).build();

@@ -1,8 +1,10 @@
 package dev.marisol.controls.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.Mode;
 import dev.marisol.controls.RequestContext;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -78,8 +80,35 @@ class SharedThreadsTest {
     queryNanos = 1e6 * queryMillis;
     offerLoad(120 * SECOND);
 
-    long shedCount = Stream.of(ShedReason.values()).mapToLong(gate::getShedCount).sum();
-    assertThat(shedCount).isLessThan(pageCount / 200);
+    assertThat(countSheds()).isLessThan(pageCount / 200);
+  }
+
+  @Test
+  void randomBurstsOfASlowRouteMayUseEveryThread() {
+    routeRate = 400;
+    queryNanos = 400e6;
+    connections = new Pool(THREAD_COUNT);
+    offerLoad(120 * SECOND);
+
+    assertThat(countSheds()).isLessThan(pageCount / 10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.3, 2})
+  void observeOnlyCountsTheExcessOnceTheBacklogFillsTheThreads(double loadFactor) {
+    gate.setMode(Mode.OBSERVE_ONLY);
+    offerLoad(5 * SECOND);
+    routeRate = 400 * loadFactor;
+    pageCount = 0;
+    offerLoad(30 * SECOND);
+    clock.advanceTo(clock.nanoTime() + 60 * SECOND);
+
+    // There are as many queries as pages.
+    assertThat((double) countSheds() / pageCount).isCloseTo(1 - 1 / loadFactor, within(0.05));
+  }
+
+  private long countSheds() {
+    return Stream.of(ShedReason.values()).mapToLong(gate::getShedCount).sum();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.marisol.controls.admission;
 
 import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,7 +56,7 @@ final class SimulatedService {
     }
   }
 
-  private final ManualClock clock = new ManualClock();
+  final ManualClock clock = new ManualClock();
   final WorkerGate gate;
   private final Model model;
   private final Random random;
@@ -65,6 +66,12 @@ final class SimulatedService {
   int routeCount = 1;
   int requestsPerMiss = 3;
   boolean sendsDeadline = true;
+  boolean isAsynchronous;
+
+  /** The share of the requests of {@link Model#CACHED} that are critical misses. */
+  double criticalShare;
+
+  final Counts criticalCounts = new Counts();
 
   SimulatedService(Model model, long seed) {
     this(model, seed, ConcurrencyLimit.ADAPTIVE);
@@ -93,11 +100,15 @@ final class SimulatedService {
     clock.advance(Duration.ofHours(1));
   }
 
-  private void submitRequest(Counts counts) {
+  private void submitRequest(Counts otherCounts) {
+    boolean isCritical = criticalShare > 0 && random.nextDouble() < criticalShare;
+    Counts counts = isCritical ? criticalCounts : otherCounts;
     counts.offeredCount++;
     boolean isSlowRoute = model == Model.MIXED_ROUTES && random.nextInt(10) == 0;
     RequestContext context =
-        RequestContext.DEFAULT.withDeadline(clock.createDeadline(Duration.ofSeconds(1)));
+        RequestContext.DEFAULT
+            .withPriority(isCritical ? Priority.CRITICAL : Priority.NORMAL)
+            .withDeadline(clock.createDeadline(Duration.ofSeconds(1)));
     String route = isSlowRoute ? "slow" : "route-" + random.nextInt(routeCount);
     var unused =
         gate.acquireAsync(
@@ -108,7 +119,10 @@ final class SimulatedService {
                     counts.shedCount++;
                     return;
                   }
-                  if (model == Model.CACHED && random.nextInt(requestsPerMiss) > 0) {
+                  if (isAsynchronous) {
+                    gate.markAsynchronous(permit);
+                  }
+                  if (model == Model.CACHED && !isCritical && random.nextInt(requestsPerMiss) > 0) {
                     counts.answeredCount++;
                     clock.schedule(1_000_000, permit::close);
                     return;

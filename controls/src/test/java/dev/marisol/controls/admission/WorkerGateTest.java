@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class WorkerGateTest {
@@ -131,7 +131,7 @@ class WorkerGateTest {
   @Test
   void holderSharesItsWorkerWithOneTaskAtATime() throws Exception {
     Permit holder = gate.acquire(DEFAULT);
-    try (RequestContext.Scope unused = CurrentPermit.attach(holder)) {
+    try (RequestContext.Scope unused = captureIdleHolder(holder).get()) {
       CompletableFuture<Permit> first = acquireInTask(gate);
       CompletableFuture<Permit> second = acquireInTask(gate);
       CompletableFuture<Permit> third = acquireInTask(gate);
@@ -158,8 +158,8 @@ class WorkerGateTest {
       RequestContext.wrapExecutor(tasks::add)
           .execute(() -> assertThat(full.acquireAsync(DEFAULT)).isDone());
       full.acquireOrThrow();
-      tasks.get(0).run();
     }
+    tasks.get(0).run();
   }
 
   @Test
@@ -207,8 +207,7 @@ class WorkerGateTest {
   @ValueSource(booleans = {false, true})
   void taskOfAnEndedTaskUsesThePermitOfItsRequest(boolean isChain) throws Exception {
     try (Permit request = gate.acquire(DEFAULT);
-        RequestContext.Scope unusedRequest = CurrentPermit.attach(request);
-        RequestContext.Scope unusedTask = RequestContext.captureRequest().get()) {
+        RequestContext.Scope unusedTask = captureIdleHolder(request).get()) {
       Permit task = gate.acquireOrThrow();
       var submitter = RequestContext.captureRequest();
       Permit first;
@@ -236,12 +235,12 @@ class WorkerGateTest {
         pendingMillis, 0, result -> CurrentPermit.suspendWhilePending(result, clock));
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void findsALimitForRequestsThatBlockOnACacheMissFirst() {
+  @ParameterizedTest
+  @ValueSource(longs = {2, 20, 100})
+  void findsALimitForRequestsThatBlockOnACacheMissFirst(long missMillis) {
     assertOverloadIsLimited(
-        20,
-        20_000_000,
+        missMillis,
+        1_000_000 * missMillis,
         result -> {
           var unused = result.thenRun(CurrentPermit.suspend()::close);
         });
@@ -291,24 +290,52 @@ class WorkerGateTest {
 
   @Test
   void chainOfTasksSharesAWorkerToABoundedDepth() {
-    assertThat(countNestedGrants(100)).isEqualTo(3);
+    WorkerGate adaptive =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
+
+    assertThat(countNestedGrants(adaptive, 100)).isEqualTo(3);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void holderThatDoesNotWaitForItsTaskStaysWithinAFixedLimit() {
-    assertThat(countNestedGrants(2)).isOne();
+    assertThat(countNestedGrants(gate, 100)).isOne();
   }
 
   /** Each task acquires a permit, submits the next task, and keeps the permit. */
-  private int countNestedGrants(int taskCount) {
+  private int countNestedGrants(WorkerGate target, int taskCount) {
     try (RequestContext.Scope unused = RequestContext.captureRequest().get()) {
-      Permit permit = taskCount == 0 ? null : gate.acquireAsync(DEFAULT).getNow(null);
+      Permit permit = taskCount == 0 ? null : target.acquireAsync(DEFAULT).getNow(null);
       if (permit == null) {
         return 0;
       }
       CurrentPermit.recordPermit(permit);
-      return 1 + countNestedGrants(taskCount - 1);
+      return 1 + countNestedGrants(target, taskCount - 1);
+    }
+  }
+
+  @Test
+  void firstTaskOfAWorkingHolderIsNotShedByAFullQueue() throws Exception {
+    CompletableFuture<Permit> task;
+    Permit holder = gate.acquire(DEFAULT);
+    for (int index = 0; index < 5; index++) {
+      var unusedDecision = gate.acquireAsync(DEFAULT);
+    }
+    try (RequestContext.Scope unused = CurrentPermit.attach(holder)) {
+      task = acquireInTask(gate);
+      clock.advance(Duration.ofMillis(100));
+      assertThat(task).isNotDone();
+      assertThat(acquireInTask(gate).get().getShedReason()).isEqualTo(ShedReason.QUEUE_FULL);
+    }
+
+    clock.advance(Duration.ofMillis(10));
+
+    assertThat(task).isCompletedWithValueMatching(Permit::isGranted);
+  }
+
+  /** Returns the scope of a task whose submitter holds {@code permit} without a thread. */
+  private static Supplier<RequestContext.Scope> captureIdleHolder(Permit permit) {
+    try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
+      return RequestContext.captureRequest();
     }
   }
 
@@ -460,6 +487,26 @@ class WorkerGateTest {
     assertThat(gate.getRunningCount()).isEqualTo(1);
     clock.advance(Duration.ofMillis(1));
     assertThat(gate.getRunningCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void longPollsThatTimeOutDoNotExhaustTheMaximum(int timeoutSeconds) {
+    WorkerGate shared =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 100, 100)).scheduler(clock).build();
+    for (int round = 0; round < 30; round++) {
+      List<CompletableFuture<Permit>> polls =
+          Stream.generate(() -> shared.acquireAsync(DEFAULT)).limit(30).toList();
+      assertThat(polls).allMatch(poll -> poll.isDone() && poll.join().isGranted());
+      polls.forEach(poll -> shared.markAsynchronous(poll.join()));
+      clock.advance(Duration.ofSeconds(timeoutSeconds));
+      polls.get(0).join().close();
+      polls.stream().skip(1).forEach(poll -> shared.abandonPermit(poll.join()));
+    }
+
+    clock.advance(Duration.ofSeconds(5));
+
+    assertThat(shared.getRunningCount()).isZero();
   }
 
   @Test

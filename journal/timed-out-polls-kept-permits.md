@@ -1,0 +1,12 @@
+# Long polls that timed out kept their permits
+
+Found by a model tester. With 2,000 clients on a `DeferredResult` of 10 s, an idle server reached the maximum of 10,000 in 60 s, and shed 47,546 polls.
+
+**Cause.** A container timeout counts as abandoned work. That kept its permit for ten times the longest service time of any route, which was the polls' own wait.
+
+**Fix.** The ten service times are the route's own, and do not apply to a request that may be a long poll. An adaptive gate in which half of the maximum runs keeps no abandoned permit.
+The same server now has 2,766 running, and sheds nothing.
+
+**Test.** `WorkerGateTest.longPollsThatTimeOutDoNotExhaustTheMaximum`.
+
+**Cost.** Abandoned asynchronous servlet work that lasts over 5 s needs a longer `abandonedWorkTimeout`.
