@@ -34,4 +34,17 @@ public interface EventLoop extends Scheduler {
 
   /** Returns the cumulative time that the loop has spent working instead of waiting. */
   long getBusyNanos();
+
+  /** Sets whether the loop polls less often after repeated stalls, to save CPU. Initially false. */
+  default void setStallBackoff(boolean isEnabled) {}
+
+  /** Returns whether the stall backoff is enabled, and the loop has lately stalled repeatedly. */
+  default boolean isThrottled() {
+    return false;
+  }
+
+  /** Returns the cumulative time that the loop has slept for its stall backoff. */
+  default long getBackoffNanos() {
+    return 0;
+  }
 }

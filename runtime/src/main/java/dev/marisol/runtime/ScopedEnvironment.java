@@ -76,6 +76,21 @@ public final class ScopedEnvironment {
     public long getBusyNanos() {
       return parent.getBusyNanos();
     }
+
+    @Override
+    public void setStallBackoff(boolean isEnabled) {
+      parent.setStallBackoff(isEnabled);
+    }
+
+    @Override
+    public boolean isThrottled() {
+      return parent.isThrottled();
+    }
+
+    @Override
+    public long getBackoffNanos() {
+      return parent.getBackoffNanos();
+    }
   }
 
   private final class ScopedTransport implements Transport {

@@ -28,11 +28,14 @@ public final class EventLoopQueue {
   /** Decoding a slice's requests and handling their replies takes several times as long. */
   private static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
 
+  /** A throttled loop runs for a few milliseconds at a time, which must fit several iterations. */
+  private static final long THROTTLED_SLICE_NANOS = MICROSECONDS.toNanos(150);
+
   /**
-   * The system calls for one socket cost about as much as this many tasks, and a refusal needs them
-   * too. With many connections they fill the iteration, and would leave a fixed slice no CPU.
+   * With many connections their system calls fill the iteration, and would leave a fixed slice no
+   * CPU. More tasks make refusals late; see journal/late-refusals-after-long-slices.md.
    */
-  private static final int MIN_TASKS_PER_READ = 16;
+  private static final int MIN_TASKS_PER_READ = 4;
 
   /** This many reads take about one slice. */
   private static final int READS_PER_SLICE = 32;
@@ -53,6 +56,15 @@ public final class EventLoopQueue {
   /** A request has aged when it is decoded. At the whole limit, it would often be refused then. */
   private static final double SLOT_SHARE = 0.9;
 
+  /**
+   * In an overload, a throttled loop decodes at most this many reads per task of the last slice.
+   * Decoding the whole room at once would take several stalls, and delay every refusal behind it.
+   */
+  private static final double SLOTS_PER_TASK = 1.5;
+
+  private static final int MIN_PACED_SLOT_COUNT = 32;
+  private static final long OVERLOAD_MEMORY_NANOS = MILLISECONDS.toNanos(1000);
+
   /** The time constant of the drain rate, and the most that a pause counts as. */
   private static final long RATE_WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
@@ -63,6 +75,7 @@ public final class EventLoopQueue {
   private final QueueDelayLimit limit;
   private final long maxOtherWaitNanos;
   private final IntSupplier socketReadCount;
+  private final BooleanSupplier isThrottled;
   private final Runnable iterationTask = this::endIteration;
   private final Queue<Runnable> criticalTasks = new ArrayDeque<>();
   private final Queue<Runnable> otherTasks = new ArrayDeque<>();
@@ -78,6 +91,9 @@ public final class EventLoopQueue {
   /** For how long the loop has been reading without reaching the end of its input. */
   private long unreadNanos;
 
+  private boolean hasRefusedSlot;
+  private long overloadEndNanos;
+  private long pacedSlotCount;
   private long reservedCount;
   private long slotCount = Long.MAX_VALUE;
   private long retrySlotCount = Long.MAX_VALUE;
@@ -95,12 +111,21 @@ public final class EventLoopQueue {
       BooleanSupplier hasUnreadInput,
       Executor nextIteration,
       QueueDelayLimit limit) {
-    this(clock, lagNanos, hasUnreadInput, nextIteration, limit, Long.MAX_VALUE, () -> 0);
+    this(
+        clock,
+        lagNanos,
+        hasUnreadInput,
+        nextIteration,
+        limit,
+        Long.MAX_VALUE,
+        () -> 0,
+        () -> false);
   }
 
   /**
-   * The same, if a request that is not critical is of no use after {@code maxOtherWaitNanos}, and
-   * the latest poll has read {@code socketReadCount} sockets.
+   * The same, if a request that is not critical is of no use after {@code maxOtherWaitNanos}, the
+   * latest poll has read {@code socketReadCount} sockets, and {@code isThrottled} tells whether the
+   * loop stalls repeatedly.
    */
   public EventLoopQueue(
       NanoClock clock,
@@ -109,7 +134,9 @@ public final class EventLoopQueue {
       Executor nextIteration,
       QueueDelayLimit limit,
       long maxOtherWaitNanos,
-      IntSupplier socketReadCount) {
+      IntSupplier socketReadCount,
+      BooleanSupplier isThrottled) {
+    this.isThrottled = isThrottled;
     this.socketReadCount = socketReadCount;
     this.maxOtherWaitNanos = maxOtherWaitNanos;
     this.clock = clock;
@@ -117,6 +144,7 @@ public final class EventLoopQueue {
     this.hasUnreadInput = hasUnreadInput;
     this.nextIteration = nextIteration;
     this.limit = limit;
+    overloadEndNanos = clock.nanoTime();
   }
 
   /** Returns whether requests must pass through {@link #tryEnqueue} instead of running at once. */
@@ -134,10 +162,18 @@ public final class EventLoopQueue {
    * room that the last slice left is taken. Otherwise {@link #tryEnqueue} decides.
    */
   public boolean tryReserveSlot(boolean isRetry) {
+    // The queue may drain between two stalls, although the overload lasts.
+    if (!isDraining && isSaturated() && isPaced()) {
+      beginDraining();
+      reservedCount = 0;
+      slotCount = pacedSlotCount;
+      retrySlotCount = pacedSlotCount;
+    }
     if (reservedCount < (isRetry ? retrySlotCount : slotCount)) {
       reservedCount++;
       return true;
     }
+    hasRefusedSlot |= !isRetry;
     return false;
   }
 
@@ -145,10 +181,7 @@ public final class EventLoopQueue {
   public boolean tryEnqueue(RequestContext context, Runnable task) {
     // Also before a refusal, or a socket full of expired requests would never use up the slots.
     if (!isDraining) {
-      isDraining = true;
-      isCatchingUp = true;
-      lastSliceEndNanos = clock.nanoTime();
-      nextIteration.execute(iterationTask);
+      beginDraining();
     }
     boolean isCritical = context.priority().isCritical();
     long waitNanos = isCritical ? (long) (nanosPerTask * criticalTasks.size()) : getBacklogNanos();
@@ -166,6 +199,17 @@ public final class EventLoopQueue {
       retrySlotCount = 0;
     }
     return true;
+  }
+
+  private void beginDraining() {
+    isDraining = true;
+    isCatchingUp = true;
+    lastSliceEndNanos = clock.nanoTime();
+    nextIteration.execute(iterationTask);
+  }
+
+  private boolean isPaced() {
+    return isThrottled.getAsBoolean() && clock.nanoTime() - overloadEndNanos < 0;
   }
 
   private long getMaxWaitNanos(RequestContext context) {
@@ -199,11 +243,12 @@ public final class EventLoopQueue {
   private void runSlice(boolean isBehind) {
     long startNanos = clock.nanoTime();
     int minTaskCount = MIN_TASKS_PER_READ * (socketReadCount.getAsInt() - READS_PER_SLICE);
+    long sliceNanos = isThrottled.getAsBoolean() ? THROTTLED_SLICE_NANOS : SLICE_NANOS;
     int taskCount = 0;
     while (hasTasks()) {
       (criticalTasks.isEmpty() ? otherTasks : criticalTasks).remove().run();
       if (++taskCount % TASKS_PER_CLOCK_READING == 0
-          && clock.nanoTime() - startNanos > SLICE_NANOS
+          && clock.nanoTime() - startNanos > sliceNanos
           && taskCount >= minTaskCount) {
         break;
       }
@@ -222,8 +267,14 @@ public final class EventLoopQueue {
     nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount));
     unreadNanos = isBehind ? unreadNanos + elapsedNanos : 0;
     reservedCount = 0;
-    slotCount = countSlots(RequestContext.DEFAULT);
-    retrySlotCount = countSlots(RequestContext.DEFAULT.asRetry());
+    if (hasRefusedSlot) {
+      hasRefusedSlot = false;
+      overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
+    }
+    pacedSlotCount = Math.max(MIN_PACED_SLOT_COUNT, (long) (SLOTS_PER_TASK * taskCount));
+    long maxSlotCount = isPaced() ? pacedSlotCount : Long.MAX_VALUE;
+    slotCount = Math.min(maxSlotCount, countSlots(RequestContext.DEFAULT));
+    retrySlotCount = Math.min(maxSlotCount, countSlots(RequestContext.DEFAULT.asRetry()));
   }
 
   /** Unread input waits too. Counting it keeps expired requests from being decoded for ever. */

@@ -10,7 +10,6 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the queue on a model of a loop with one socket, which can answer 50,000 requests/s. */
 class EventLoopQueueTest {
@@ -25,13 +24,17 @@ class EventLoopQueueTest {
   private final Queue<Runnable> tasksAfterPoll = new ArrayDeque<>();
   private long nowNanos;
   private long lagNanos;
+  private int socketReadCount = 1;
   private final EventLoopQueue queue =
       new EventLoopQueue(
           () -> nowNanos,
           () -> lagNanos,
           () -> !socket.isEmpty(),
           tasksAfterPoll::add,
-          QueueDelayLimit.DEFAULT);
+          QueueDelayLimit.DEFAULT,
+          Long.MAX_VALUE,
+          () -> socketReadCount,
+          () -> false);
   private long nextArrivalNanos;
   private int readCount;
   private int answerCount;
@@ -59,15 +62,12 @@ class EventLoopQueueTest {
     assertThat(answerCount).isEqualTo(2000);
   }
 
-  /** Longer slices make refusals late. See journal/late-refusals-after-long-slices.md. */
+  /** See journal/late-refusals-after-long-slices.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void keepsASliceShortWithAFewHundredSockets() {
-    long startNanos = nowNanos;
+  void refusesInTimeWithAFewHundredSockets() {
+    socketReadCount = 200;
 
-    runFirstSlice(/* socketCount= */ 200, /* taskCount= */ 2000);
-
-    assertThat(nowNanos - startNanos).isLessThan(MILLISECOND);
+    keepsItsGoodputAndRefusesOnlyReadsInTime(5);
   }
 
   private void runFirstSlice(int socketCount, int taskCount) {
@@ -79,7 +79,8 @@ class EventLoopQueueTest {
             tasksAfterPoll::add,
             QueueDelayLimit.DEFAULT,
             Long.MAX_VALUE,
-            () -> socketCount);
+            () -> socketCount,
+            () -> false);
     for (int index = 0; index < taskCount; index++) {
       manySockets.tryEnqueue(
           RequestContext.DEFAULT,

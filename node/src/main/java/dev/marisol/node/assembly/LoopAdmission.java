@@ -55,7 +55,8 @@ final class LoopAdmission implements RequestHandler {
             loop::executeAfterPoll,
             NodeAssembly.createQueueDelayLimit(settings),
             (long) (STALENESS_SHARE * (double) settings.cache().maxStalenessNanos()),
-            loop::getSocketReadCount);
+            loop::getSocketReadCount,
+            loop::isThrottled);
     isGateway = tier == Tier.GATEWAY;
     riderTimeoutNanos = settings.riderTimeoutNanos();
     this.bookingPriority = bookingPriority;

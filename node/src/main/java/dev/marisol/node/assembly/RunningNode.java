@@ -183,6 +183,7 @@ public final class RunningNode implements RiderHandler {
   private void applyControls(NodeAssembly assembly) {
     assembly.applyControls(stage);
     admission = assembly.createLoopAdmission(environment.loop(), this::handleWithoutQueue);
+    environment.loop().setStallBackoff(admission != null);
   }
 
   private void startService() {

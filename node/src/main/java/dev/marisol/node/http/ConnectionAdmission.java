@@ -19,6 +19,11 @@ public final class ConnectionAdmission {
   private static final long MAX_OVERLOAD_MEMORY_NANOS = MILLISECONDS.toNanos(1000);
   private static final int OVERLOAD_LIMIT_DIVISOR = 8;
 
+  /** After a lag, the listener stays closed for this multiple of the limit on the accept wait. */
+  private static final int QUIET_LIMIT_COUNT = 4;
+
+  private static final long MAX_QUIET_LIMIT_NANOS = MILLISECONDS.toNanos(50);
+
   /** A listening socket. */
   public interface Listener {
     /** Stops listening, and resets the connections that are not yet accepted. */
@@ -32,6 +37,8 @@ public final class ConnectionAdmission {
   private final Listener listener;
   private boolean isClosed;
   private long overloadEndNanos;
+  private long checkDueNanos;
+  private long reopenNanos;
   private long lateWaitNanos = NOT_LATE;
   private long lateAtNanos;
 
@@ -40,6 +47,7 @@ public final class ConnectionAdmission {
     this.maxWaitNanos = maxWaitNanos;
     this.listener = listener;
     overloadEndNanos = loop.nanoTime();
+    reopenNanos = overloadEndNanos;
   }
 
   /** Records a connection that has spent {@code waitNanos} in the accept queue. */
@@ -74,17 +82,27 @@ public final class ConnectionAdmission {
   }
 
   private void scheduleCheck() {
+    checkDueNanos = loop.nanoTime() + getCheckIntervalNanos();
     loop.schedule(getCheckIntervalNanos(), this::reopenUnlessLagging);
   }
 
-  /** Each reset costs the server a fifth of an accept, so it waits until it has room for more. */
+  /**
+   * Each reset costs the server a fifth of an accept, and each accepted connection lengthens every
+   * later iteration. So it waits until it has room for more, which one short iteration does not
+   * show.
+   */
   private void reopenUnlessLagging() {
-    if (loop.getLagNanos() > maxWaitNanos.getAsLong() / 2) {
+    long nowNanos = loop.nanoTime();
+    // A connection would also wait for a stall or backoff that has delayed this check.
+    if (Math.max(loop.getLagNanos(), nowNanos - checkDueNanos) > maxWaitNanos.getAsLong() / 2) {
+      reopenNanos =
+          nowNanos + QUIET_LIMIT_COUNT * Math.min(maxWaitNanos.getAsLong(), MAX_QUIET_LIMIT_NANOS);
+      scheduleCheck();
+    } else if (nowNanos - reopenNanos < 0) {
       scheduleCheck();
     } else {
       isClosed = false;
-      overloadEndNanos =
-          loop.nanoTime() + Math.min(maxWaitNanos.getAsLong(), MAX_OVERLOAD_MEMORY_NANOS);
+      overloadEndNanos = nowNanos + Math.min(maxWaitNanos.getAsLong(), MAX_OVERLOAD_MEMORY_NANOS);
       listener.open();
     }
   }

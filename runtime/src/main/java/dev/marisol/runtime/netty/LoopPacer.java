@@ -33,6 +33,9 @@ public final class LoopPacer {
   private final PollSchedule schedule;
   private final long wallClockOffsetNanos;
   private final TrafficMeter traffic;
+  private final StallBackoff backoff;
+  private boolean isBackoffEnabled;
+  private long backoffNanos;
   private boolean isWaiting;
   private boolean isPollRequested;
   private boolean hasUnreadInput;
@@ -50,6 +53,7 @@ public final class LoopPacer {
     this.schedule = schedule;
     this.wallClockOffsetNanos = wallClockOffsetNanos;
     traffic = new TrafficMeter(schedule);
+    backoff = new StallBackoff(nowNanos);
     wakeNanos = nowNanos;
     previousWakeNanos = nowNanos;
   }
@@ -67,7 +71,13 @@ public final class LoopPacer {
       plannedWakeNanos = nowNanos;
       return Wait.NONE;
     }
-    if (traffic.isDense(nowNanos, busyNanos)) {
+    boolean isDense = traffic.isDense(nowNanos, busyNanos);
+    if (isThrottled() && schedule.isBatching() && backoff.getMinCycleNanos() > 0) {
+      plannedWakeNanos = Math.max(nowNanos, wakeNanos + backoff.getMinCycleNanos());
+      backoffNanos += plannedWakeNanos - nowNanos;
+      return Wait.SLEEP;
+    }
+    if (isDense) {
       long earliestNanos = wakeNanos + Math.min(2 * lastWorkNanos, MAX_STRETCHED_CYCLE_NANOS);
       long pollNanos =
           schedule.getNextPollNanos(earliestNanos + wallClockOffsetNanos) - wallClockOffsetNanos;
@@ -108,7 +118,9 @@ public final class LoopPacer {
     wakeNanos = nowNanos;
     // Input that arrived during the last iteration's work would have ended the wait at once.
     long workLagNanos = wakeNanos - waitStartNanos < lastWorkNanos ? lastWorkNanos : 0;
-    lagNanos = carriedLagNanos + workLagNanos + Math.max(0, wakeNanos - plannedWakeNanos);
+    long oversleptNanos = Math.max(0, wakeNanos - plannedWakeNanos);
+    lagNanos = carriedLagNanos + workLagNanos + oversleptNanos;
+    backoff.recordPoll(nowNanos, lastWorkNanos + oversleptNanos);
   }
 
   long getWakeNanos() {
@@ -122,6 +134,7 @@ public final class LoopPacer {
   /** Counts messages read and timers run. */
   public void recordEvents(int eventCount) {
     traffic.recordEvents(eventCount);
+    backoff.recordEvents(eventCount);
   }
 
   public void recordSocketRead() {
@@ -160,6 +173,18 @@ public final class LoopPacer {
 
   public long getBusyNanos(long nowNanos) {
     return isWaiting ? busyNanos : busyNanos + nowNanos - wakeNanos;
+  }
+
+  public void setStallBackoff(boolean isEnabled) {
+    isBackoffEnabled = isEnabled;
+  }
+
+  public boolean isThrottled() {
+    return isBackoffEnabled && backoff.isActive();
+  }
+
+  public long getBackoffNanos() {
+    return backoffNanos;
   }
 
   /** Returns whether output is collected until the end of the iteration. */

@@ -122,6 +122,21 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return pacer.getBusyNanos(nanoTime());
   }
 
+  @Override
+  public void setStallBackoff(boolean isEnabled) {
+    pacer.setStallBackoff(isEnabled);
+  }
+
+  @Override
+  public boolean isThrottled() {
+    return pacer.isThrottled();
+  }
+
+  @Override
+  public long getBackoffNanos() {
+    return pacer.getBackoffNanos();
+  }
+
   /** Runs {@code task} on this loop and returns its result. Called from another thread. */
   public <T> T callAndWait(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, this::execute).join();

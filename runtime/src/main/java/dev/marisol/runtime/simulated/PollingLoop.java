@@ -102,6 +102,21 @@ final class PollingLoop extends SimulatedLoop {
     return pacer.getBusyNanos(scheduler.nanoTime());
   }
 
+  @Override
+  public void setStallBackoff(boolean isEnabled) {
+    pacer.setStallBackoff(isEnabled);
+  }
+
+  @Override
+  public boolean isThrottled() {
+    return pacer.isThrottled();
+  }
+
+  @Override
+  public long getBackoffNanos() {
+    return pacer.getBackoffNanos();
+  }
+
   /** Returns whether the running code is this loop's, whose output waits for {@link #addFlush}. */
   boolean isExecuting() {
     return isExecuting;

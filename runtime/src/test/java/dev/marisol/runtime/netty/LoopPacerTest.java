@@ -1,6 +1,8 @@
 package dev.marisol.runtime.netty;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -26,5 +28,39 @@ class LoopPacerTest {
       pacer.endWait(wakeNanos);
     }
     assertThat(maxCycleNanos).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 3, 0, 15",
+    "true, 2, 0, 2",
+    "false, 3, 0, 2",
+    "true, 3, 3, 7",
+    "true, 3, 10, 2"
+  })
+  void pollsLessOftenForSomeSecondsAfterRepeatedStalls(
+      boolean isEnabled, int stallCount, long laterSeconds, long expectedMillis) {
+    LoopPacer pacer = new LoopPacer(new PollSchedule(MILLISECONDS.toNanos(2), List.of(0L)), 0, 0);
+    pacer.setStallBackoff(isEnabled);
+    for (int index = 0; index < stallCount; index++) {
+      runIterations(pacer, MILLISECONDS.toNanos(200));
+      pacer.beginWait(pacer.getWakeNanos() + MILLISECONDS.toNanos(50), true, Long.MAX_VALUE);
+      pacer.endWait(pacer.getPlannedWakeNanos());
+    }
+    runIterations(pacer, SECONDS.toNanos(laterSeconds));
+
+    assertThat(NANOSECONDS.toMillis(pacer.getWakeNanos() - pacer.getPreviousWakeNanos()))
+        .isEqualTo(expectedMillis);
+  }
+
+  /** Runs at least two iterations, each with ten events and no work. */
+  private static void runIterations(LoopPacer pacer, long durationNanos) {
+    long endNanos = pacer.getWakeNanos() + durationNanos;
+    for (int count = 0; count < 2 || pacer.getWakeNanos() < endNanos; count++) {
+      pacer.recordEvents(10);
+      long nowNanos = pacer.getWakeNanos();
+      pacer.beginWait(nowNanos, false, nowNanos + MILLISECONDS.toNanos(1));
+      pacer.endWait(pacer.getPlannedWakeNanos());
+    }
   }
 }

@@ -31,6 +31,10 @@ final class CapacityAdvertiser {
   private static final int MAX_WAITER_COUNT = 1024;
   private static final double SATURATED_UTILIZATION = 0.95;
   private static final int MAX_BOOKING_SAMPLE_COUNT = 65_536;
+  private static final int MAX_STORE_SAMPLE_COUNT = 16;
+
+  /** A larger ratio between two measurements of the store is a change of its speed. */
+  private static final double MAX_CHANCE_RATIO = 1.25;
 
   private final Topology topology;
   private final EventLoop loop;
@@ -46,6 +50,8 @@ final class CapacityAdvertiser {
   private double unsaturatedCapacity;
   private long surveyedNanos;
   private int sampleCount;
+  private double meanStoreCapacity;
+  private int storeSampleCount;
 
   CapacityAdvertiser(CacheLayout caches, Environment environment) {
     ChainSettings settings = caches.settings();
@@ -90,7 +96,7 @@ final class CapacityAdvertiser {
         unsaturatedCapacity =
             refillBound.limitCapacity(
                 capacity,
-                survey.getStoreCapacity(),
+                smoothStoreCapacity(survey.getStoreCapacity()),
                 Arrays.stream(bookingCounts)
                     .map(count -> count / Math.max(1, sampleCount))
                     .summaryStatistics(),
@@ -101,5 +107,18 @@ final class CapacityAdvertiser {
     surveyedNanos = loop.nanoTime();
     waiters.forEach(waiter -> waiter.reply(new Capacity(advertisedCapacity)));
     waiters.clear();
+  }
+
+  /**
+   * Returns {@code measured}, up to the mean of the recent surveys. One survey of a small store
+   * rests on few queries, and the refill bound doubles its error.
+   */
+  private double smoothStoreCapacity(double measured) {
+    boolean isChance =
+        measured < MAX_CHANCE_RATIO * meanStoreCapacity
+            && meanStoreCapacity < MAX_CHANCE_RATIO * measured;
+    storeSampleCount = isChance ? Math.min(storeSampleCount + 1, MAX_STORE_SAMPLE_COUNT) : 1;
+    meanStoreCapacity += (measured - meanStoreCapacity) / storeSampleCount;
+    return Math.min(measured, meanStoreCapacity);
   }
 }

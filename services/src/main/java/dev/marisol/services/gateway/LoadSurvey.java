@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** One round of load reports from all nodes, and of popularity reports from some booking nodes. */
 final class LoadSurvey {
@@ -52,15 +51,15 @@ final class LoadSurvey {
   }
 
   double getAnswerRate() {
-    return sumTier(Tier.GATEWAY).answerRate();
+    return listNodes(Tier.GATEWAY).mapToDouble(nodeIndex -> loads[nodeIndex].answerRate()).sum();
   }
 
-  /** Returns that of the busiest tier or shard. It exceeds 1 if more arrives than can be served. */
+  /**
+   * Returns that of the busiest node, whose keys or riders cannot use the spare capacity of others.
+   * It exceeds 1 if more arrives than can be served.
+   */
   double getUtilization() {
-    // Only a shard's leader serves, so each replica counts alone.
-    return Stream.concat(
-            Stream.of(Tier.GATEWAY, Tier.BOOKING, Tier.CACHE).map(this::sumTier),
-            listNodes(Tier.STORE).mapToObj(nodeIndex -> loads[nodeIndex]))
+    return Arrays.stream(loads)
         .filter(load -> load.capacity() > 0)
         .mapToDouble(load -> load.arrivalRate() / load.capacity())
         .max()
@@ -87,13 +86,6 @@ final class LoadSurvey {
             entry ->
                 new RefillBound.RatedReport(entry.getValue(), loads[entry.getKey()].arrivalRate()))
         .toList();
-  }
-
-  private LoadReport sumTier(Tier tier) {
-    return new LoadReport(
-        listNodes(tier).mapToDouble(nodeIndex -> loads[nodeIndex].arrivalRate()).sum(),
-        listNodes(tier).mapToDouble(nodeIndex -> loads[nodeIndex].capacity()).sum(),
-        listNodes(tier).mapToDouble(nodeIndex -> loads[nodeIndex].answerRate()).sum());
   }
 
   private IntStream listNodes(Tier tier) {

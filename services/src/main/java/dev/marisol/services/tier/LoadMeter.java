@@ -67,7 +67,8 @@ public final class LoadMeter {
             metrics.getValue(Metric.REQUESTS),
             metrics.getValue(Metric.SERVED),
             metrics.getValue(Metric.BUSY_NANOS),
-            loop.getBusyNanos(),
+            // A loop that sleeps to avoid stalls has no CPU to spare.
+            loop.getBusyNanos() + loop.getBackoffNanos(),
             metrics.getValue(Metric.RIDER_ANSWERS));
     if (!samples.isEmpty()) {
       Totals oldest = samples.remove();

@@ -38,9 +38,8 @@ class AdvertisedCapacityTest {
     assertThat(simulateSlowRefill(capacity / 0.83, FLUSH).verdict()).isEqualTo(Verdict.DEGRADED);
   }
 
-  /** This seed's estimate is 22% above the mean of eight seeds. */
+  /** This seed has the highest estimate of eight seeds. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void eightyPercentOfItRecoversDespiteTheSamplingErrorOfASmallChain() throws Exception {
     String keys = "seed: 3\n" + RESTART;
 

@@ -48,7 +48,6 @@ class AvoidableLossTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void gatewaysWithOverHalfOfTheCpuThatTheyNeedServeAThirdOfTheLoad() throws Exception {
     RunResult result =
         simulateChain(
@@ -67,7 +66,6 @@ class AvoidableLossTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void leaderOutOfCpuIsReplacedBeforeBookingsAreLost() throws Exception {
     // The loss depends on the seed, and one of them can pass by chance.
     for (int seed = 1; seed <= 4; seed++) {

@@ -175,7 +175,6 @@ class BrokenPromisesTest {
 
   /** The load is a third of the advertised capacity. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void http1HedgesStopOverloadingGatewaysAfterTheTrigger() throws Exception {
     assertPromiseHolds(
         Promise.RECOVERY,

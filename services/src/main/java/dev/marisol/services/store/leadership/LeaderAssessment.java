@@ -66,9 +66,14 @@ public final class LeaderAssessment {
     leader.onTick();
     followers.values().forEach(FollowerObservations::onTick);
     if (leader.isLagging()) {
-      // Its load delays every measurement of it, and would delay a successor as much.
+      // Its load delays every measurement of it, so only a transfer can test a follower's CPU.
       trials.clear();
-      return Optional.empty();
+      Optional<Integer> successor =
+          leader.takeCpuShortage()
+              ? followers.keySet().stream().filter(backoff::allowsTransfer).findFirst()
+              : Optional.empty();
+      successor.ifPresent(backoff::recordTransfer);
+      return successor;
     }
     Optional<Integer> successor =
         trials.values().stream()

@@ -26,6 +26,7 @@ public final class LeaderObservations {
 
   private final EventLoop loop;
   private final ServiceTimes times;
+  private final CpuShortageDetector cpuShortage = new CpuShortageDetector();
 
   /** A ring of the latest requests, with a bit for each that failed. */
   private final BitSet failures = new BitSet();
@@ -49,6 +50,7 @@ public final class LeaderObservations {
   /** Records a request that reached the leader. Only a query needs a worker. */
   public void recordRequest(boolean isQuery) {
     recordLag(loop.getLagNanos());
+    cpuShortage.recordRequest();
     weightedQueryCount += isQuery ? 1 : 0;
     failures.clear((int) (requestCount++ % MAX_REQUEST_COUNT));
   }
@@ -75,15 +77,20 @@ public final class LeaderObservations {
   void onTick() {
     long nowNanos = loop.nanoTime();
     recordLag(Math.max(loop.getLagNanos(), nowNanos - lastTickNanos - ReplicaTiming.TICK_NANOS));
+    cpuShortage.recordTick(nowNanos - lastTickNanos);
     double decay = 1 - 1.0 / RATE_WINDOW_TICKS;
     weightedQueryCount *= decay;
     weightedNanos = (weightedNanos + (double) (nowNanos - lastTickNanos)) * decay;
     lastTickNanos = nowNanos;
   }
 
-  /** Returns whether the query loop has lately waited for the CPU. */
+  /** Returns whether the query loop has lately waited for the CPU, or polls less often to save it. */
   public boolean isLagging() {
-    return loop.nanoTime() - lastLagNanos < LAG_MEMORY_NANOS;
+    return loop.isThrottled() || loop.nanoTime() - lastLagNanos < LAG_MEMORY_NANOS;
+  }
+
+  boolean takeCpuShortage() {
+    return cpuShortage.takeShortage();
   }
 
   private void recordLag(long lagNanos) {

@@ -1,0 +1,82 @@
+package dev.marisol.testbed.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.checker.result.Figure;
+import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.simulation.SimulationHooks;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Controls on, while nodes have less CPU than they would use. */
+class CpuShortageTest {
+  @TempDir Path outputDirectory;
+
+  /** The requests need 0.016 cores, and polling every millisecond 0.16. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void gatewayWithTooLittleCpuForItsWakeUpsStopsStalling(int seed) throws Exception {
+    RunResult result =
+        simulateChain(
+            seed,
+            """
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+            workload: {rate: 1000}
+            faults: [{at: 5s, type: cpu_limit, target: gateway, cpu: 0.07, duration: 10s}]
+            """);
+
+    assertThat(result.loss().lostRequests()).isZero();
+    assertThat(result.periods().duringTrigger().get(Figure.P50_LATENCY_MS)).isLessThan(20);
+  }
+
+  /** A hedge needs a connection, and each further connection delays every answer. */
+  @Test
+  void http1GatewaysAcceptNoConnectionUntilTheirHedgesHaveEnded() throws Exception {
+    RunResult result =
+        simulateChain(
+            11,
+            """
+            topology: {gateways: 3, booking_nodes: 2, cache_nodes: 2, store_shards: 1, replicas: 1}
+            workload: {rate: 11100}
+            rider: {timeout: 250ms, protocol: http1}
+            gateway: {cpu: 0.329}
+            faults: [{at: 5s, type: surge, factor: 2, duration: 2s}]
+            """);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+  }
+
+  /** The slowed gateway serves 667 requests/s, and its riders are half of all. */
+  @Test
+  void advertisedCapacityIsThatOfTheBusiestNodeOfATier() throws Exception {
+    RunResult result =
+        simulateChain(
+            1,
+            """
+            topology: {gateways: 2, booking_nodes: 2, cache_nodes: 2, store_shards: 1, replicas: 1}
+            workload: {rate: 1000}
+            rider: {cooperative: false}
+            gateway: {capacity: 4000}
+            faults: [{at: 3s, type: slowdown, target: gateway-0, factor: 3, duration: 8s}]
+            """);
+
+    assertThat(result.timeline().get(9).get(Figure.ADVERTISED_CAPACITY)).isBetween(1200.0, 1450.0);
+  }
+
+  private RunResult simulateChain(int seed, String keys) throws Exception {
+    String yaml =
+        """
+        scale: 1
+        seed: %d
+        duration: 1s
+        recovery_window: 10s
+        inventory: {trains: 50, days: 20}
+        """
+            .formatted(seed);
+    return CheckedSimulation.runAndCheck(yaml + keys, "on", SimulationHooks.NONE, outputDirectory);
+  }
+}
