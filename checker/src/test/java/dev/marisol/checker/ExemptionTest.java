@@ -548,6 +548,7 @@ class ExemptionTest extends RunTest {
       long startMillis,
       long secondMillis,
       long expectedLateCount) {
+    run.recoveryWindowMillis = 14_000;
     addFault(FaultType.PAUSE, target, null, 11_000, 2000, 1, 0);
     run.addFailedRead(11_000 + firstMillis, 1000, Outcome.TIMED_OUT);
     addFault(FaultType.PAUSE, "store-0-0", null, startMillis, 2000, 1, 0);

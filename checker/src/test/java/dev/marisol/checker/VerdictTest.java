@@ -145,6 +145,14 @@ class VerdictTest extends RunTest {
   }
 
   @Test
+  void needsNoBookingsIfOnlyAReleaseHasAny() {
+    run.addFault(FaultType.RELEASE, 12_000, 15_000);
+    run.addSale(14_990, 0);
+
+    assertThat(run.checkRun().verdict()).isEqualTo(Verdict.RECOVERED);
+  }
+
+  @Test
   void statesNoSlowdownFactorForAShardThatServedNothing() {
     run.hasStoreSamples = false;
     run.metricNames = List.of("SERVED", "BUSY_NANOS");

@@ -18,15 +18,10 @@ import java.util.Map;
  * start.
  */
 final class DetectionBudgets {
-  private static final long MIN_SERIES_GAP_NANOS = 10 * Nanos.SECOND;
+  /** A link that had no fault for this long is in normal use, so a new series begins. */
+  private static final long SERIES_GAP_NANOS = 10 * Nanos.SECOND;
 
-  private final long seriesGapNanos;
   private final Map<FaultScope.Link, Series> seriesByLink = new HashMap<>();
-
-  /** A link that had no fault for the recovery window is in normal use, so a new series begins. */
-  DetectionBudgets(long recoveryWindowNanos) {
-    seriesGapNanos = Math.max(MIN_SERIES_GAP_NANOS, recoveryWindowNanos);
-  }
 
   /** Returns whether a link that {@code effect} has on the attempt's path can still exempt it. */
   boolean coversAttempt(FaultEffect effect, Attempt attempt, boolean booking) {
@@ -51,7 +46,7 @@ final class DetectionBudgets {
   private Series joinSeries(FaultScope.Link link, FaultEffect effect) {
     Fault fault = effect.fault;
     Series series = seriesByLink.get(link);
-    if (series == null || fault.startNanos() - series.endNanos >= seriesGapNanos) {
+    if (series == null || fault.startNanos() - series.endNanos >= SERIES_GAP_NANOS) {
       series = new Series(fault.startNanos() - DETECTION_NANOS);
       seriesByLink.put(link, series);
     }

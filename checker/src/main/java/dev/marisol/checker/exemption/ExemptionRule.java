@@ -29,13 +29,12 @@ final class ExemptionRule {
   private final List<Integer> gateways;
   private final Deque<Fault> futureFaults = new ArrayDeque<>();
   private final List<FaultEffect> effects = new ArrayList<>();
-  private final DetectionBudgets budgets;
+  private final DetectionBudgets budgets = new DetectionBudgets();
   private final RecentMaximum answerNanos = new RecentMaximum();
 
   ExemptionRule(RunDescription run, List<Fault> faults, ClusterSamples samples) {
     this.run = run;
     layout = new ChainLayout(samples);
-    budgets = new DetectionBudgets(run.recoveryWindowNanos());
     gateways = samples.getNodes(RunDescription.Tier.GATEWAY);
     faults.stream()
         .filter(fault -> FaultEffect.addsLatency(fault.type()))

@@ -11,6 +11,7 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.checker.traffic.BinnedCounter;
 import dev.marisol.checker.traffic.KindTraffic;
 import dev.marisol.checker.traffic.RequestCounts;
 import dev.marisol.checker.traffic.ShardTraffic;
@@ -18,11 +19,13 @@ import dev.marisol.checker.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Gives the verdict of a valid run, and checks the {@code recovery} promise. */
 public final class RecoveryCheck {
@@ -99,9 +102,24 @@ public final class RecoveryCheck {
     return problems;
   }
 
-  /** A workload may have no bookings, or no reads. */
+  /** A workload may have no bookings or no reads, other than those of a release. */
   private Optional<String> findChainProblem(String name, RequestCounts counts) {
-    return counts.requests().sumAll() == 0 ? Optional.empty() : findProblem(name, counts);
+    LongSummaryStatistics releaseTimes =
+        events.faults().stream()
+            .filter(fault -> fault.type() == FaultType.RELEASE)
+            .flatMapToLong(fault -> LongStream.of(fault.startNanos(), fault.endNanos()))
+            .summaryStatistics();
+    long releasedCount =
+        releaseTimes.getCount() == 0
+            ? 0
+            : counts
+                .requests()
+                .sumBins(
+                    BinnedCounter.toBin(releaseTimes.getMin()) - 1,
+                    BinnedCounter.toBin(releaseTimes.getMax()) + 2);
+    return counts.requests().sumAll() == releasedCount
+        ? Optional.empty()
+        : findProblem(name, counts);
   }
 
   /** Half of the final period suffices, since a runner times the trigger's end with some lag. */

@@ -64,6 +64,9 @@ public record Scenario(
   /** A run is not prolonged by more than this. It is invalid if it would then be recovered. */
   private static final Duration MAX_EXTENSION = Duration.ofMinutes(15);
 
+  /** A refill above this share of the final rate counts as one at that rate. */
+  private static final double LOWER_LOAD_SHARE = 0.95;
+
   /** With this mean, fewer than the five requests that a verdict needs arrive in 0.002% of runs. */
   private static final int EXPECTED_SAMPLE_SIZE = 20;
 
@@ -205,7 +208,7 @@ public record Scenario(
             || faults.stream()
                 .anyMatch(fault -> fault instanceof Fault.LoadChange && fault.factor() < 1)
             || (!faults.isEmpty()
-                && profile.points().stream().anyMatch(point -> point.rate() < finalRate));
+                && findLowestRateFrom(getFirstFaultTime()) < LOWER_LOAD_SHARE * finalRate);
     if (service != null || !refillsAtLowerLoad) {
       return Stream.empty();
     }
@@ -215,6 +218,14 @@ public record Scenario(
                 .filter(Action.SetKey.class::isInstance)
                 .map(action -> ((Action.SetKey) action).chain()))
         .map(chain -> chain.cache().getEntryLifetime());
+  }
+
+  private double findLowestRateFrom(Duration time) {
+    RateProfile profile = workload.rateProfile();
+    return profile.points().stream()
+        .filter(point -> point.at().compareTo(time) >= 0)
+        .mapToDouble(RateProfile.Point::rate)
+        .reduce(profile.getRate(time.toNanos()), Math::min);
   }
 
   /** Returns whether a run that starts with {@code controls} later switches to others. */

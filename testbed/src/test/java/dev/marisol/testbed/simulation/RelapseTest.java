@@ -61,6 +61,21 @@ class RelapseTest {
     assertThat(result.invalidReasons()).allMatch(reason -> reason.contains("duration to 3614s"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1s, 100, false", "30s, 499, false", "30s, 400, true"})
+  void expectsARelapseOnlyIfTheLoadRisesAfterAFault(
+      String riseTime, int lowRate, boolean expected) {
+    String yaml =
+        """
+        workload: {rate_profile: [{at: 0s, rate: %d}, {at: %s, rate: 500}]}
+        faults: [{at: 10s, type: flush, target: cache}]
+        """
+            .formatted(lowRate, riseTime);
+
+    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay().isZero())
+        .isNotEqualTo(expected);
+  }
+
   @Test
   void runLastsUntilRareBookingsCanBeJudged(@TempDir Path directory) throws Exception {
     RunResult result =

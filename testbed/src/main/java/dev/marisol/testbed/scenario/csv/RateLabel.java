@@ -64,12 +64,22 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
 
   private static final Pattern NOTE_PUNCTUATION = Pattern.compile("[#*:;\"!]|,(?![0-9])");
 
-  /** The groups are a word that announces a scale, a number, its multiplier and the next word. */
+  /** The groups are a word that announces a scale, a number and its multiplier. */
   private static final Pattern NUMBER_WITH_MULTIPLIER =
       Pattern.compile(
-          "(?i)((?:\\b(?:units?(?: of| is)?|multiples of|scale|represents|in|x)|[×=]) *)?"
-              + "(?<![\\d.,])([1-9][\\d.,]{0,20}) ?(hundred|thousand|million|billion|k|(?-i:M)|mil|mio|mn|bn)\\b"
-              + "(?= *(\\p{L}*))");
+          "(?i)((?:\\b(?:units?(?: of| is)?|multiples of|scale|represents|equals|by|in|x)|[×=]) *)?"
+              + "(?<![\\d.,])([1-9][\\d.,]{0,20}) ?(hundred|thousand|million|billion|k|(?-i:M)|mil|mio|mn|bn)\\b");
+
+  /**
+   * A rate of something else, such as {@code 1400 trains per day}, or a text such as {@code n/d}.
+   */
+  private static final Pattern OTHER_RATE =
+      Pattern.compile(
+          "(?i)(?<!\\S)(?:(?:(?!1[0,]* )[0-9][0-9.,]{0,20}|one) (?!"
+              + COUNTS
+              + "|hundred|thousand|million|billion|k\\b)\\p{L}{2,30}(?: per |/)"
+              + PERIOD
+              + "|\\p{L}/[dm])(?!\\S)");
 
   /** A note that is only such a rate, as in {@code Unit: 1000 req/s}, states a multiplier. */
   private static final Pattern THOUSAND_AS_UNIT =
@@ -94,16 +104,16 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
 
   /** Parses free text, in which a quantity such as {@code 2 million riders} is no multiplier. */
   static RateLabel parseNote(String text) {
-    String words = NOTE_PUNCTUATION.matcher(text).replaceAll(" ");
+    String words =
+        OTHER_RATE.matcher(NOTE_PUNCTUATION.matcher(text).replaceAll(" ")).replaceAll(" ");
     words =
         NUMBER_WITH_MULTIPLIER.matcher(words).replaceAll(match -> isQuantity(match) ? " " : " $3 ");
     return parseLabel(THOUSAND_AS_UNIT.matcher(words).replaceAll(" thousand ").replace('=', ' '));
   }
 
+  /** A power of ten may be a scale whatever surrounds it. */
   private static boolean isQuantity(MatchResult match) {
-    boolean isPowerOfTen = match.group(2).matches("1[0,]*");
-    return match.group(1) == null
-        && !(isPowerOfTen && match.group(4).matches("(?i)|per|[rq]p[smh]|" + COUNTS));
+    return match.group(1) == null && !match.group(2).matches("1[0,]*");
   }
 
   static RateLabel parseLabel(String text) {

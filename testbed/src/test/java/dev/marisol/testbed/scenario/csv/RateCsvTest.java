@@ -144,6 +144,10 @@ class RateCsvTest {
         "1 = 1 thousand",
         "unit: 1 thousand riders",
         "in 10 thousands",
+        "multiply by 1 thousand to get requests",
+        "divided by 2 million for display",
+        "figures: 1 thousand users",
+        "3000 requests per minute",
         "1000 req/s",
         "2 million riders. Figures in thousands"
       })
@@ -159,7 +163,12 @@ class RateCsvTest {
   @ValueSource(
       strings = {
         "2 million riders",
-        "1 million riders expected",
+        "3 million riders expected",
+        "Marisol Rail - 1400 trains per day",
+        "one sample per 5 minutes",
+        "time format Y/m",
+        "n/d",
+        "5 GB/h",
         "Sale of 1.5 million seats",
         "peak 45K req/s",
         "hits/s",
