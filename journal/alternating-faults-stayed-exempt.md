@@ -23,8 +23,8 @@ A pause in every other second was still exempt throughout, and so was each fault
 attempt, so a chain that detects in 200 ms passes five such faults. This needs no comparison of sizes. Allowing nothing for a repeated fault was rejected,
 since no chain can refuse a request that it has just sent to a link that worked.
 
-A series must end at some gap, or two faults an hour apart would share one second. That gap is the recovery window, at least 10 s, since
-by then the `recovery` promise has the chain serving normally.
+A series must end at some gap, or two faults an hour apart would share one second. That gap is 10 s. With the recovery window as the gap,
+a model tester found that two pauses 52 s apart failed, and passed with a shorter window.
 
 **Tests.** `ExemptionTest.noSeriesOfFaultsExemptsMoreThanOneFault` failed for all 100 seeds before. `sharesTheTimeForDetectionWithRecentFaultsOfTheSameLink`.
 

@@ -9,7 +9,8 @@ returned no unit for any other. A header with one is refused for its unknown wor
 
 **Fix.** `RateLabel` returns every period in a header, cell or note, also those that it cannot convert. Each text outside the series is compared
 with the unit and multiplier in use. A conflict exits 2, unless `rate_unit` settles it. A number with a multiplier is a quantity, unless a word such as
-"unit" or "in" precedes it, or it is a power of ten of requests.
+"unit" or "by" precedes it, or it is a power of ten. A model tester found that an exception for "1 million riders" let "1 thousand users" through, and
+that "1400 trains per day" was refused.
 
 **Tests.** `RateCsvTest.refusesAnotherUnitOrMultiplierInAnyNote` and `ignoresANoteThatDoesNotContradictTheHeader` put each note in five positions.
 

@@ -26,3 +26,6 @@ a sweep's low loads stay valid, a run lasts until 20 of each are expected, at mo
 
 `runbook`'s release in steps once expected `recovered` with controls off. That expectation cannot return: the chain does collapse, at 122 s,
 and only a run that ended before then passed.
+
+A model tester found two false `invalid` verdicts in that fix: bookings that only a `release` sends, and a profile that was lower only before the first fault or by
+under 5%. Neither counts now (`VerdictTest.needsNoBookingsIfOnlyAReleaseHasAny`, `RelapseTest.expectsARelapseOnlyIfTheLoadRisesAfterAFault`).
