@@ -39,3 +39,10 @@ on a pure backlog, where exactly one is named.
 - Little's law on a pool, with arrivals alone, overestimated the wait, because each retry queues again. It
   blamed abandoned work in `huang-spike-retries`.
 - A paused store was said to have passed its timeout 0.2 s into the pause: its last queue length, over no service.
+
+## A failed attempt at the slow refill
+
+In seed 1000011 the store stays 100% busy without the named causes, with no abandoned work, because the flushed cache is still filling. The attempt named the
+load itself as a further cause if the missing entries take the store longer than the recovery window. On the first 15 collapses from seed 1000000, that time was
+7.7 s for this seed, under its 20 s window, and 9.8, 17.9 and 30.3 s for three whose explanations already suffice. No threshold separates them, so the change was dropped.
+The record of a collapse does not show how fast the cache would fill without it.

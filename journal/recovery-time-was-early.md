@@ -8,3 +8,6 @@ An outage that outlasted the recovery window by that much was `recovered`.
 **Tests.** `VerdictTest.measuresRecoveryFromEndOfTrigger` and `isDegradedWhenGoodputFallsAfterRecoveryWindow`.
 
 **Cost.** Reported times can be longer by that much, and by more for sparse traffic.
+
+Two related limits stay, since they are the definition of `amplification`: it bounds the load on the store, so it passes in a collapse that keeps requests from the
+store, where `recovery` fails. An uncooperative rider's retries count as requests because they carry no mark, so no chain can tell them from new ones.
