@@ -21,7 +21,9 @@ Ignoring every bypass left a retrograde service collapsed: under a new limit, al
 
 **Tests.** `RoutePriorityTest.adaptiveGateDoesNotShedCriticalMissesAmongHitsAndMisses` and `LateDetectionTest.rareMissesDoNotTimeOutInAnOverload`.
 
+On the real server, three runs lost no critical request, one of them at two hits per miss.
+
 **Cost.** Hits share the queue, so they are shed with the misses. At nine hits per miss and twice the capacity, 51% of requests are answered, half of the misses among them. Before, 91% were, and almost no miss.
-Over 96 seeds, a heavy-tailed service keeps 0.91 of its capacity in a fivefold slowdown (0.93), and sheds 0.10% at 80% load after an overload (0.07%).
+Over 96 seeds, before the last adjustments, a heavy-tailed service keeps 0.91 of its capacity in a fivefold slowdown (0.93), and sheds 0.10% at 80% load after an overload (0.07%).
 
 The median must be exact. With the 64th oldest request in its place, two of 3,000 healthy services with a heavy tail lost 1% and 1.5%; their seeds are pinned in `HealthyServiceTest`.

@@ -10,7 +10,7 @@ Without a known knee, evidence takes one to three slow service times, and the re
 |---|--:|--:|--:|
 | 0.2.0, which started at a limit of 20 | 0.75 | 0.64 | |
 | Rank test at e^-14 | 0.67 | 0.53 | 1 of 7,500 |
-| At e^-10 (kept) | 0.76 | 0.55 | |
+| At e^-10 (kept) | 0.76 | 0.55 | 0 of 3,000 |
 | At e^-6, from 12 pending requests | 0.83 | 0.56 | 0 of 300 |
 | A provisional limit once a request is ten service times old | 0.86 | 0.82 | 8 of 300, up to 45% |
 
