@@ -1,14 +1,19 @@
-# An upgraded shard with a lost disk waits for the operator
+# An upgraded shard with a lost disk waited for the operator
 
-Found by a model tester. A 0.3.0 shard with a deposed leader and one lost disk no longer starts. Still open.
+Found by a model tester. A 0.3.0 shard with a deposed leader and one lost disk no longer started. In format version 1, a replica that only lagged was enough.
+The random faults then found that the advised repair, moving a second directory away, could erase a vote and give a term two leaders.
 
-**Cause.** Its disks equal those of [a shard beside a forked copy](store-forked-term.md). Starting would lose the bookings of that case, which is worse.
+**Cause.** The terms of earlier releases do not show whether they followed a cold start, so the disks looked like [a shard beside a forked copy](store-forked-term.md).
 
-**Changed.** The message says which directory to move if none is foreign, and gives each one's booking count. The random fault test applies
-that repair only after it has checked that the logs are ambiguous. That check showed a second case: a snapshot of format version 1 hides where earlier
-terms ended, so a replica that only lags is enough.
+**Fix.** A replica reports that it started on an empty directory. If those and the suspected forks were together a majority of damaged disks, a term of an
+earlier release no longer counts as a fork. New terms carry their mark in a positive id, so they can be told from those of 0.3.0, and keep the stricter rule.
 
-The repair can empty a second disk before the first is repaired, so the shard may forget a vote. `StoreFaultsMain FOREIGN 3 5100619 1` fails
-after such a repair, because a term's number is used twice.
+The repair now renames only `raft.log`, to `raft.log.discarded`. The replica keeps its ledger, and reads its term from that file, so it votes in no term twice.
 
-**Test.** The expected failure `MigrationTest.opensVersion1ShardWithDeposedLeaderAndLostDisk`.
+**What still waits.** The same shard with an old disk in place of the empty one, or stopped during an election. No rule can open it. Its three disks are a log with
+entries that a later term skips, that later term, and a shorter log. `ForeignDirectoryTest.stopsIfLaterTermOfCopySkipsBookingOfOneReplica` builds the same three from one
+foreign directory and a follower that was down, and there the skipped entry is an acknowledged booking. The random faults apply the repair only to such disks.
+
+**Tests.** `MigrationTest.opensVersion1ShardWithDeposedLeaderAndLostDisk`, `opensVersion1ShardWithLaggingReplicaAndLostDisk` and `repairOfVersion1ShardKeepsVoteOfDeposedLeader`.
+
+**Cost.** A lost disk together with a foreign directory of an earlier release, which is a damaged majority of three, can overwrite bookings whose commit was not recorded.

@@ -1,14 +1,16 @@
 /*
- * StartupGate, RestartDetector and Elections. `./check` verifies it.
+ * StartupGate, RestartDetector, Exclusion and Elections. `./check` verifies it.
  *
  * Each leader appends one entry, so a log is a set of terms, and comparing two as integers compares
  * their last entries. A member answers a request in one step, and its sender uses the answer in any
  * later step, which covers delay and loss. Pre-votes and timers only restrict when a replica
  * campaigns, so here it may do so at any time. That covers leadership transfer too.
  * A damaged disk has lost everything after the first election, or is a copy from the previous term.
+ * With EXCLUSION and three replicas, any replica may at any time supersede replica EXCLUSION, even one
+ * that runs. That lasts until it hears that replica's next gate. Each member has one process.
  *
  * Bounds: REPLICAS, MAX_TERM, MAX_RESTARTS.
- * Each of these removes a fix: CAMPAIGN_UNRECOVERED, KEEP_PROMISES, MIX_ROUNDS.
+ * Each of these removes a fix: CAMPAIGN_UNRECOVERED, KEEP_PROMISES, MIX_ROUNDS, WITNESS_BEHIND.
  */
 #define MAJORITY (REPLICAS / 2 + 1)
 #define BIT(index) (1 << (index))
@@ -20,6 +22,20 @@
 #define IS_RECOVERED(index) (replicas[index].role != GATE && replicas[index].required == 0)
 #define IS_COLLECTING(index) (replicas[index].role == CANDIDATE || \
   (replicas[index].role == LEADER && (replicas[index].log & ~committed) != 0))
+#ifdef WITNESS_BEHIND
+#define IS_SOLE_WITNESS(index) (IS_RECOVERED(index) && replicas[index].isConfirmed)
+#else
+#define IS_SOLE_WITNESS(index) (IS_RECOVERED(index) && replicas[index].isConfirmed && \
+  replicas[index].term >= replicas[index].confirmedTerm && replicas[index].log >= replicas[index].confirmedLog)
+#endif
+#ifdef EXCLUSION
+#define MAY_EXCLUDE 1
+#else
+#define MAY_EXCLUDE 0
+#define EXCLUSION REPLICAS
+#endif
+#define REFUSES(receiver, sender) (sender == EXCLUSION && replicas[receiver].hasSuperseded)
+#define IS_LINKED (!REFUSES(self, other) && !REFUSES(other, self))
 #define SELF replicas[self]
 #define OTHER replicas[other]
 
@@ -37,6 +53,11 @@ typedef Replica {
   byte repliedCurrent;    /* those that have not restarted since */
   byte repliedStable;
   byte repliedRecovered;
+  bit repliedSoleWitness;
+  bit hasSuperseded;      /* the incarnation of EXCLUSION that it accepted last */
+  bit isConfirmed;        /* the other replica had superseded it too, in this term and with this log */
+  byte confirmedTerm;
+  byte confirmedLog;
   byte repliedTerm[REPLICAS];
   byte repliedLog[REPLICAS]
 }
@@ -79,6 +100,7 @@ inline clearReplies(replica) {
   replicas[replica].repliedCurrent = 0;
   replicas[replica].repliedStable = 0;
   replicas[replica].repliedRecovered = 0;
+  replicas[replica].repliedSoleWitness = 0;
   for (cursor : 0 .. REPLICAS - 1) {
     replicas[replica].repliedTerm[cursor] = 0;
     replicas[replica].repliedLog[cursor] = 0
@@ -95,7 +117,15 @@ inline updateRecovery(replica) {
   fi
 }
 
+inline endExclusion(replica) {
+  replicas[replica].hasSuperseded = 0;
+  replicas[replica].isConfirmed = 0;
+  replicas[replica].confirmedTerm = 0;
+  replicas[replica].confirmedLog = 0
+}
+
 inline restart() {
+  endExclusion(self);
   restartCount++;
   lastRestarted = MAX(lastRestarted, self);
   clearReplies(self);
@@ -109,6 +139,12 @@ inline restart() {
 }
 
 inline answerProbe() {
+  if
+  :: REFUSES(other, self) -> endExclusion(other)
+  :: OTHER.hasSuperseded && self != EXCLUSION -> SELF.hasSuperseded = 1
+  :: else
+  fi;
+  SELF.repliedSoleWitness = (other == EXCLUSION -> SELF.repliedSoleWitness : IS_SOLE_WITNESS(other));
 #ifndef KEEP_PROMISES
   if
   :: OTHER.role != GATE && !HAS(SELF.repliedCurrent, other) ->
@@ -172,8 +208,10 @@ inline verifyInvariants() {
 #define MAY_CAMPAIGN IS_RECOVERED(self)
 #endif
 /* The first leader's followers are interchangeable, so they first restart in the order of their indexes. */
-#define MAY_RESTART (restartCount < MAX_RESTARTS && self <= lastRestarted + 1)
+#define MAY_RESTART (restartCount < MAX_RESTARTS && (MAY_EXCLUDE || self <= lastRestarted + 1))
 #define MAY_DAMAGE (MAY_RESTART && COUNT(damaged | BIT(self)) < MAJORITY)
+/* Every gate collects twice to show that it is accepted. Only this one can be refused in between. */
+#define NEEDS_ACCEPTANCE (self == EXCLUSION && SELF.role == GATE)
 #define HAS_MAJORITY (COUNT(SELF.promises) + 1 >= MAJORITY)
 #define RECORD_PROMISE SELF.promises = SELF.promises | (IS_COLLECTING(self) << other & ~SELF.newGenerations)
 
@@ -187,7 +225,9 @@ inline takeLocalStep() {
      fi;
      ASSIGN(damaged, self, 1);
      restart()
-  :: COUNT(SELF.repliedRecovered) >= MAJORITY || SELF.repliedStable == OTHERS(self) -> applyBounds()
+  :: (COUNT(SELF.repliedRecovered) >= MAJORITY && !NEEDS_ACCEPTANCE) || SELF.repliedStable == OTHERS(self) ||
+     SELF.repliedSoleWitness -> applyBounds()
+  :: MAY_EXCLUDE && self != EXCLUSION && SELF.role != GATE -> SELF.hasSuperseded = 1
   :: MAY_CAMPAIGN && SELF.term < MAX_TERM ->
      followTerm(self, SELF.term + 1);
      SELF.role = CANDIDATE;
@@ -214,19 +254,24 @@ inline takeLocalStep() {
 
 inline sendRequest() {
   if
-  :: !IS_RECOVERED(self) -> answerProbe()
-  :: SELF.required != 0 && OTHER.role == GATE && OTHER.log > SELF.log &&
+  :: !IS_RECOVERED(self) && !REFUSES(self, other) &&
+     (!REFUSES(other, self) || (SELF.role == GATE && !HAS(SELF.repliedCurrent, other))) -> answerProbe()
+  :: SELF.hasSuperseded && SELF.role != GATE && !SELF.isConfirmed && OTHER.hasSuperseded && IS_RECOVERED(other) ->
+     SELF.isConfirmed = 1;
+     SELF.confirmedTerm = OTHER.term;
+     SELF.confirmedLog = OTHER.log
+  :: IS_LINKED && SELF.required != 0 && OTHER.role == GATE && OTHER.log > SELF.log &&
      (OTHER.log & SELF.log) == SELF.log && OTHER.log < BIT(SELF.term + 1) ->
      /* The log suffix of a member that cannot write. The receiver starts over, which is no fault. */
      SELF.log = OTHER.log;
      restart();
      restartCount--
-  :: SELF.role == LEADER && OTHER.role != GATE && OTHER.term <= SELF.term ->
+  :: IS_LINKED && SELF.role == LEADER && OTHER.role != GATE && OTHER.term <= SELF.term ->
      followTerm(other, SELF.term);
      OTHER.log = SELF.log;
      updateRecovery(other);
      RECORD_PROMISE
-  :: SELF.role == CANDIDATE && OTHER.role != GATE &&
+  :: IS_LINKED && SELF.role == CANDIDATE && OTHER.role != GATE &&
      (OTHER.term < SELF.term || (OTHER.term == SELF.term && (OTHER.vote & OTHERS(self)) == 0)) ->
      followTerm(other, SELF.term);
      if

@@ -76,9 +76,9 @@ final class DuplicateFaults {
     runUntil(() -> false, SECONDS.toNanos(3));
     // A replaced machine is an old backup, whose uncommitted entries can look like a fork's
     // original.
-    members.stream()
-        .filter(member -> member.index < spareCount && member.hasSkippedEntries())
-        .forEach(Machine::restartEmpty);
+    if (members.stream().anyMatch(Machine::isUndecided)) {
+      members.stream().filter(member -> member.index < spareCount).forEach(Machine::restartEmpty);
+    }
     int expectedCount = machines.stream().mapToInt(Machine::countBookings).max().orElseThrow() + 1;
     assertThat(
             runUntil(
@@ -175,8 +175,8 @@ final class DuplicateFaults {
       return replica == null ? 0 : replica.getDirectory().getLedger().countBookings();
     }
 
-    boolean hasSkippedEntries() {
-      return replica != null && replica.getConflict() == DirectoryConflict.SKIPPED_ENTRIES;
+    boolean isUndecided() {
+      return replica != null && replica.getConflict() == DirectoryConflict.UNDECIDED;
     }
 
     void restartEmpty() {

@@ -7,6 +7,7 @@ import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.store.disk.Version1Files;
+import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.tier.Metric;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens directories that the released versions wrote: 70 bookings in two terms, with a snapshot,
@@ -86,9 +86,6 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Earlier releases do not record which terms followed a start of the whole shard",
-      withExceptions = AssertionError.class)
   void opensVersion1ShardWithDeposedLeaderAndLostDisk() {
     SimulatedShard shard = new SimulatedShard(1, 3);
     shard.bookSeats(shard.waitForLeader(), 0, 30);
@@ -103,6 +100,55 @@ class MigrationTest {
     SimulatedShard upgraded = new SimulatedShard(2, 3);
     upgraded.restartAll(disks);
     assertAllBookingsExist(upgraded);
+  }
+
+  @Test
+  void opensVersion1ShardWithLaggingReplicaAndLostDisk() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.bookSeats(shard.waitForLeader(), 0, 10);
+    shard.getNode(0).kill();
+    int successor = shard.waitForLeader();
+    shard.bookSeats(successor, 10, BOOKING_COUNT - 10);
+    List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
+    disks.replaceAll(Version1Files::convertFiles);
+    disks.set(successor, Map.of());
+    SimulatedShard upgraded = new SimulatedShard(2, 3);
+    upgraded.restartAll(disks);
+    assertAllBookingsExist(upgraded);
+  }
+
+  /**
+   * An old disk looks like a lagging replica, so these disks equal a fork's beside its original.
+   */
+  @Test
+  void repairOfVersion1ShardKeepsVoteOfDeposedLeader() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.bookSeats(shard.waitForLeader(), 0, 30);
+    Map<String, byte[]> backup = shard.getDisk(1).copyFiles();
+    shard.isolate(0);
+    shard.call(0, SimulatedShard.createRequest(BOOKING_COUNT));
+    assertThat(shard.waitForLeader()).isOne();
+    shard.bookSeats(1, 30, BOOKING_COUNT - 30);
+    shard.getNode(0).kill();
+    shard.healLinks();
+    shard.restart(1, files -> files);
+    shard.start(0);
+    shard.waitUntil("an open gate", 1000, () -> shard.getTerm(1) > 0);
+    shard.isolate(2);
+    shard.waitUntil("a vote of replica 0", 5000, () -> shard.getTerm(0) > shard.getTerm(2));
+    long votedTerm = shard.getTerm(0);
+    List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
+    disks.set(1, backup);
+    disks.replaceAll(Version1Files::convertFiles);
+
+    SimulatedShard upgraded = new SimulatedShard(2, 3);
+    upgraded.restartAll(disks);
+    upgraded.runForMillis(2000);
+    assertThat(upgraded.getMetric(0, Metric.STORE_DIRECTORY_CONFLICT))
+        .isEqualTo(DirectoryConflict.SKIPPED_ENTRIES.getCode());
+    upgraded.restart(0, RandomShardFaults::discardLog);
+    assertAllBookingsExist(upgraded);
+    assertThat(upgraded.getTerm(upgraded.findLeader())).isGreaterThan(votedTerm);
   }
 
   /** The random fault tests rely on the conversion. */

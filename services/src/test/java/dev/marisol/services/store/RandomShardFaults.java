@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.services.store.disk.History;
+import dev.marisol.services.store.disk.InitialDirectory;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Version1Files;
 import dev.marisol.services.store.replication.DirectoryConflict;
@@ -77,7 +78,7 @@ final class RandomShardFaults {
   }
 
   /**
-   * In format version 1, a deposed leader beside a damaged disk looks like a shard beside a foreign
+   * In format version 1, a deposed leader beside an old disk looks like a shard beside a foreign
    * directory. This applies the repair that the replica's message names, which must lose nothing.
    */
   private void resolveSkippedEntries() {
@@ -87,13 +88,13 @@ final class RandomShardFaults {
         assertThat(IntStream.range(0, shard.replicaCount))
             .as("an ambiguous log in a waiting shard, seed %d", shard.world.getSeed())
             .anyMatch(this::hasAmbiguousLog);
-        emptyReplicasWithSkippedEntries();
+        discardSkippedLogs();
         shard.runForMillis(1000);
       }
     }
   }
 
-  private void emptyReplicasWithSkippedEntries() {
+  private void discardSkippedLogs() {
     shard.restartAll(shard.copyDisks());
     shard.runForMillis(1000);
     List<Integer> namedReplicas = listConflicts(DirectoryConflict.SKIPPED_ENTRIES);
@@ -102,14 +103,19 @@ final class RandomShardFaults {
         .allMatch(this::hasAmbiguousLog);
     for (int replica : namedReplicas) {
       recordDamage(replica);
-      shard.restart(replica, files -> Map.of());
+      shard.restart(replica, RandomShardFaults::discardLog);
     }
+  }
+
+  static Map<String, byte[]> discardLog(Map<String, byte[]> files) {
+    files.put(InitialDirectory.DISCARDED_LOG_NAME, files.remove("raft.log"));
+    return files;
   }
 
   /**
    * Returns whether a term of version 1 skipped, or hid in a snapshot, the last entry of {@code
-   * replica}, and only a minority has a later term, as after an unfinished election or the loss of
-   * a disk.
+   * replica}, and only a minority has a later term or an empty directory, as after an unfinished
+   * election or with an old disk.
    */
   private boolean hasAmbiguousLog(int replica) {
     LogPosition position = shard.readHistory(replica).position();
@@ -118,7 +124,8 @@ final class RandomShardFaults {
             .mapToObj(shard::readHistory)
             .filter(history -> history.position().term() > position.term())
             .toList();
-    return laterHistories.size() <= shard.replicaCount / 2
+    return laterHistories.size() + shard.copyDisks().stream().filter(Map::isEmpty).count()
+            <= shard.replicaCount / 2
         && laterHistories.stream()
             .filter(
                 history ->

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards whose disks or links are slow, or have been. All times are virtual. */
@@ -72,6 +73,27 @@ class StoreSlownessTest {
     shard.waitForBookingCount(1, bookingCount);
     shard.getNode(2).kill();
     shard.bookSeats(0, bookingCount, 1);
+  }
+
+  /** The smaller count is sent as log entries, and most of the larger as a snapshot. */
+  @ParameterizedTest
+  @CsvSource({"1, 3000, 1", "2, 3000, 2", "1, 12000, 2", "2, 12000, 4"})
+  void resumedFollowerDoesNotDeposeLeaderOnSlowLink(int follower, int bookingCount, int megabits) {
+    SimulatedShard shard = new SimulatedShard(1, new Topology(1, 0, 0, 1, 3), 0, 8192);
+    assertThat(shard.waitForLeader()).isZero();
+    shard.getNode(follower).pause();
+    for (int rider = 0; rider < bookingCount; rider += 1000) {
+      shard.bookSeats(0, rider, 1000);
+    }
+    shard.runForMillis(500);
+    shard.setLinkBytesPerSecond(125_000L * megabits);
+    shard.getNode(follower).resume();
+    for (int rider = bookingCount; rider < bookingCount + 100; rider++) {
+      shard.bookSeats(0, rider, 1);
+      shard.runForMillis(20);
+    }
+    shard.waitForBookingCount(follower, bookingCount + 100);
+    assertThat(shard.getTerm(shard.findLeader())).isOne();
   }
 
   @Test

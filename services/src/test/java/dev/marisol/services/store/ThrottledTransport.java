@@ -13,9 +13,23 @@ import io.netty.buffer.Unpooled;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
-/** Limits the requests of each outgoing connection to {@code bytesPerSecond}, unless that is 0. */
-record ThrottledTransport(Transport delegate, EventLoop loop, LongSupplier bytesPerSecond)
-    implements Transport {
+/**
+ * Limits the requests of a process to {@code bytesPerSecond}, unless that is 0. Its connections
+ * share one queue.
+ */
+final class ThrottledTransport implements Transport {
+  private final Transport delegate;
+  private final EventLoop loop;
+  private final LongSupplier bytesPerSecond;
+  private long busyUntilNanos;
+
+  ThrottledTransport(Transport delegate, EventLoop loop, LongSupplier bytesPerSecond) {
+    this.delegate = delegate;
+    this.loop = loop;
+    this.bytesPerSecond = bytesPerSecond;
+    this.busyUntilNanos = loop.nanoTime();
+  }
+
   @Override
   public void listen(Function<Connection, ConnectionHandler> acceptor) {
     delegate.listen(acceptor);
@@ -30,8 +44,6 @@ record ThrottledTransport(Transport delegate, EventLoop loop, LongSupplier bytes
 
   private Connection throttleConnection(Connection connection) {
     return new Connection() {
-      private long busyUntilNanos = loop.nanoTime();
-
       @Override
       public void send(Frame frame) {
         long byteRate = bytesPerSecond.getAsLong();

@@ -215,6 +215,12 @@ class UpCommandIT {
     waitUntil("every replica has caught up", () -> countNodesInState("leader|follower") == 3);
     runCommand(0, "fault", "kill", "store-0-2");
     runCommand(0, "fault", "restart", "store-0-1", "--duration=1ms", "--wait");
+    waitUntil("both others serve", () -> countNodesInState("leader|follower") == 2);
+    assertThat(waitForReply("GET", "")).contains("\"rider\":42");
+
+    runCommand(0, "fault", "kill", "store-0-0");
+    runCommand(0, "fault", "restart", "store-0-1", "--duration=1ms", "--wait");
+    runCommand(0, "fault", "restart", "store-0-0", "--duration=1ms", "--wait");
     String advice = "store-0-1 has no leader and waits for store-0-2.";
     waitUntil("status names the killed replica", () -> runCommand(0, "status").contains(advice));
     assertThat(runCommand(0, "status"))

@@ -11,8 +11,9 @@ import java.util.List;
  * <p>In a <em>cold start</em>, every replica of a shard is in its start-up gate at once. A copy of
  * a chain always begins with one.
  *
- * @param id drawn by the term's leader, or {@link #NO_ID}. It is positive only if the shard has had
- *     no cold start since the previous entry. Release 0.3.0 drew only negative ids
+ * @param id drawn by the term's leader, or {@link #NO_ID}. Release 0.3.0 drew only negative ids. A
+ *     positive one has a mark, which tells whether the shard has had a cold start since the
+ *     previous entry
  */
 public record TermStart(int term, long index, long id) {
   /** The id of every term that format version 1 wrote. */
@@ -24,11 +25,15 @@ public record TermStart(int term, long index, long id) {
   /** Returns the id of a new term, made from {@code randomBits}. */
   public static long createId(long randomBits, boolean followsColdStart) {
     long negativeId = randomBits | Long.MIN_VALUE;
-    return followsColdStart ? negativeId : negativeId >>> 1;
+    return negativeId >>> (followsColdStart ? 2 : 1);
   }
 
-  boolean mayFollowColdStart() {
-    return id <= NO_ID;
+  boolean hasMark() {
+    return id > NO_ID;
+  }
+
+  boolean followsColdStart() {
+    return Long.numberOfLeadingZeros(id) == 2;
   }
 
   boolean hasId() {

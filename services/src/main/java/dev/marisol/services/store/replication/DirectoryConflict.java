@@ -1,6 +1,7 @@
 package dev.marisol.services.store.replication;
 
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.disk.InitialDirectory;
 
 /** Why a replica's data directory keeps it from starting. */
 public enum DirectoryConflict {
@@ -72,12 +73,12 @@ public enum DirectoryConflict {
         switch (this) {
           case UNDECIDED ->
               "Stop the chain, move the directory that came from elsewhere out of DIR/data (if none"
-                  + " did, move only one that holds bookings which a later term lacks)";
+                  + " did, rename raft.log to %s only in one that holds bookings which a later term lacks)"
+                      .formatted(InitialDirectory.DISCARDED_LOG_NAME);
           case SKIPPED_ENTRIES ->
               "Stop the chain, move the directory that came from elsewhere out of DIR/data (only if"
-                  + " none did, move DIR/data/"
-                  + name
-                  + " away)";
+                  + " none did, rename DIR/data/%s/raft.log to %s)"
+                      .formatted(name, InitialDirectory.DISCARDED_LOG_NAME);
           default ->
               "Stop the chain, put back its own directory or move DIR/data/" + name + " away";
         };

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A heartbeat repeats the entries that are not acknowledged, but not a large batch that may
  * still be on its way: the copies would fill a slow link. Responses arrive in order, so that of any
- * later request shows that the batch has arrived or is lost.
+ * later request shows that the batch has arrived or is lost. A follower that lacks more committed
+ * entries than its {@link CatchUpWindow} gets one window at a time.
  *
  * <p>Requests say whether a majority has responded lately. If not, the followers' timeouts keep
  * running, so a leader that cannot receive is replaced. It is then suspended: it does not serve,
@@ -49,11 +50,12 @@ final class Followers {
   private static final int HEDGE_DURATION_TICKS = 4;
 
   /** A standby that lacks this many entries is catching up, and gets them at once. */
-  private static final int CATCH_UP_BATCH_SIZE = 64;
+  private static final int CATCH_UP_BATCH_SIZE = CatchUpWindow.MIN_SIZE;
 
   private static final class Follower {
     final Member member;
     final boolean standby;
+    final CatchUpWindow window = new CatchUpWindow();
 
     /** The tick of the last response, plus the ticks that responses have lately taken. */
     long responseDueTick;
@@ -130,7 +132,10 @@ final class Followers {
 
   /** Begins a term, whose first responses get {@code extraTicks} more time. */
   void beginTerm(int extraTicks) {
-    followers.values().forEach(follower -> follower.responseDueTick = tickCount + extraTicks);
+    for (Follower follower : followers.values()) {
+      follower.responseDueTick = tickCount + extraTicks;
+      follower.window.reset();
+    }
   }
 
   void endTerm() {
@@ -149,6 +154,9 @@ final class Followers {
     ticksWithoutQuorum =
         hasQuorumWithin(QUORUM_TIMEOUT_TICKS + extraTicks) ? 0 : ticksWithoutQuorum + 1;
     for (Follower follower : followers.values()) {
+      if (!hasRespondedWithin(follower, QUORUM_TIMEOUT_TICKS + extraTicks)) {
+        follower.window.reset();
+      }
       // Slow syncs make ticks rare.
       if (follower.sentSinceTick && extraTicks == 0) {
         follower.sentSinceTick = false;
@@ -167,15 +175,19 @@ final class Followers {
     if (follower.resending
         || (awaited && !isBatching && (isActive(follower) || entryCount >= CATCH_UP_BATCH_SIZE))) {
       follower.sentSinceTick = true;
-      boolean isBatch = entryCount >= CATCH_UP_BATCH_SIZE;
-      if (!isBatch
+      int windowSize = follower.window.getSize();
+      boolean isLagging = node.state().commitIndex() - request.getPreviousLogIndex() > windowSize;
+      int sentCount = isLagging ? Math.min(entryCount, windowSize) : entryCount;
+      if (sentCount < CATCH_UP_BATCH_SIZE
           || follower.pendingBatchRequest == 0
-          || request.getPreviousLogIndex() >= follower.lastSentIndex) {
-        follower.lastSentIndex = request.getPreviousLogIndex() + entryCount;
-        sendRequest(follower, new Append(request, hasRecentQuorum), isBatch);
-      } else if (follower.resending) {
+          || (!isLagging && request.getPreviousLogIndex() >= follower.lastSentIndex)) {
+        follower.lastSentIndex = request.getPreviousLogIndex() + sentCount;
         sendRequest(
-            follower, new Append(removeEntries(request), hasRecentQuorum), /* isBatch= */ false);
+            follower,
+            new Append(limitEntries(request, sentCount), hasRecentQuorum),
+            sentCount < CATCH_UP_BATCH_SIZE ? 0 : sentCount);
+      } else if (follower.resending) {
+        sendRequest(follower, new Append(limitEntries(request, 0), hasRecentQuorum), 0);
       }
     }
   }
@@ -185,8 +197,11 @@ final class Followers {
     follower.sentSinceTick = true;
     SnapshotOffer offer =
         snapshotTransfer.createOffer(
-            member, request, hasRecentQuorum, follower.pendingBatchRequest == 0);
-    sendRequest(follower, offer, !offer.bookings().isEmpty());
+            member,
+            request,
+            hasRecentQuorum,
+            follower.pendingBatchRequest == 0 ? follower.window.getSize() : 0);
+    sendRequest(follower, offer, offer.bookings().size());
   }
 
   /** MicroRaft holds a new entry until the previous request is answered, however slow the link. */
@@ -231,7 +246,10 @@ final class Followers {
     }
   }
 
-  private static AppendEntriesRequest removeEntries(AppendEntriesRequest request) {
+  private static AppendEntriesRequest limitEntries(AppendEntriesRequest request, int entryCount) {
+    if (entryCount == request.getLogEntries().size()) {
+      return request;
+    }
     return new DefaultAppendEntriesRequestOrBuilder()
         .setGroupId(request.getGroupId())
         .setSender(request.getSender())
@@ -240,13 +258,14 @@ final class Followers {
         .setPreviousLogIndex(request.getPreviousLogIndex())
         .setCommitIndex(request.getCommitIndex())
         .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
-        .setLogEntries(List.of())
+        .setLogEntries(List.copyOf(request.getLogEntries().subList(0, entryCount)))
         .build();
   }
 
-  private void sendRequest(Follower follower, ReplicationMessage request, boolean isBatch) {
+  /** {@code batchSize} is 0 unless {@code request} is a large batch. */
+  private void sendRequest(Follower follower, ReplicationMessage request, int batchSize) {
     long requestNumber = ++follower.requestCount;
-    if (isBatch) {
+    if (batchSize > 0) {
       follower.pendingBatchRequest = requestNumber;
     }
     if (!follower.standby && follower.hedgeTimer == null) {
@@ -254,12 +273,18 @@ final class Followers {
           context.loop().schedule(HEDGE_DELAY_NANOS, () -> activateStandbys(follower));
     }
     long sentTick = tickCount;
+    long sentNanos = context.loop().nanoTime();
     calls.sendRequest(
         follower.member,
         request,
         (result, isCountable) -> {
           if (requestNumber >= follower.pendingBatchRequest || result instanceof AppendRejection) {
             follower.pendingBatchRequest = 0;
+          }
+          if (result instanceof AppendRejection) {
+            follower.window.reset();
+          } else {
+            follower.window.recordRoundTrip(batchSize, context.loop().nanoTime() - sentNanos);
           }
           follower.roundTripTicks = Math.max(tickCount - sentTick, follower.roundTripTicks * 3 / 4);
           follower.responseDueTick = tickCount + follower.roundTripTicks;

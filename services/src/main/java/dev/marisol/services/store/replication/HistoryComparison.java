@@ -21,6 +21,12 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
     return states.stream().filter(ProbeReply::recovered).toList();
   }
 
+  /** Returns whether the recovered states hold every entry that the shard has committed. */
+  boolean hasRecoveredMajority() {
+    return listRecovered().size() >= majority
+        || states.stream().anyMatch(ProbeReply::isSoleWitness);
+  }
+
   /** Returns the states that are not proven foreign. */
   List<ProbeReply> listAccepted() {
     return states.stream().filter(state -> !isForeign(state)).toList();
@@ -56,10 +62,9 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
         || hasUnknownCommit(state.history());
   }
 
-  /** A recovered majority holds every entry that the shard has committed. */
   private boolean hasUnknownCommit(History history) {
     List<History> recovered = listRecovered().stream().map(ProbeReply::history).toList();
-    return recovered.size() >= majority
+    return hasRecoveredMajority()
         && (recovered.stream().allMatch(other -> other.lacksEntry(history.committed()))
             || recovered.stream()
                 .allMatch(other -> other.position().index() < history.appliedIndex()));
@@ -79,7 +84,7 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
    * lacks.
    */
   private List<ProbeReply> listPossibleForks(ProbeReply original) {
-    if (states.size() < 2 * majority - 1 || listRecovered().size() >= majority) {
+    if (states.size() < 2 * majority - 1 || hasRecoveredMajority()) {
       return List.of();
     }
     History history = original.history();
@@ -92,8 +97,11 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
         || laterStates.stream().anyMatch(state -> !state.isInGate())) {
       return List.of();
     }
+    // Together with the lost disks, such forks would be a majority of damaged disks.
+    boolean needsMark =
+        laterStates.size() + states.stream().filter(ProbeReply::hasLostDisk).count() >= majority;
     return laterStates.stream()
-        .filter(state -> state.history().mayHaveForkedFrom(history))
+        .filter(state -> state.history().mayHaveForkedFrom(history, needsMark))
         .toList();
   }
 

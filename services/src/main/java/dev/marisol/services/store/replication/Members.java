@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
+import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
@@ -35,6 +36,10 @@ final class Members {
   /** For each member, the incarnation that last answered a probe at its address. */
   private final Map<Member, Incarnation> latestRepliers = new HashMap<>();
 
+  /** For each member without a connection, when the last one or the last attempt failed. */
+  private final Map<Member, Long> failureNanos = new HashMap<>();
+
+  private int stoppedReplicaMask;
   private long probeCount;
 
   /** Creates the clients. {@code onDisconnected} receives a member whose connection has failed. */
@@ -51,7 +56,14 @@ final class Members {
           new RpcClient.Listener() {
             @Override
             public void onDisconnected() {
+              recordFailure(member, environment.loop().nanoTime());
               onDisconnected.accept(member);
+            }
+
+            @Override
+            public void onConnected() {
+              failureNanos.remove(member);
+              stoppedReplicaMask &= ~(1 << member.replica());
             }
           };
       int nodeIndex = topology.getStoreIndex(identity.shard(), member.replica());
@@ -128,6 +140,18 @@ final class Members {
     getClient(member).send(createRequest(body));
   }
 
+  /**
+   * Returns whether connections to {@code member} are refused. Across a partition they time out.
+   */
+  boolean isStopped(Member member) {
+    return (stoppedReplicaMask >> member.replica() & 1) != 0;
+  }
+
+  /** Returns a bit for each replica for which {@link #isStopped} holds. */
+  int getStoppedReplicaMask() {
+    return stoppedReplicaMask;
+  }
+
   boolean isDisconnected(Member member) {
     return getClient(member).isDown();
   }
@@ -150,6 +174,14 @@ final class Members {
                   }
                 },
                 failure -> {}));
+  }
+
+  private void recordFailure(Member member, long nowNanos) {
+    Long previousNanos = failureNanos.put(member, nowNanos);
+    stoppedReplicaMask &= ~(1 << member.replica());
+    if (previousNanos != null && nowNanos - previousNanos < Connector.CONNECT_TIMEOUT_NANOS) {
+      stoppedReplicaMask |= 1 << member.replica();
+    }
   }
 
   private Request createRequest(ReplicationMessage body) {

@@ -13,7 +13,6 @@ import dev.marisol.services.store.disk.TermStart;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
-import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import dev.marisol.services.store.replication.ReplicationMessage.StepDown;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNodeStatus;
@@ -224,18 +223,10 @@ final class RaftSession implements Leader {
     runStep(
         () -> {
           restarts.recordProbe(probe);
-          RaftLogFile log = directory.getLog();
           router.respondAfterFlush(
               () ->
                   responder.reply(
-                      new ProbeReply(
-                          gate.getIncarnation(),
-                          log.getTerm(),
-                          directory.readHistory(probe.checkpoints()),
-                          isRecovered(),
-                          getKnownTerm(),
-                          coldStartTerm,
-                          context.members().getMembership().createView())));
+                      gate.createReply(probe.checkpoints(), isRecovered(), getKnownTerm())));
         });
   }
 

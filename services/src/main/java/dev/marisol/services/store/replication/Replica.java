@@ -10,6 +10,7 @@ import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.DataDirectoryException;
+import dev.marisol.services.store.disk.InitialDirectory;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
@@ -37,6 +38,7 @@ public final class Replica {
   private final Environment.Replication environment;
   private final ReplicaContext context;
   private final Consumer<ReplicaStatus> statusListener;
+  private final InitialDirectory initialDirectory;
   private volatile DataDirectory directory;
   private volatile boolean isRecovered;
   private final AwaitedReplicas awaitedReplicas;
@@ -72,6 +74,7 @@ public final class Replica {
         new AwaitedReplicas(topology, topology.getStoreIndex(identity.shard(), identity.replica()));
     this.statusListener = statusListener;
     this.directory = DataDirectory.load(environment.storage(), identity);
+    this.initialDirectory = InitialDirectory.load(environment.storage(), identity);
     Members members = new Members(identity, topology, environment, random, this::suspectLeader);
     this.context =
         new ReplicaContext(identity, environment.loop(), members, random, snapshotInterval, timing);
@@ -261,7 +264,7 @@ public final class Replica {
   }
 
   private StartupGate createGate() {
-    return new StartupGate(context, directory);
+    return new StartupGate(context, directory, initialDirectory);
   }
 
   private void startSession(StartupGate openGate, StartupGate.Bounds bounds) {

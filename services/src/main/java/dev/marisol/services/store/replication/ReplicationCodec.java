@@ -97,7 +97,10 @@ public final class ReplicationCodec implements MessageCodec {
       output
           .writeBoolean(reply.recovered())
           .writeInt(reply.knownTerm())
-          .writeInt(reply.coldStartTerm());
+          .writeInt(reply.coldStartTerm())
+          .writeByte(reply.stoppedReplicaMask())
+          .writeBoolean(reply.isSoleWitness())
+          .writeBoolean(reply.hasLostDisk());
       reply.view().writeTo(output);
     } else {
       throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
@@ -150,6 +153,9 @@ public final class ReplicationCodec implements MessageCodec {
               input.readBoolean(),
               input.readInt(),
               input.readInt(),
+              input.readByte(),
+              input.readBoolean(),
+              input.readBoolean(),
               MembershipView.readFrom(input));
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };

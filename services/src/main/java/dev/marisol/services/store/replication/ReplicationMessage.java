@@ -84,6 +84,9 @@ sealed interface ReplicationMessage extends Message {
    * @param knownTerm it votes for no log that ends in an earlier term. The maximum value until its
    *     gate opens, since that gate hears the asker first
    * @param coldStartTerm see {@link StartupGate.Bounds}. Negative until its gate opens
+   * @param stoppedReplicaMask see {@link Members#getStoppedReplicaMask}
+   * @param isSoleWitness whether its reply alone may open a gate. See {@link Exclusion}
+   * @param hasLostDisk whether it started on an empty directory, and has no entry yet
    */
   record ProbeReply(
       long incarnation,
@@ -92,6 +95,9 @@ sealed interface ReplicationMessage extends Message {
       boolean recovered,
       int knownTerm,
       int coldStartTerm,
+      int stoppedReplicaMask,
+      boolean isSoleWitness,
+      boolean hasLostDisk,
       MembershipView view)
       implements ReplicationMessage {
     boolean isInGate() {

@@ -42,11 +42,11 @@ final class SnapshotTransfer {
       RaftEndpoint follower,
       InstallSnapshotRequest request,
       boolean hasQuorum,
-      boolean mayHaveBookings) {
+      int maxBookingCount) {
     Snapshot snapshot = directory.getLog().getSnapshot();
-    Integer reportedCount = mayHaveBookings ? reportedCounts.remove(follower) : null;
+    Integer reportedCount = maxBookingCount > 0 ? reportedCounts.remove(follower) : null;
     int firstIndex = reportedCount == null ? snapshot.bookingCount() : reportedCount;
-    int endIndex = Math.min(snapshot.bookingCount(), firstIndex + ReplicationCodec.MAX_BATCH_SIZE);
+    int endIndex = Math.min(snapshot.bookingCount(), firstIndex + maxBookingCount);
     return new SnapshotOffer(
         Member.getReplica(request.getSender()),
         request.getTerm(),

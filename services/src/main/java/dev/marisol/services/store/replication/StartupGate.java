@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.History;
+import dev.marisol.services.store.disk.InitialDirectory;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A majority of the shard has replied as recovered. The replica then keeps only the terms
- *       that one of them has.
+ *       that one of them has. One that is part of every majority counts as such a majority (see
+ *       {@link Exclusion}).
  *   <li>Every other member has replied twice as the same incarnation, the second time to a probe
  *       sent after all the first replies. All of them ran at one instant, when only a minority of
  *       the disks was damaged. A foreign disk counts as an empty one. The replica may be the only
@@ -69,6 +72,8 @@ final class StartupGate {
   private final ReplicaContext context;
   private final DataDirectory directory;
   private final Membership membership;
+  private final InitialDirectory initialDirectory;
+  private final Exclusion exclusion;
   private final long incarnation;
   private final Map<Member, ReceivedReply> latestReplies = new HashMap<>();
   private final Map<Member, Prober> probers = new HashMap<>();
@@ -87,7 +92,9 @@ final class StartupGate {
 
   private DirectoryConflict conflict = DirectoryConflict.NONE;
 
-  StartupGate(ReplicaContext context, DataDirectory directory) {
+  StartupGate(ReplicaContext context, DataDirectory directory, InitialDirectory initialDirectory) {
+    this.initialDirectory = initialDirectory;
+    this.exclusion = new Exclusion(context.members());
     this.context = context;
     this.directory = directory;
     this.membership = context.members().getMembership();
@@ -106,18 +113,30 @@ final class StartupGate {
 
   /** Returns the reply of this replica to other gates until its own has opened. */
   ProbeReply readDiskState(Collection<Long> checkpoints) {
+    return createReply(checkpoints, false, Integer.MAX_VALUE);
+  }
+
+  /** See {@link ProbeReply} for the parameters. */
+  ProbeReply createReply(Collection<Long> checkpoints, boolean isRecovered, int knownTerm) {
+    int term = Math.max(directory.getLog().getTerm(), initialDirectory.discardedTerm());
+    History history = directory.readHistory(checkpoints);
     return new ProbeReply(
         incarnation,
-        directory.getLog().getTerm(),
-        directory.readHistory(checkpoints),
-        false,
-        Integer.MAX_VALUE,
+        term,
+        history,
+        isRecovered,
+        knownTerm,
         coldStartTerm,
+        context.members().getStoppedReplicaMask(),
+        isRecovered && exclusion.isSoleWitness(term, history.position()),
+        initialDirectory.isEmpty() && history.position().index() == 0,
         membership.createView());
   }
 
+  /** Probes the members whose incarnation, or whose view of a stopped one, is in question. */
   void probeUnverifiedMembers() {
-    List<Member> members = context.members().listUnverified();
+    Set<Member> members = new LinkedHashSet<>(context.members().listUnverified());
+    members.addAll(exclusion.listMembersToProbe());
     if (!members.isEmpty()) {
       probeMembers(members);
     }
@@ -246,6 +265,7 @@ final class StartupGate {
       return;
     }
     latestReplies.put(member, received);
+    exclusion.recordReply(member, reply, round, nextRound);
     if (isNew) {
       firstStableRound = nextRound;
     }
@@ -278,7 +298,7 @@ final class StartupGate {
             .toList();
     int requiredCount =
         hasRecoveredMajority
-            ? context.identity().getMajority()
+            ? Math.min(replies.size(), context.identity().getMajority())
             : context.members().getOthers().size();
     return requiredCount == 0
         || replies.stream()
@@ -321,7 +341,7 @@ final class StartupGate {
   }
 
   private boolean hasRecoveredMajority(HistoryComparison comparison) {
-    return comparison.listRecovered().size() >= context.identity().getMajority();
+    return comparison.hasRecoveredMajority();
   }
 
   private boolean hasSimultaneousReplies() {

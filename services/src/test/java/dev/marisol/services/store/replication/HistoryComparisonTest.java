@@ -38,6 +38,9 @@ class HistoryComparisonTest {
         false,
         position.term(),
         coldStartTerm,
+        0,
+        false,
+        false,
         new MembershipView(List.of(), List.of(), List.of(), List.of()));
   }
 }

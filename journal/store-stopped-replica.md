@@ -1,0 +1,25 @@
+# One killed replica and one restart stopped a shard
+
+Found by `search`, and by a model tester on real processes. With one of three replicas killed, another restarted with its disk intact.
+The shard stayed down until the first was replaced.
+
+**Cause.** The [start-up gate](store-start-up-gate.md) trusts no disk, so it needed both other replicas. The killed one might have held
+the only other copy of a commit.
+
+**Fix.** Once both survivors find the third's connections refused, they supersede its incarnation. Every majority then includes both, so either
+is a sufficient witness of the other's gate, as soon as it has reached the term and log position that the other reported afterward.
+The third's next gate needs both, which ends the exclusion. A record in the log is not needed: each gate hears the witness, and so inherits the exclusion.
+
+**What remains.**
+
+| case | why the gate still waits |
+|---|---|
+| Both survivors restart together, or one within about 0.1 s of the kill | The disks equal those of a lagging replica and an old copy, while the stopped replica holds a commit |
+| The third is silent, as on a host without power | It may only be cut off. Excluded, it would need both others for its gate, so a partition that moves from it to another replica would stop a shard that always had a majority |
+| Five replicas, with two stopped | Not tried |
+
+**Tests.** `StoppedReplicaTest`, `BrokenPromisesTest.shardServesAfterOneReplicaIsKilledAndAnotherRestarts` and `UpCommandIT`. The Spin model lets any replica exclude
+a running one at any time, and fails if the witness need not reach the reported position. It also failed at 3/2/2 while its gates did not collect their
+acceptances twice, as those of the code do.
+
+**Cost.** A few probes after each kill, and three bytes per probe reply. A replica that both others are refused by, as through a firewall, must pass its gate again.

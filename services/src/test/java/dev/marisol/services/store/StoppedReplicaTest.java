@@ -1,0 +1,89 @@
+package dev.marisol.services.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.services.tier.Metric;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shards of three replicas of which one is stopped while another restarts. */
+class StoppedReplicaTest {
+  private final SimulatedShard shard = new SimulatedShard(1, 3);
+
+  @ParameterizedTest
+  @CsvSource({"0, keep", "0, old", "0, empty", "2, keep", "2, old", "2, empty"})
+  void servesEveryBookingAfterEachOtherReplicaRestarts(int stopped, String disk) {
+    assertThat(shard.waitForLeader()).isZero();
+    var backups = shard.copyDisks();
+    shard.bookSeats(0, 0, 60);
+    shard.getNode(stopped).kill();
+    int bookingCount = 60;
+    for (int offset = 1; offset <= 2; offset++) {
+      int restarted = (stopped + offset) % 3;
+      shard.bookSeats(shard.waitForLeader(), bookingCount++, 1);
+      shard.restart(
+          restarted,
+          files ->
+              switch (disk) {
+                case "old" -> backups.get(restarted);
+                case "empty" -> Map.of();
+                default -> files;
+              });
+      shard.runForMillis(2000);
+      shard.waitForBookingCount(restarted, bookingCount);
+    }
+    shard.start(stopped);
+    shard.waitForBookingCount(stopped, bookingCount);
+  }
+
+  /** Only the stopped replica still holds the bookings. */
+  @Test
+  void laggingReplicaIsNoSoleWitness() {
+    assertThat(shard.waitForLeader()).isZero();
+    Map<String, byte[]> backup = shard.getDisk(1).copyFiles();
+    shard.blockLink(0, 2);
+    shard.bookSeats(0, 0, 10);
+    shard.getDisk(2).setCapacityBytes(shard.getDisk(2).getUsedBytes() + 100);
+    shard.getNode(0).kill();
+    shard.runForMillis(1000);
+    shard.restart(1, files -> backup);
+    shard.getDisk(2).setCapacityBytes(Long.MAX_VALUE);
+    shard.runForMillis(5000);
+    assertThat(shard.findLeader()).isEqualTo(-1);
+    assertThat(shard.getMetric(1, Metric.STORE_AWAITED_REPLICAS)).isOne();
+    shard.healLinks();
+    shard.start(0);
+    shard.waitForBookingCount(1, 10);
+  }
+
+  @Test
+  void returnOfStoppedReplicaEndsExclusion() {
+    assertThat(shard.waitForLeader()).isZero();
+    shard.getNode(1).kill();
+    shard.runForMillis(1000);
+    shard.start(1);
+    shard.runForMillis(1000);
+    Map<String, byte[]> backup = shard.getDisk(0).copyFiles();
+    shard.isolate(2);
+    shard.bookSeats(0, 0, 10);
+    shard.getNode(1).pause();
+    shard.restart(0, files -> backup);
+    shard.healLink(0, 2);
+    shard.healLink(2, 0);
+    shard.runForMillis(5000);
+    assertThat(shard.findLeader()).isEqualTo(-1);
+  }
+
+  /** An excluded replica would need both others for its gate. */
+  @Test
+  void partitionedReplicaIsNotExcluded() {
+    assertThat(shard.waitForLeader()).isZero();
+    shard.isolate(2);
+    shard.runForMillis(30_000);
+    shard.getNode(0).kill();
+    shard.healLinks();
+    shard.bookSeats(shard.waitForLeader(), 0, 1);
+  }
+}
