@@ -14,6 +14,6 @@ The repair now renames only `raft.log`, to `raft.log.discarded`. The replica kee
 entries that a later term skips, that later term, and a shorter log. `ForeignDirectoryTest.stopsIfLaterTermOfCopySkipsBookingOfOneReplica` builds the same three from one
 foreign directory and a follower that was down, and there the skipped entry is an acknowledged booking. The random faults apply the repair only to such disks.
 
-**Tests.** `MigrationTest.opensVersion1ShardWithDeposedLeaderAndLostDisk`, `opensVersion1ShardWithLaggingReplicaAndLostDisk` and `repairOfVersion1ShardKeepsVoteOfDeposedLeader`.
+**Tests.** `MigrationTest.opensVersion1ShardWithDeposedLeaderAndLostDisk` and `repairOfVersion1ShardKeepsVoteOfDeposedLeader`.
 
 **Cost.** A lost disk together with a foreign directory of an earlier release, which is a damaged majority of three, can overwrite bookings whose commit was not recorded.

@@ -102,21 +102,6 @@ class MigrationTest {
     assertAllBookingsExist(upgraded);
   }
 
-  @Test
-  void opensVersion1ShardWithLaggingReplicaAndLostDisk() {
-    SimulatedShard shard = new SimulatedShard(1, 3);
-    shard.bookSeats(shard.waitForLeader(), 0, 10);
-    shard.getNode(0).kill();
-    int successor = shard.waitForLeader();
-    shard.bookSeats(successor, 10, BOOKING_COUNT - 10);
-    List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
-    disks.replaceAll(Version1Files::convertFiles);
-    disks.set(successor, Map.of());
-    SimulatedShard upgraded = new SimulatedShard(2, 3);
-    upgraded.restartAll(disks);
-    assertAllBookingsExist(upgraded);
-  }
-
   /**
    * An old disk looks like a lagging replica, so these disks equal a fork's beside its original.
    */

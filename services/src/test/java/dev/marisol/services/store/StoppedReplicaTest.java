@@ -44,18 +44,20 @@ class StoppedReplicaTest {
     assertThat(shard.waitForLeader()).isZero();
     Map<String, byte[]> backup = shard.getDisk(1).copyFiles();
     shard.blockLink(0, 2);
-    shard.bookSeats(0, 0, 10);
-    shard.getDisk(2).setCapacityBytes(shard.getDisk(2).getUsedBytes() + 100);
+    for (int rider = 0; rider < 8000; rider += 1000) {
+      shard.bookSeats(0, rider, 1000);
+    }
+    shard.setLinkBytesPerSecond(125_000);
     shard.getNode(0).kill();
     shard.runForMillis(1000);
+    assertThat(shard.getMetric(2, Metric.STORE_BOOKINGS)).isLessThan(8000);
     shard.restart(1, files -> backup);
-    shard.getDisk(2).setCapacityBytes(Long.MAX_VALUE);
     shard.runForMillis(5000);
     assertThat(shard.findLeader()).isEqualTo(-1);
     assertThat(shard.getMetric(1, Metric.STORE_AWAITED_REPLICAS)).isOne();
     shard.healLinks();
     shard.start(0);
-    shard.waitForBookingCount(1, 10);
+    shard.waitForBookingCount(1, 8000);
   }
 
   @Test
