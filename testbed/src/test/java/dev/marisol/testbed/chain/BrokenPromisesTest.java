@@ -158,7 +158,6 @@ class BrokenPromisesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void shardServesAfterOneReplicaIsKilledAndAnotherRestarts() throws Exception {
     assertPromiseHolds(
         Promise.RECOVERY,
