@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.DoubleFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
@@ -57,17 +58,30 @@ public final class ScenarioShrinker {
 
   /** Returns the lowest factor for {@link #shrinkChain}, at most 1. */
   public double getMinFactor() {
-    return computeMinFactor(isFixed(Tier.STORE));
+    return computeMinFactor(isFixed(Tier.STORE), this::getMinChainFactor);
   }
 
   /** Returns the lowest factor for {@link #reduceScale}, at most 1. */
   public double getMinScaleFactor() {
-    return computeMinFactor(true);
+    return computeMinFactor(true, ShrinkConstraint::minFactor);
   }
 
-  private double computeMinFactor(boolean keepsShards) {
-    double minFactor =
-        constraints.stream().mapToDouble(ShrinkConstraint::minFactor).max().orElse(0);
+  /** The nodes that remain in a tier take over the pools of the others. */
+  private double getMinChainFactor(ShrinkConstraint constraint) {
+    for (Tier tier : List.of(Tier.GATEWAY, Tier.BOOKING)) {
+      if (constraint.key().path().equals(tier.getName() + ".max_concurrency")
+          && constraint.minFactor() < 1
+          && !isFixed(tier)) {
+        int count = original.topology().countNodes(tier);
+        return constraint.minFactor() * Math.min(count, MIN_TIER_NODES) / count;
+      }
+    }
+    return constraint.minFactor();
+  }
+
+  private double computeMinFactor(
+      boolean keepsShards, ToDoubleFunction<ShrinkConstraint> minFactorOfConstraint) {
+    double minFactor = constraints.stream().mapToDouble(minFactorOfConstraint).max().orElse(0);
     for (Scenario scenario : scenarios) {
       int shardCount = keepsShards ? scenario.topology().storeShards() : 1;
       minFactor =

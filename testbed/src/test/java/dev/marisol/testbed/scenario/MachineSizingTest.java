@@ -86,6 +86,16 @@ class MachineSizingTest {
   }
 
   @Test
+  void reducesASmallPoolThatFewerNodesShare() {
+    Scenario shrunk =
+        shrinkToCores(ScenarioDocument.parse("booking: {max_concurrency: 64}", "test.yaml"), 2)
+            .resolve();
+
+    assertThat(shrunk.scale()).isEqualTo(0.06);
+    assertThat(shrunk.booking().maxConcurrency()).isEqualTo(15);
+  }
+
+  @Test
   void shrinksARetryStormOnAMachineThatFitsBoundedPools() {
     Machine machine = new Machine(16, 64 * GIBIBYTE);
 
