@@ -9,3 +9,7 @@ Found by a model tester. After a restore without those files, three replicas era
 **Test.** `MismatchedFilesTest.shardWithoutAnyLedgerKeepsItsLogsAndDoesNotServe`.
 
 **Cost.** A replica with another chain's longer log and no ledger waits for the operator, where it was overwritten.
+
+A model tester then kept one mismatched directory, as the restore advises, without its `accept-loss-*` file. The two new replicas were a majority, and started empty.
+A replica without bookings now waits if another has some and none has a log (`newReplicasDoNotStartEmptyBesideMismatchedFiles`). Two new replicas still start beside one
+that has no `bookings.log` at all, since it then reports no booking.

@@ -15,3 +15,9 @@ With both, the same script had no failure in its 16 switches to `on` or `off`. S
 **Test.** `ControlSwitchesTest.switchOfHealthyChainLosesNoBooking` fails without either part. A first version with an 8 ms delay did not fail.
 
 **Cost.** One reading of the clock for each reply; not measured. The published rescue times were not remeasured.
+
+## The remaining 504s
+
+On four cores, 14 switches among `on`, `off`, `industry` and `netflix` failed none of 10,941 bookings. With seven processes, the riders and the command on two cores,
+2 of 12 switches gave 18 of 20,675 bookings a 504, one of them a switch to `on`. Those that were printed came after 23 to 57 ms. That fits `failover`, which gives up on a silent
+node in time for the 50 ms of a refusal, but it was not traced further. No fix was tried.

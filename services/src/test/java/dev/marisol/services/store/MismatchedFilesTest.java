@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Directories whose two files were copied at different times, or of which one was not restored. */
@@ -39,6 +40,19 @@ class MismatchedFilesTest {
     assertThat(DirectoryConflict.fromCode(shard.getMetric(0, Metric.STORE_DIRECTORY_CONFLICT)))
         .isEqualTo(DirectoryConflict.LOG_LOST);
     assertThat(shard.copyDisks()).usingRecursiveComparison().isEqualTo(disks);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft.log", "bookings.log"})
+  void newReplicasDoNotStartEmptyBesideMismatchedFiles(String earlyName) {
+    Map<String, byte[]> files = copyRunningShard(3, earlyName).get(0);
+    SimulatedShard shard = new SimulatedShard(2, 3);
+    shard.restartAll(List.of(files, Map.of(), Map.of()));
+    shard.runForMillis(3000);
+
+    assertThat(shard.findLeader()).isEqualTo(-1);
+    assertThat(DirectoryConflict.fromCode(shard.getMetric(0, Metric.STORE_DIRECTORY_CONFLICT)))
+        .isEqualTo(DirectoryConflict.LOG_LOST);
   }
 
   /** The power fails at each step of the first start. */

@@ -84,7 +84,9 @@ public final class LeaderObservations {
     lastTickNanos = nowNanos;
   }
 
-  /** Returns whether the query loop has lately waited for the CPU, or polls less often to save it. */
+  /**
+   * Returns whether the query loop has lately waited for the CPU, or polls less often to save it.
+   */
   public boolean isLagging() {
     return loop.isThrottled() || loop.nanoTime() - lastLagNanos < LAG_MEMORY_NANOS;
   }

@@ -183,6 +183,12 @@ final class StartupGate {
         || !isAcceptedByWitnesses(comparison)) {
       return null;
     }
+    // New replicas must not start empty beside one that has bookings and no usable log.
+    if (history.appliedIndex() == 0
+        && findLastPosition(witnesses).index() == 0
+        && witnesses.stream().anyMatch(witness -> witness.history().appliedIndex() > 0)) {
+      return null;
+    }
     long keptIndex = history.position().index();
     if (hasRecoveredMajority(comparison)) {
       // No term id covers the bookings that are ahead of the log, so their hash must be compared.
