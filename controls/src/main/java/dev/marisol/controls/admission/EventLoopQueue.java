@@ -93,6 +93,10 @@ public final class EventLoopQueue {
 
   private boolean hasRefusedSlot;
   private long overloadEndNanos;
+
+  /** With many sockets a refusal needs the system calls of an answer, so pacing saves little. */
+  private long manySocketsEndNanos;
+
   private long pacedSlotCount;
   private long reservedCount;
   private long slotCount = Long.MAX_VALUE;
@@ -145,6 +149,7 @@ public final class EventLoopQueue {
     this.nextIteration = nextIteration;
     this.limit = limit;
     overloadEndNanos = clock.nanoTime();
+    manySocketsEndNanos = overloadEndNanos;
   }
 
   /** Returns whether requests must pass through {@link #tryEnqueue} instead of running at once. */
@@ -209,7 +214,10 @@ public final class EventLoopQueue {
   }
 
   private boolean isPaced() {
-    return isThrottled.getAsBoolean() && clock.nanoTime() - overloadEndNanos < 0;
+    long nowNanos = clock.nanoTime();
+    return isThrottled.getAsBoolean()
+        && nowNanos - overloadEndNanos < 0
+        && nowNanos - manySocketsEndNanos >= 0;
   }
 
   private long getMaxWaitNanos(RequestContext context) {
@@ -267,6 +275,9 @@ public final class EventLoopQueue {
     nanosPerTask = Math.max(1, recentNanos / Math.max(1, recentTaskCount));
     unreadNanos = isBehind ? unreadNanos + elapsedNanos : 0;
     reservedCount = 0;
+    if (minTaskCount > 0) {
+      manySocketsEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
+    }
     if (hasRefusedSlot) {
       hasRefusedSlot = false;
       overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;

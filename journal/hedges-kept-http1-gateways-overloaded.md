@@ -1,0 +1,28 @@
+# Hedges kept HTTP/1.1 gateways out of CPU after the trigger
+
+**Symptom.** Found by `marisol search`, seed 8100243. At a third of the advertised capacity, goodput stayed at 70% to 82% after a surge.
+
+**Cause.** A saturated gateway's latency is its number of busy connections over its throughput. Past the hedge delay, each request takes two of them.
+`ConnectionAdmission` reopened the listener after one short iteration, and accepted about 84 connections a second, which replaced those that timed out.
+
+**Fix.** The listener stays closed until the loop has kept up for four times the limit on the accept wait, at most 200 ms. A late timer counts as lag.
+
+Simulated, on 16 random HTTP/1.1 chains with 8% to 40% spare CPU and timeouts of 100 to 400 ms, and two scenarios of the tests. Each row after the second includes the
+[stall backoff](wake-ups-used-the-cpu-quota.md). The six that are left were unhealthy before the trigger.
+
+| rule | lost requests | not recovered |
+|---|--:|--:|
+| Before | 927,547 | 13 |
+| The stall backoff alone | 731,653 | 10 |
+| Shedding marked retries while the loop lags, as a model tester proposed | 789,720 | 9 |
+| Never closing the listener (with two h2c scenarios more) | 780,160 | 14 |
+| **The fix** | 244,530 | 6 |
+| The fix without the timer's lateness (with the same two more) | 702,990 | 9 |
+| The fix, and closing every 16th retry's connection | 250,577 | 6 |
+
+On 16 other such chains the loss fell from 657,145 to 185,390, and on 30 random HTTP/1.1 overloads from 301,560 to 266,970. Seed 8100243 loses 4,296 and recovers.
+
+**Tests.** `BrokenPromisesTest.http1HedgesStopOverloadingGatewaysAfterTheTrigger`, and
+`CpuShortageTest.http1GatewaysAcceptNoConnectionUntilTheirHedgesHaveEnded`, which the backoff alone does not pass.
+
+**Cost.** New connections are refused for longer. With a timeout under about 500 ms and marked retries, that can last for some seconds of the backoff.

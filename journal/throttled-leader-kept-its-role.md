@@ -1,0 +1,15 @@
+# A leader that had lost its CPU kept its role
+
+**Symptom.** Found by `marisol search`. With only the leader limited to 0.05 cores, 298 to 1,743 bookings were lost in five seeds, until a stall outlasted the election timeout.
+
+**Cause.** A lagging leader did not compare itself, since an idle follower always looks better.
+
+**Fix.** `CpuShortageDetector`: a leader hands over after two consecutive ticks of over 70 ms, if it has had 2 s without one in this term and its request
+rate is under 1.5 times the earlier one. A successor under the same limit never has those 2 s, and keeps the role. The five seeds lose nothing.
+
+Handing over at any two such stalls took the elections of 50 incidents with a limited store from 40 to 201.
+
+**Tests.** `AvoidableLossTest.leaderOutOfCpuIsReplacedBeforeBookingsAreLost`; `StoreIncidentsTest.keepsLeaderWhoseShardIsOutOfCpu` for a surge.
+
+**Cost.** If all replicas lose their CPU at once, there is one useless transfer, which can cause a further election. `replicasOutOfCpuKeepCommittingBookings` loses
+4,094 requests against 3,566. The successor is the first follower that the backoff allows, whatever its own CPU.
