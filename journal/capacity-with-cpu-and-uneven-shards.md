@@ -15,3 +15,15 @@ A first version took the least capacity of any shard, CPU included. A model test
 A CPU quota that has not throttled a node yet cannot be measured, and no control may read the configuration. So below the quota the capacity can still be too high.
 
 Cost: a lower figure where shards differ, and 8 more bytes in a load report.
+
+## Uneven nodes and sampling error
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| With one of two gateways slowed, 2,646 were advertised where 1,333 saturate it | A tier's nodes were pooled | The busiest node counts: 1,323 | `CpuShortageTest.advertisedCapacityIsThatOfTheBusiestNodeOfATier` |
+| 80% of a small chain's figure did not recover | One survey measures a small store within about 4%, and the refill bound doubles that | The store counts at most as its mean over 16 surveys. The highest figure of eight seeds fell from 2,812 to 2,646 | `AdvertisedCapacityTest.eightyPercentOfItRecoversDespiteTheSamplingErrorOfASmallChain` |
+
+Cost: a lower figure where booking nodes differ, although gateways would move calls between them. A single reading of `/v1/capacity` has no mean to use.
+
+Two chains that differ only in a quota which neither has reached give their controls the same inputs, so no estimate can be right for both. A probe would have to
+use up the quota, and the stall that follows makes refusals late.

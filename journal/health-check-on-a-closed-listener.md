@@ -4,7 +4,7 @@
 
 **Cause.** `ConnectionAdmission` lets the kernel refuse connections, before their path is known.
 
-**Fix.** None was attempted. Reading the path needs the accept that the control exists to avoid. A health check on an open connection is
+**Fix.** Keeping the listener open failed: most simulated chains then [stay overloaded](hedges-kept-http1-gateways-overloaded.md). Reading the path needs the accept that the control exists to avoid. A health check on an open connection is
 still answered.
 
 **Tests.** `ConnectionAdmissionTest.answersEveryHealthCheckOnANewConnectionWhileOutOfCpu` is expected to fail.

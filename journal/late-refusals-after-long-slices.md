@@ -1,4 +1,4 @@
-# Long slices make h2c refusals late (open)
+# Long slices make h2c refusals late
 
 **Symptom.** Found by a model tester. With 250,000 to 600,000 cached reads/s on one core, 2.6% of the 503s took over 50 ms, against 0.2% in 0.3.0.
 
@@ -20,7 +20,10 @@ reading gave 0% to 1%, and disabling all suspects 0% to 10%.
 
 **Failed attempt.** Limiting a slice to 0.5 ms per 32 socket reads left 1.9% of the refusals late at 200 to 400 connections, and was not kept.
 
-**Left to try.** 8 tasks per read has too few samples, and none at 600,000 reads/s. In one run at 0.2 cores and 2,000 connections it answered
-3,392 reads/s, against 2,671 with 16. The minimum could also apply only while a round of turns takes over 50 ms, when refusals are late anyway.
+**Fix.** 4 tasks per read. At 200 connections and 500,000 reads/s on a busy host, in alternating samples of 3 s, 0.9% to 9.4% of the refusals were late with 16,
+and 0% to 3.1% with 4. Six samples of the final build had 27% (the first), 1.4%, 0.9% and three times 0%.
 
-**Test.** `EventLoopQueueTest.keepsASliceShortWithAFewHundredSockets` is expected to fail. It shows the long slice, not a refusal's latency.
+**Cost.** 59,000 to 81,000 answers a second in those alternating samples, against 81,000 to 101,000.
+
+**Test.** `EventLoopQueueTest.refusesInTimeWithAFewHundredSockets`, whose slowest refusal takes 86 ms with 16. It replaces a test that allowed a slice only 1 ms, and so no
+minimum at all. With short slices that left a real gateway 34,000 to 54,000 answers a second, against 77,000 to 107,000.

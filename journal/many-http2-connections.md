@@ -16,3 +16,7 @@ alone, or with the extra reads, left it at 0.
 answered between none and all of them in a second. Refusals are still late: one round of system calls over 2,000 sockets took 0.5 to 1 s at
 0.2 cores, and a request cannot be refused before it is read. For the same reason bookings cannot go first: 5% to 50% were answered in time,
 against 0% to 95% before.
+
+**Later attempt.** The minimum is now [4 tasks](late-refusals-after-long-slices.md). With short slices and paced slots, a warm gateway then answered 85% to 100% of the bookings
+in three samples, against 35% to 68%. That did not hold in the tester's script, whose gateway still compiles: its median was 1,061 answers a second, and it no longer served the base rate.
+So slots are not paced while a poll reads over 32 sockets. The medians were then 2,989 and 1,721, against 2,496 before, on a busy host. Refusals stay late, and bookings are lost like reads.
