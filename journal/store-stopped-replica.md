@@ -10,6 +10,9 @@ the only other copy of a commit.
 is a sufficient witness of the other's gate, as soon as it has reached the term and log position that the other reported afterward.
 The third's next gate needs both, which ends the exclusion. A record in the log is not needed: each gate hears the witness, and so inherits the exclusion.
 
+The first version took any two quick failures for refusals. A model tester showed that an unplugged host gives those too, once its ARP entry has expired, and that
+the shard then stopped when the partition moved. The transport now reports a refusal as such (`unreachableReplicaIsNotExcluded`).
+
 **What remains.**
 
 | case | why the gate still waits |

@@ -37,7 +37,18 @@ public final class ConnectionLifecycle {
 
   /** Connects a channel whose pipeline {@code initializer} builds. */
   public void connect(SocketAddress address, Consumer<Channel> initializer) {
-    Channel channel = Sockets.connect(loop, address, initializer, cause -> notifyClosed());
+    Channel channel =
+        Sockets.connect(
+            loop,
+            address,
+            initializer,
+            cause -> {
+              if (cause == Sockets.CloseCause.REFUSED) {
+                Connector.reportRefusal(onFailure);
+              } else {
+                notifyClosed();
+              }
+            });
     closeUnlessOpen(channel, Connector.CONNECT_TIMEOUT_NANOS);
   }
 

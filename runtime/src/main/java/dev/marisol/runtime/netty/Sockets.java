@@ -54,7 +54,9 @@ public final class Sockets {
 
   /** Why a connection that this process opened has ended. */
   public enum CloseCause {
-    /** It was refused, failed or was closed. */
+    /** The host replied that nothing listens at the address. */
+    REFUSED,
+    /** It failed or was closed. */
     DISCONNECTED,
     /** This host had no file descriptor or local port for it. */
     NO_LOCAL_SOCKET
@@ -248,6 +250,9 @@ public final class Sockets {
 
   /** Netty reports a failed {@code socket} call by its type, and EADDRNOTAVAIL only by its text. */
   private static CloseCause classifyConnectFailure(Throwable cause) {
+    if (String.valueOf(cause.getMessage()).contains("Connection refused")) {
+      return CloseCause.REFUSED;
+    }
     return cause instanceof ChannelException
             || String.valueOf(cause.getMessage()).contains("assign requested address")
         ? CloseCause.NO_LOCAL_SOCKET

@@ -33,6 +33,9 @@ public final class RpcClient implements Caller {
 
     /** Called when a connection or a connection attempt fails, before the pending calls do. */
     default void onDisconnected() {}
+
+    /** Called after {@link #onDisconnected} if the server's host refused the attempt. */
+    default void onRefused() {}
   }
 
   private enum State {
@@ -139,7 +142,21 @@ public final class RpcClient implements Caller {
   }
 
   private void openConnection() {
-    connector.connect(nodeIndex, this::onOpen, () -> onDisconnect(CallFailure.NOT_SENT));
+    connector.connect(
+        nodeIndex,
+        this::onOpen,
+        new Connector.RefusalHandler() {
+          @Override
+          public void run() {
+            onDisconnect(CallFailure.NOT_SENT);
+          }
+
+          @Override
+          public void onRefused() {
+            run();
+            listener.onRefused();
+          }
+        });
   }
 
   private ConnectionHandler onOpen(Connection opened) {

@@ -2,6 +2,7 @@ package dev.marisol.runtime.simulated;
 
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
+import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Transport;
 import dev.marisol.runtime.fault.NetworkFaults;
 import java.util.LinkedHashSet;
@@ -48,7 +49,7 @@ final class SimulatedTransport implements Transport {
     SimulatedTransport server = portsByNodeIndex.apply(nodeIndex);
 
     if (server == null || server.acceptor == null) {
-      loop.schedule(2 * node.drawLatencyNanos(), onFailure);
+      loop.schedule(2 * node.drawLatencyNanos(), () -> Connector.reportRefusal(onFailure));
       return;
     }
     new SimulatedConnection(scheduler, this, server).connect(server.acceptor, onOpen, onFailure);

@@ -9,6 +9,9 @@ import java.util.function.Function;
 
 /** The addresses that, as one node sees them, another machine has taken. */
 final class Redirects {
+  /** As a target, makes attempts fail at once without a refusal, as with no route to the host. */
+  static final int UNREACHABLE = -1;
+
   private final Map<Integer, Integer> targetIndexes = new HashMap<>();
   private final Map<Integer, Connection> connections = new HashMap<>();
 
@@ -32,6 +35,11 @@ final class Redirects {
       public void connect(
           int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
         int targetIndex = targetIndexes.getOrDefault(nodeIndex, nodeIndex);
+        if (targetIndex == UNREACHABLE) {
+          // Node 0 has no replication port. The wrapper is no RefusalHandler.
+          delegate.connect(0, onOpen, () -> onFailure.run());
+          return;
+        }
         delegate.connect(
             targetIndex,
             connection -> {

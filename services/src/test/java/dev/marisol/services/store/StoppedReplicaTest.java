@@ -2,8 +2,10 @@ package dev.marisol.services.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +78,18 @@ class StoppedReplicaTest {
     shard.healLink(2, 0);
     shard.runForMillis(5000);
     assertThat(shard.findLeader()).isEqualTo(-1);
+  }
+
+  @Test
+  void unreachableReplicaIsNotExcluded() {
+    assertThat(shard.waitForLeader()).isZero();
+    shard.isolate(2);
+    IntStream.of(0, 1).forEach(replica -> shard.redirectLink(replica, 2, Redirects.UNREACHABLE));
+    shard.runForMillis(3000);
+    shard.getNode(0).kill();
+    shard.healLinks();
+    shard.redirectLink(1, 2, new Topology(1, 0, 0, 1, 3).getStoreIndex(0, 2));
+    shard.bookSeats(shard.waitForLeader(), 0, 1);
   }
 
   /** An excluded replica would need both others for its gate. */

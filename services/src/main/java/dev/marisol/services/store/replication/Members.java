@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.RequestContext;
-import dev.marisol.runtime.Connector;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
@@ -36,9 +35,6 @@ final class Members {
   /** For each member, the incarnation that last answered a probe at its address. */
   private final Map<Member, Incarnation> latestRepliers = new HashMap<>();
 
-  /** For each member without a connection, when the last one or the last attempt failed. */
-  private final Map<Member, Long> failureNanos = new HashMap<>();
-
   private int stoppedReplicaMask;
   private long probeCount;
 
@@ -56,13 +52,17 @@ final class Members {
           new RpcClient.Listener() {
             @Override
             public void onDisconnected() {
-              recordFailure(member, environment.loop().nanoTime());
+              stoppedReplicaMask &= ~(1 << member.replica());
               onDisconnected.accept(member);
             }
 
             @Override
+            public void onRefused() {
+              stoppedReplicaMask |= 1 << member.replica();
+            }
+
+            @Override
             public void onConnected() {
-              failureNanos.remove(member);
               stoppedReplicaMask &= ~(1 << member.replica());
             }
           };
@@ -141,7 +141,8 @@ final class Members {
   }
 
   /**
-   * Returns whether connections to {@code member} are refused. Across a partition they time out.
+   * Returns whether connections to {@code member} are refused. Across a partition they fail
+   * otherwise.
    */
   boolean isStopped(Member member) {
     return (stoppedReplicaMask >> member.replica() & 1) != 0;
@@ -174,14 +175,6 @@ final class Members {
                   }
                 },
                 failure -> {}));
-  }
-
-  private void recordFailure(Member member, long nowNanos) {
-    Long previousNanos = failureNanos.put(member, nowNanos);
-    stoppedReplicaMask &= ~(1 << member.replica());
-    if (previousNanos != null && nowNanos - previousNanos < Connector.CONNECT_TIMEOUT_NANOS) {
-      stoppedReplicaMask |= 1 << member.replica();
-    }
   }
 
   private Request createRequest(ReplicationMessage body) {
