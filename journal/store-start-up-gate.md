@@ -93,4 +93,5 @@ could still be undone; it now waits for the replica's own report.
 
 Spin searches every state for these replicas / terms / restarts: 3/2/2 (1.3 million states), 3/3/1 (1.0 million), 5/1/1
 (62,000) and 5/1/2 (10.5 million). It fails at 3/2/1 if an unrecovered replica may campaign, at 5/1/1 if promises are
-kept, and at 5/1/3 if rounds are mixed. Five replicas with an election did not finish, so only the simulation covers that.
+kept, and at 5/1/3 if rounds are mixed. 5/2/0 holds (138,000), and so does 3/2/2 with an
+[exclusion](store-stopped-replica.md) (13.2 million). Five replicas with an election and a restart did not finish in 17 minutes, so only the simulation covers that.
