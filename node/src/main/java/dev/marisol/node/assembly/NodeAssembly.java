@@ -118,10 +118,10 @@ public final class NodeAssembly {
   Service createService(NodeStage stage) {
     return switch (tier) {
       case GATEWAY ->
-          new GatewayService(settings, nodeIndex, environment, stage, createGatewayControls());
+          new GatewayService(settings, nodeIndex, environment, stage, createGatewayControls(stage));
       case BOOKING ->
           new BookingService(
-              settings, nodeIndex, environment, stage, metrics, createBookingControls());
+              settings, nodeIndex, environment, stage, metrics, createBookingControls(stage));
       case CACHE -> new CacheService(caches, nodeIndex, environment, stage, metrics);
       case STORE ->
           new StoreService(
@@ -141,9 +141,9 @@ public final class NodeAssembly {
         QueueDelayLimit.DEFAULT.promptShedTime());
   }
 
-  private GatewayService.Controls createGatewayControls() {
+  private GatewayService.Controls createGatewayControls(NodeStage stage) {
     return new GatewayService.Controls(
-        createCallStacks(),
+        createCallStacks(stage),
         caches,
         caches.controls().hasKeyAffinity()
             ? EndpointSelector.Balancing.AFFINITY
@@ -152,9 +152,9 @@ public final class NodeAssembly {
         pool);
   }
 
-  private BookingControls createBookingControls() {
+  private BookingControls createBookingControls(NodeStage stage) {
     return new BookingControls(
-        createCallStacks(),
+        createCallStacks(stage),
         caches,
         pool,
         limit,
@@ -162,7 +162,7 @@ public final class NodeAssembly {
             peer == null ? AdmissionPolicy.UNLIMITED : peer.createShardPolicy(shard.getShard()));
   }
 
-  private CallStacks createCallStacks() {
+  private CallStacks createCallStacks(NodeStage stage) {
     FailoverTimes failover =
         controls.has(Control.FAILOVER) ? new FailoverTimes(settings.riderTimeoutNanos()) : null;
     return new CallStacks(
@@ -170,7 +170,7 @@ public final class NodeAssembly {
         tier == Tier.GATEWAY ? settings.gatewayCalls() : settings.bookingCalls(),
         new EndpointFactory(environment, limit, metrics, failover, replies),
         controls.has(Control.RETRY_BUDGET),
-        deadlines,
+        controls.has(Control.DEADLINES) ? deadlines : DeadlinePolicy.createPerAttempt(stage),
         // A shared lookup must not wait for a slot, since the reads that wait for it hold the
         // slots.
         controls.has(Control.COALESCING) ? ConcurrencyPool.UNBOUNDED : pool);

@@ -76,10 +76,15 @@ public final class CallStacks {
     this.timeout =
         deadlines == DeadlinePolicy.END_TO_END
             ? new DeadlineFilter<>(Duration.ofNanos(calls.timeoutNanos()))
-            : (call, listener, next) ->
+            : (call, listener, next) -> {
+              if (deadlines.isExpired(call.context(), loop.nanoTime())) {
+                loop.execute(() -> listener.onReply(Refusal.SHED));
+              } else {
                 next.sendCall(
                     call.withTimeout(Math.min(call.timeoutNanos(), calls.timeoutNanos())),
                     listener);
+              }
+            };
     boolean isGateway = tier == Tier.GATEWAY;
     this.budget =
         new RetryBudget(isGateway ? GATEWAY_RETRY_RATIO : STORE_RETRY_RATIO, CREDIT_LIFETIME, loop);

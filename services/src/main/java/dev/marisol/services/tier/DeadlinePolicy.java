@@ -37,6 +37,24 @@ public interface DeadlinePolicy {
         }
       };
 
+  /**
+   * Returns {@link #PER_ATTEMPT} for a service that may outlast its controls. Its requests expire
+   * once {@code stage} has switched to {@code deadlines}.
+   */
+  static DeadlinePolicy createPerAttempt(NodeStage stage) {
+    return new DeadlinePolicy() {
+      @Override
+      public boolean isExpired(RequestContext context, long nowNanos) {
+        return stage.isExpired(context);
+      }
+
+      @Override
+      public long getTimeoutNanos(RequestContext context, long nowNanos, long attemptTimeoutNanos) {
+        return PER_ATTEMPT.getTimeoutNanos(context, nowNanos, attemptTimeoutNanos);
+      }
+    };
+  }
+
   /** Returns whether the request is to be dropped. */
   boolean isExpired(RequestContext context, long nowNanos);
 

@@ -42,7 +42,8 @@ public final class DirectStage implements NodeStage {
     work.onServed();
   }
 
-  boolean isExpired(RequestContext context) {
+  @Override
+  public boolean isExpired(RequestContext context) {
     return deadlines.isExpired(context, loop.nanoTime());
   }
 

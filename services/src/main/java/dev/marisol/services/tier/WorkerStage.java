@@ -181,6 +181,11 @@ public final class WorkerStage implements NodeStage {
   }
 
   @Override
+  public boolean isExpired(RequestContext context) {
+    return deadlines.isExpired(context, loop.nanoTime());
+  }
+
+  @Override
   public void evictQueuedWork() {
     for (int remaining = queue.size(); remaining > 0; remaining--) {
       Job job = dequeueJob();
@@ -324,7 +329,6 @@ public final class WorkerStage implements NodeStage {
   }
 
   private boolean isExpired(Job job, long startNanos) {
-    return startNanos - job.arrivalNanos() > queueTimeoutNanos
-        || deadlines.isExpired(job.context(), loop.nanoTime());
+    return startNanos - job.arrivalNanos() > queueTimeoutNanos || isExpired(job.context());
   }
 }
