@@ -14,8 +14,7 @@ import java.util.Arrays;
  * borrow a burst, which later requests repay. No retry takes a window past the bound, unless the
  * rate falls below that share for the rest of it.
  *
- * <p>A delayed first attempt lies in windows that lack its request. It must fit those, with the
- * rest of each at the {@link BaselineRate}. See journal/amplification-bound.md.
+ * <p>A delayed first attempt lies in windows that lack its request. It must fit those, with the rest of each at the recent rate. Retries must then fit them at the {@link BaselineRate} too. See journal/amplification-bound.md.
  */
 public final class AmplificationLimiter {
   private static final int BUCKET_COUNT = 100;
@@ -41,11 +40,17 @@ public final class AmplificationLimiter {
      */
     double delayedCredit;
 
+ /** The part of that from requests without an attempt. */
+ double delayedHitCredit;
+
+
     /** The credit that its requests would have earned if each had needed an attempt. */
     double earnedCredit;
 
     /** The first attempts since its start whose requests began before. */
     int delayedAttemptCount;
+
+ boolean hasLongDelay;
   }
 
   private final double retryRatio;
@@ -102,13 +107,14 @@ public final class AmplificationLimiter {
       double share =
           remainingNanos >= spanNanos ? 1 : (double) remainingNanos / (double) bucketNanos;
       getBucket(age).delayedCredit += (1 + retryRatio) * share;
+ getBucket(age).delayedHitCredit += wasAttempted ? 0 : credit * share;
       remainingNanos -= spanNanos;
     }
   }
 
   /**
    * Counts a first attempt and returns true, unless a window that began after its request could
-   * then exceed the bound. One that is delayed by under a hundredth of a window always passes.
+   * then exceed the bound. At a constant rate only a delay of over {@code retryRatio} windows can do that, so a window without one refuses none.
    *
    * @param ageNanos the time since its first sender began the request
    */
@@ -117,8 +123,10 @@ public final class AmplificationLimiter {
       return true;
     }
     long oldestAge = Math.min(BUCKET_COUNT, (ageNanos - rotateBuckets()) / bucketNanos);
+    boolean isLongDelay = (double) ageNanos > retryRatio * BUCKET_COUNT * (double) bucketNanos;
     for (int age = 0; age <= oldestAge; age++) {
-      if (!fitsBaseline(age)) {
+      getBucket(age).hasLongDelay |= isLongDelay;
+      if (getBucket(age).hasLongDelay && !hasRoom(age, creditRate.getRecentRate())) {
         // Its request will count as one without an attempt, which says nothing about those to come.
         creditRate.recordRequest(-1);
         return false;
@@ -130,16 +138,15 @@ public final class AmplificationLimiter {
     return true;
   }
 
-  /** Returns whether the windows of bucket {@code age} have room for one more attempt. */
-  private boolean fitsBaseline(int age) {
+  /** Returns whether the windows of bucket {@code age} fit one more attempt, if they go on to earn {@code creditPerSecond}. */ private boolean hasRoom(int age, double creditPerSecond) {
     Bucket bucket = getBucket(age);
-    double baselineCredit =
-        Math.max(MAX_SPARSE_CREDIT, creditRate.getRate() * BUCKET_COUNT * bucketNanos / 1e9);
+    double futureCredit =
+        Math.max(MAX_SPARSE_CREDIT, creditPerSecond * BUCKET_COUNT * bucketNanos / 1e9);
     double delayedCredit =
-        Math.max(bucket.delayedCredit, (1 + retryRatio) * bucket.delayedAttemptCount);
+        bucket.delayedHitCredit + (1 + retryRatio) * bucket.delayedAttemptCount;
     double elapsedShare = (double) age / BUCKET_COUNT;
-    return baselineCredit == Double.POSITIVE_INFINITY
-        || balance - bucket.startBalance - delayedCredit + (1 - elapsedShare) * baselineCredit >= 1;
+    return futureCredit == Double.POSITIVE_INFINITY
+        || balance - bucket.startBalance - delayedCredit + (1 - elapsedShare) * futureCredit >= 1;
   }
 
   /** Counts a retry and returns true, unless a window could then exceed the bound. */
@@ -153,13 +160,14 @@ public final class AmplificationLimiter {
     double savedCredit = balance - getBucket(BUCKET_COUNT / 10).maxBalance;
     double sparseCredit = Math.max(MIN_SPARSE_CREDIT, Math.min(MAX_SPARSE_CREDIT, savedCredit));
 
-    double borrowedCredit = Math.max(sparseCredit, recentCredit);
+    double lowestRate = Math.min(creditRate.getRate(), creditRate.getRecentRate());
+ double borrowedCredit = Math.max(sparseCredit, recentCredit);
     for (int age = 0; age <= BUCKET_COUNT; age++) {
       Bucket bucket = getBucket(age);
       double elapsedShare = (double) age / BUCKET_COUNT;
       double windowCredit = balance - bucket.maxBalance - elapsedShare * bucket.delayedCredit;
       if (windowCredit + (1 - elapsedShare) * borrowedCredit < 1
-          || (bucket.delayedAttemptCount > 0 && !fitsBaseline(age))) {
+          || (bucket.delayedAttemptCount > 0 && !hasRoom(age, lowestRate))) {
         return false;
       }
     }

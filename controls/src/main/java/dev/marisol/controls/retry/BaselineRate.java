@@ -24,6 +24,7 @@ public final class BaselineRate {
   private long sampleStartNanos;
   private double sampleSum;
   private double rate = Double.POSITIVE_INFINITY;
+ private double recentRate = Double.POSITIVE_INFINITY;
 
   /** Creates an estimate without samples. */
   public BaselineRate(NanoClock clock) {
@@ -41,8 +42,9 @@ public final class BaselineRate {
     } else if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
       samples[(int) (sampleCount++ % MAX_SAMPLE_COUNT)] = Math.max(0, sampleSum);
       if (sampleCount >= MIN_SAMPLE_COUNT) {
-        double recentRate = sortLatestSamples(MIN_SAMPLE_COUNT, 0)[MIN_SAMPLE_COUNT / 2];
-        double[] sorted = sortLatestSamples(MAX_SAMPLE_COUNT, recentRate / MAX_SURGE_FACTOR);
+        double medianRate = sortLatestSamples(MIN_SAMPLE_COUNT, 0)[MIN_SAMPLE_COUNT / 2];
+recentRate = Math.min(medianRate, sampleSum);
+double[] sorted = sortLatestSamples(MAX_SAMPLE_COUNT, medianRate / MAX_SURGE_FACTOR);
         rate = sorted[sorted.length / 4];
       }
       startSample(nowNanos);
@@ -53,6 +55,14 @@ public final class BaselineRate {
   /** Returns the weight per second, or infinity until the load has lasted three seconds. */
   public double getRate() {
     return isIdle(clock.nanoTime()) ? Double.POSITIVE_INFINITY : rate;
+  }
+
+  /**
+   * Returns the median of the last three busy seconds or the last if that is less, or infinity before there were any. It outlasts
+   * a silence, which may be a pause of the callers.
+   */
+  double getRecentRate() {
+    return recentRate;
   }
 
   private double[] sortLatestSamples(int maxCount, double minSample) {
