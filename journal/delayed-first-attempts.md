@@ -13,13 +13,14 @@ Only retries were limited. A first attempt that waits ahead of the store lies in
 
 ## Fix
 
-- `AmplificationLimiter.tryAcquireFirstAttempt` charges an attempt that is over 100 ms old to every window that began during its wait, and sheds it if one
-  has no room. Retries must then fit those windows too.
+- `AmplificationLimiter.tryAcquireFirstAttempt` charges an attempt that is over 100 ms old to every window that began during its wait, and retries must then fit those windows.
+  Once a window has a delay of over 0.9 s, the least that can break the bound at a constant rate, such an attempt is shed if it does not fit at the recent rate.
 - That refusal would be late behind a queue. So `QueuedBookingLimit` sheds on arrival at a gateway's or booking node's stage, once the waiting bookings
   reach 45% of a window's credit and the wait exceeds 20 ms. Retries are shed first.
-- Both take the rest of a window to have the `BaselineRate`, the lower quartile of the last 120 busy seconds.
+- That limit and the retries take the rest of a window to have the `BaselineRate`, the lower quartile of the last 120 busy seconds.
 
-No rule can keep the bound for every future: if the requests stop, one query in transit breaks it. So a load that has not lasted 3 s is not limited.
+No rule can keep the bound for every future: if the requests stop, one query in transit breaks it. So a booking node that has not had 3 s of load limits nothing, which
+`pauseSoonAfterTheBookingTierRestartsKeepsTheBoundOnStoreAttempts` shows with 1.49.
 
 ## What failed
 
@@ -27,7 +28,10 @@ No rule can keep the bound for every future: if the requests stop, one query in 
 |---|---|
 | Queued retries are not limited | They filled the queue and were refused behind it: 5,431 late failures, and the surge did not recover |
 | The baseline includes every busy second | The few requests of a start-up set it, and a slow link then cost a healthy chain 29 bookings. Seconds with under a hundredth of the recent rate no longer count |
-| The check before the store expects the recent rate | 1.11 to 1.13 after a tenfold surge, and 1.13 to 1.15 behind a slow link, where its own sheds counted as credit to come |
+| Its own sheds count as credit to come | 1.13 to 1.15 behind a slow link |
+| Every attempt over 100 ms old must fit at the baseline rate | A second model tester: after a rise from 20 to 600 bookings/s, a link of 120 ms shed half of them for a minute. A pause after a threefold fall gave 1.16 |
+| The rate is forgotten after 10 s of silence | The same tester: a 12 s pause gave 2.2 |
+| A window's debt is the greater of its finished and its sent delayed requests | Sheds hid the attempts that were still open: up to 1.18 |
 
 ## Cost
 
@@ -35,12 +39,13 @@ Simulated, one run each. All requests are bookings, at 300/s with a timeout of 8
 
 | incident | ratio before | after | bookings lost before | after |
 |---|--:|--:|--:|--:|
-| One of two gateways pauses for 3 s (the test) | 1.147 | 1.085 | 0 | 175 |
-| Both pause for 3 s | 1.302 | 1.086 | 0 | 636 |
+| One of two gateways pauses for 3 s (the test) | 1.147 | 1.061 | 0 | 243 |
+| Both pause for 3 s | 1.302 | 1.094 | 0 | 616 |
 | The sixtyfold surge (the test) | 11.256 | 1.031 | 0 | 4,805 |
-| A tenfold surge into two tiers with a `capacity` | 1.964 | 1.081 | 2,525 | 6,969 |
-| The booking tier is four times slower for 6 s | 1.293 | 1.070 | 20 | 685 |
-| 1.5 s of latency at the gateways for 12 s | 1.167 | 1.082 | 437 | 1,982 |
+| A tenfold surge into two tiers with a `capacity` | 1.964 | 1.082 | 2,525 | 6,851 |
+| The booking tier is four times slower for 6 s | 1.293 | 1.070 | 20 | 681 |
+| 1.5 s of latency at the gateways for 12 s | 1.167 | 1.094 | 437 | 1,911 |
+| The only gateway pauses for 12 s, of a 20 s timeout | 2.2 | 1.091 | 0 | 3,190 |
 
 A cache hit earns twelve times the credit of a booking, so chains with mostly reads do not reach these limits.
 

@@ -14,7 +14,9 @@ import java.util.Arrays;
  * borrow a burst, which later requests repay. No retry takes a window past the bound, unless the
  * rate falls below that share for the rest of it.
  *
- * <p>A delayed first attempt lies in windows that lack its request. It must fit those, with the rest of each at the recent rate. Retries must then fit them at the {@link BaselineRate} too. See journal/amplification-bound.md.
+ * <p>A delayed first attempt lies in windows that lack its request. It must fit those, with the
+ * rest of each at the recent rate. Retries must then fit them at the {@link BaselineRate} too. See
+ * journal/amplification-bound.md.
  */
 public final class AmplificationLimiter {
   private static final int BUCKET_COUNT = 100;
@@ -40,9 +42,8 @@ public final class AmplificationLimiter {
      */
     double delayedCredit;
 
- /** The part of that from requests without an attempt. */
- double delayedHitCredit;
-
+    /** The part of that from requests without an attempt. */
+    double delayedHitCredit;
 
     /** The credit that its requests would have earned if each had needed an attempt. */
     double earnedCredit;
@@ -50,7 +51,7 @@ public final class AmplificationLimiter {
     /** The first attempts since its start whose requests began before. */
     int delayedAttemptCount;
 
- boolean hasLongDelay;
+    boolean hasLongDelay;
   }
 
   private final double retryRatio;
@@ -107,14 +108,15 @@ public final class AmplificationLimiter {
       double share =
           remainingNanos >= spanNanos ? 1 : (double) remainingNanos / (double) bucketNanos;
       getBucket(age).delayedCredit += (1 + retryRatio) * share;
- getBucket(age).delayedHitCredit += wasAttempted ? 0 : credit * share;
+      getBucket(age).delayedHitCredit += wasAttempted ? 0 : credit * share;
       remainingNanos -= spanNanos;
     }
   }
 
   /**
    * Counts a first attempt and returns true, unless a window that began after its request could
-   * then exceed the bound. At a constant rate only a delay of over {@code retryRatio} windows can do that, so a window without one refuses none.
+   * then exceed the bound. At a constant rate only a delay of over {@code retryRatio} windows can
+   * do that, so a window without one refuses none.
    *
    * @param ageNanos the time since its first sender began the request
    */
@@ -138,12 +140,15 @@ public final class AmplificationLimiter {
     return true;
   }
 
-  /** Returns whether the windows of bucket {@code age} fit one more attempt, if they go on to earn {@code creditPerSecond}. */ private boolean hasRoom(int age, double creditPerSecond) {
+  /**
+   * Returns whether the windows of bucket {@code age} fit one more attempt, if they go on to earn
+   * {@code creditPerSecond}.
+   */
+  private boolean hasRoom(int age, double creditPerSecond) {
     Bucket bucket = getBucket(age);
     double futureCredit =
         Math.max(MAX_SPARSE_CREDIT, creditPerSecond * BUCKET_COUNT * bucketNanos / 1e9);
-    double delayedCredit =
-        bucket.delayedHitCredit + (1 + retryRatio) * bucket.delayedAttemptCount;
+    double delayedCredit = bucket.delayedHitCredit + (1 + retryRatio) * bucket.delayedAttemptCount;
     double elapsedShare = (double) age / BUCKET_COUNT;
     return futureCredit == Double.POSITIVE_INFINITY
         || balance - bucket.startBalance - delayedCredit + (1 - elapsedShare) * futureCredit >= 1;
@@ -161,7 +166,7 @@ public final class AmplificationLimiter {
     double sparseCredit = Math.max(MIN_SPARSE_CREDIT, Math.min(MAX_SPARSE_CREDIT, savedCredit));
 
     double lowestRate = Math.min(creditRate.getRate(), creditRate.getRecentRate());
- double borrowedCredit = Math.max(sparseCredit, recentCredit);
+    double borrowedCredit = Math.max(sparseCredit, recentCredit);
     for (int age = 0; age <= BUCKET_COUNT; age++) {
       Bucket bucket = getBucket(age);
       double elapsedShare = (double) age / BUCKET_COUNT;

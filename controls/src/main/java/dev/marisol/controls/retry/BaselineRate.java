@@ -24,7 +24,7 @@ public final class BaselineRate {
   private long sampleStartNanos;
   private double sampleSum;
   private double rate = Double.POSITIVE_INFINITY;
- private double recentRate = Double.POSITIVE_INFINITY;
+  private double recentRate = Double.POSITIVE_INFINITY;
 
   /** Creates an estimate without samples. */
   public BaselineRate(NanoClock clock) {
@@ -43,8 +43,8 @@ public final class BaselineRate {
       samples[(int) (sampleCount++ % MAX_SAMPLE_COUNT)] = Math.max(0, sampleSum);
       if (sampleCount >= MIN_SAMPLE_COUNT) {
         double medianRate = sortLatestSamples(MIN_SAMPLE_COUNT, 0)[MIN_SAMPLE_COUNT / 2];
-recentRate = Math.min(medianRate, sampleSum);
-double[] sorted = sortLatestSamples(MAX_SAMPLE_COUNT, medianRate / MAX_SURGE_FACTOR);
+        recentRate = Math.min(medianRate, sampleSum);
+        double[] sorted = sortLatestSamples(MAX_SAMPLE_COUNT, medianRate / MAX_SURGE_FACTOR);
         rate = sorted[sorted.length / 4];
       }
       startSample(nowNanos);
@@ -58,8 +58,8 @@ double[] sorted = sortLatestSamples(MAX_SAMPLE_COUNT, medianRate / MAX_SURGE_FAC
   }
 
   /**
-   * Returns the median of the last three busy seconds or the last if that is less, or infinity before there were any. It outlasts
-   * a silence, which may be a pause of the callers.
+   * Returns the median of the last three busy seconds or the last if that is less, or infinity
+   * before there were any. It outlasts a silence, which may be a pause of the callers.
    */
   double getRecentRate() {
     return recentRate;

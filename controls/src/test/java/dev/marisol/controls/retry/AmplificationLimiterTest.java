@@ -134,13 +134,12 @@ class AmplificationLimiterTest {
   }
 
   @Test
-  void delayedBurstAfterAnIdlePeriodPasses() {
+  void burstWithAShortDelayPasses() {
     AmplificationLimiter limiter = createLimiter();
     countSteadyRetries(limiter, 1);
-    clock.advance(Duration.ofSeconds(12));
 
     for (int count = 0; count < 10_000; count++) {
-      assertThat(limiter.tryAcquireFirstAttempt(Duration.ofSeconds(1).toNanos())).isTrue();
+      assertThat(limiter.tryAcquireFirstAttempt(Duration.ofMillis(700).toNanos())).isTrue();
     }
   }
 

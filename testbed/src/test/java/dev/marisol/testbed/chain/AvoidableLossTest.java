@@ -238,6 +238,25 @@ class AvoidableLossTest {
     assertThat(requireNonNull(result.minLoss()).lostRequests()).isPositive();
   }
 
+  @Test
+  void slowLinkAfterARiseInTheRateLosesNoBooking() throws Exception {
+    RunResult result =
+        simulateChain(
+            "on",
+            """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
+        inventory: {trains: 200, days: 20}
+        workload: {rate: 20, booking_share: 1}
+        store: {capacity: 5000}
+        faults:
+          - {at: 20s, type: surge, factor: 30, duration: 15s}
+          - {at: 24s, type: delay, target: gateway, latency: 120ms, duration: 8s}
+        """);
+    assertThat(result.loss().lostBookings()).isZero();
+  }
+
   /** Applies the tolerance of {@code marisol search}. */
   private void assertLossWithinBaseline(String yaml) throws Exception {
     assertThat((double) simulateChain("on", yaml).loss().lostRequests())

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -18,6 +19,32 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * issues.
  */
 class BrokenPromisesTest {
+  private static final String BOOKINGS_ONLY =
+      """
+      duration: 1s
+      recovery_window: 3s
+      topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
+      inventory: {trains: 200, days: 20}
+      workload: {rate: 300, booking_share: 1}
+      rider: {timeout: 20s}
+      store: {capacity: 5000}
+      faults: [%s]
+      """;
+
+  private static final String LATE_RESCUE =
+      """
+      duration: 1s
+      recovery_window: 10s
+      topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+      inventory: {trains: 20, days: 120}
+      workload: {rate: 640}
+      gateway: {max_concurrency: 100000000}
+      booking: {max_concurrency: 100000000, cpu: 0.08}
+      store: {capacity: 85}
+      faults: [{at: 5s, type: slowdown, target: store, factor: 10, duration: 5s}]
+      actions: [{at: %s, type: set_controls, controls: "on"}]
+      """;
+
   @TempDir Path outputDirectory;
 
   @Test
@@ -337,10 +364,44 @@ class BrokenPromisesTest {
         """);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{at: 11s, type: pause, target: gateway, duration: 12s}",
+        "{at: 8s, type: surge, factor: 0.33, duration: 20s}, {at: 10s, type: pause, target: gateway, duration: 3s}"
+      })
+  void pauseOfEveryGatewayKeepsTheBoundOnStoreAttempts(String faults) throws Exception {
+    assertPromiseHolds(Promise.AMPLIFICATION, BOOKINGS_ONLY.formatted(faults));
+  }
+
+  /** A booking node that has just started knows no rate. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void pauseSoonAfterTheBookingTierRestartsKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        BOOKINGS_ONLY.formatted(
+            "{at: 11s, type: restart, target: booking, duration: 500ms}, {at: 13s, type: pause, target: gateway, duration: 5s}"));
+  }
+
+  @Test
+  void rescueOfANodeThatIsOutOfCpuRecoversAfterThreeMinutesOfCollapse() throws Exception {
+    assertPromiseHolds(Promise.RECOVERY, "off", LATE_RESCUE.formatted("180s"));
+  }
+
+  @Test
+  void rescueOfANodeThatIsOutOfCpuKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(Promise.AMPLIFICATION, "off", LATE_RESCUE.formatted("150s"));
+  }
+
   private void assertPromiseHolds(Promise promise, String yaml) throws Exception {
+    assertPromiseHolds(promise, "on", yaml);
+  }
+
+  private void assertPromiseHolds(Promise promise, String controls, String yaml) throws Exception {
     PromiseResult result =
         CheckedSimulation.runAndCheck(
-                "scale: 1\n" + yaml, "on", SimulationHooks.NONE, outputDirectory)
+                "scale: 1\n" + yaml, controls, SimulationHooks.NONE, outputDirectory)
             .getPromise(promise);
     if (result.status() != PromiseStatus.PASS && result.status() != PromiseStatus.FAIL) {
       throw new IllegalStateException(promise + " is undecided: " + result);
