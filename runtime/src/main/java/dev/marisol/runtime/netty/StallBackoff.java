@@ -28,6 +28,7 @@ final class StallBackoff {
 
   private int stallCount;
   private long stallEndNanos;
+  private long decayStartNanos;
   private long initialCycleNanos;
   private long cycleNanos;
   private long windowStartNanos;
@@ -56,10 +57,11 @@ final class StallBackoff {
     }
     boolean isRepeated = nowNanos - delayNanos - stallEndNanos < MAX_STALL_GAP_NANOS;
     stallCount = isRepeated ? Math.min(stallCount + 1, MIN_STALL_COUNT) : 1;
-    if (stallCount == MIN_STALL_COUNT || cycleNanos > 0) {
+    if (stallCount == MIN_STALL_COUNT || (cycleNanos > 0 && isRepeated)) {
       cycleNanos = Math.max(cycleNanos, Math.min(MAX_CYCLE_NANOS, delayNanos / 2));
+      initialCycleNanos = cycleNanos;
+      decayStartNanos = nowNanos;
     }
-    initialCycleNanos = cycleNanos;
     stallEndNanos = nowNanos;
   }
 
@@ -73,7 +75,7 @@ final class StallBackoff {
   }
 
   private long computeCycleNanos(long nowNanos) {
-    double factor = StrictMath.pow(0.5, (double) (nowNanos - stallEndNanos) / HALF_LIFE_NANOS);
+    double factor = StrictMath.pow(0.5, (double) (nowNanos - decayStartNanos) / HALF_LIFE_NANOS);
     long decayedNanos = (long) (factor * (double) initialCycleNanos);
     return decayedNanos < MIN_CYCLE_NANOS ? 0 : decayedNanos;
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,6 +52,19 @@ class LoopPacerTest {
 
     assertThat(NANOSECONDS.toMillis(pacer.getWakeNanos() - pacer.getPreviousWakeNanos()))
         .isEqualTo(expectedMillis);
+  }
+
+  @Test
+  void isolatedStallsDoNotProlongTheBackoff() {
+    LoopPacer pacer = new LoopPacer(new PollSchedule(MILLISECONDS.toNanos(2), List.of(0L)), 0, 0);
+    pacer.setStallBackoff(true);
+    for (long gapMillis : new long[] {200, 200, 200, 4000, 4000, 4000}) {
+      runIterations(pacer, MILLISECONDS.toNanos(gapMillis));
+      pacer.beginWait(pacer.getWakeNanos() + MILLISECONDS.toNanos(50), true, Long.MAX_VALUE);
+      pacer.endWait(pacer.getPlannedWakeNanos());
+    }
+
+    assertThat(pacer.isThrottled()).isFalse();
   }
 
   /** Runs at least two iterations, each with ten events and no work. */

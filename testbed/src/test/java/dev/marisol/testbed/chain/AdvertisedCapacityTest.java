@@ -10,8 +10,11 @@ import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdvertisedCapacityTest {
@@ -92,12 +95,21 @@ class AdvertisedCapacityTest {
       withExceptions = AssertionError.class)
   void isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu() throws Exception {
     for (int seed = 1; seed <= 8; seed++) {
-      assertCapacityIsNearAnsweredRate(seed);
+      assertCapacityIsNearAnsweredRate(seed, 9, 10, 0.7);
     }
   }
 
-  private void assertCapacityIsNearAnsweredRate(int seed) throws Exception {
-    Figures second =
+  /** Some seconds have no reading, so the mean may be far below the answered rate. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void meanIsAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu(int seed)
+      throws Exception {
+    assertCapacityIsNearAnsweredRate(seed, 5, 10, 0.1);
+  }
+
+  private void assertCapacityIsNearAnsweredRate(
+      int seed, int fromSecond, int toSecond, double minShare) throws Exception {
+    List<Figures> seconds =
         simulateChain(
                 "seed: %d\n".formatted(seed)
                     + """
@@ -110,12 +122,26 @@ class AdvertisedCapacityTest {
           - {at: 3s, type: surge, factor: 4, duration: 8s}
         """)
             .timeline()
-            .get(9);
+            .subList(fromSecond, toSecond);
 
-    assertThat(second.get(Figure.GOODPUT)).isLessThan(0.9);
-    double answeredRate = second.get(Figure.REQUEST_RATE) * second.get(Figure.GOODPUT);
-    assertThat(second.get(Figure.ADVERTISED_CAPACITY))
-        .isBetween(0.7 * answeredRate, 1.1 * answeredRate);
+    assertThat(
+            seconds.stream()
+                .mapToDouble(second -> second.get(Figure.GOODPUT))
+                .average()
+                .orElseThrow())
+        .isLessThan(0.9);
+    double answeredRate =
+        seconds.stream()
+            .mapToDouble(second -> second.get(Figure.REQUEST_RATE) * second.get(Figure.GOODPUT))
+            .average()
+            .orElseThrow();
+    assertThat(
+            seconds.stream()
+                .mapToDouble(second -> second.get(Figure.ADVERTISED_CAPACITY))
+                .filter(Double::isFinite)
+                .average()
+                .orElse(Double.NaN))
+        .isBetween(minShare * answeredRate, 1.1 * answeredRate);
   }
 
   private double measureUnscaledCapacity(String keys) throws Exception {

@@ -374,6 +374,24 @@ class BrokenPromisesTest {
     assertPromiseHolds(Promise.AMPLIFICATION, BOOKINGS_ONLY.formatted(faults));
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void briefShortageOfCpuInTheBookingTierCausesNoLateFailure() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 3s
+        topology: {gateways: 2, booking_nodes: 3, cache_nodes: 3, store_shards: 1}
+        inventory: {trains: 56}
+        workload: {rate: 1800}
+        store: {capacity: 200}
+        faults:
+          - {at: 5s, type: cpu_limit, target: booking, cpu: 0.02, duration: 1080ms}
+          - {at: 7400ms, type: cpu_limit, target: booking, cpu: 0.02, duration: 1080ms}
+        """);
+  }
+
   /** A booking node that has just started knows no rate. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
