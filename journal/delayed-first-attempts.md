@@ -47,6 +47,8 @@ Simulated, one run each. All requests are bookings, at 300/s with a timeout of 8
 | 1.5 s of latency at the gateways for 12 s | 1.167 | 1.094 | 437 | 1,911 |
 | The only gateway pauses for 12 s, of a 20 s timeout | 2.2 | 1.091 | 0 | 3,190 |
 
+On real processes, 64 closed-loop clients that follow 20 s of 10 bookings/s have 7% of their requests shed by a booking tier with a `capacity`. If they stopped, their queue would break the bound.
+
 A cache hit earns twelve times the credit of a booking, so chains with mostly reads do not reach these limits.
 
 ## Tests
