@@ -28,9 +28,20 @@ A waiting task polls all its ancestors, at most 8 ms apart. The task that would 
 **Tests.** `TaskTreeTest` runs seeded random trees on real threads. Before, 11 of its 12 seeds deadlocked and the other exceeded the limit.
 Three tests of `WorkerGateTest` modelled a waiting holder by a running thread; their holders now have no thread.
 
-**Cost.** A holder that polls for its task with `sleep`, or waits for it on a lock, a monitor or with a timed `Thread.join`, no longer lends. It deadlocks a full fixed gate as it would a semaphore.
+**Cost.** A holder that polls for its task with `sleep`, or waits for it on a lock, a monitor or with a timed `Thread.join`, no longer lent, and deadlocked a full fixed gate (see below).
 On a full gate, a tree that is four levels deep takes 300 ms longer.
 
 **Still open.** A holder that parks for another reason, as on a remote call's future or a virtual thread's socket, is counted once with its task
 (`holderThatWaitsForAnotherFutureStaysWithinAFixedLimit`). So is one that wakes while a task that it did not await still runs. The gate sees the same parked thread
 in both cases, and a future does not tell which task completes it. So it must either lend in both or deadlock in one. The delay bounds such a chain: three tasks for calls of up to 100 ms, and about six for 1 s.
+
+## Lend in a stall
+
+A model tester showed that deadlock with `Thread.join(3000)` and a pipe. Release 0.3.0 did not have it.
+
+**Fix.** A holder lends, whatever its thread does, once its task has waited for 1 s and the task's route has started no request for as long. Half of the task's remaining time applies if that is shorter.
+It then lends to its later tasks at once. The mean service time is no measure for that timeout, since each stall would raise it.
+
+**Tests.** `TaskTreeTest.holdersWhoseWaitLooksLikeWorkDoNotDeadlockAFixedGate` timed out in all five forms before. `WorkerGateTest.workingHolder*` pin the times. The tester's requests now take 1.06 s (0.07 s before the lending rule).
+
+**Cost.** That second on a full gate. If every holder works for over a second, each can run beside one task, above the limit.

@@ -10,3 +10,6 @@ The starter also recognizes `Flux` and emitter streams by their element or media
 **Test.** `StarterTest.longPollsAreNotAStall` and `idleEventStreamHoldsNoWorker`.
 
 **Cost.** A stalled route that returns futures is refused only once contention has set a limit. Not measured.
+
+**gRPC.** A model tester noticed that unary calls were never marked. A call that is still open when its handler returns now is, unless its caller's deadline is under 10 s.
+`InterceptorsTest.openCallsAreAStallOnlyIfTheirDeadlineIsTooShortForALongPoll` got `RESOURCE_EXHAUSTED` before. Such calls have the same cost, and once cancelled keep their permit only for `abandonedWorkTimeout`.

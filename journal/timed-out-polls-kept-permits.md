@@ -10,3 +10,6 @@ The same server now has 2,766 running, and sheds nothing.
 **Test.** `WorkerGateTest.longPollsThatTimeOutDoNotExhaustTheMaximum`.
 
 **Cost.** Abandoned asynchronous servlet work that lasts over 5 s needs a longer `abandonedWorkTimeout`.
+
+**A regression.** A model tester ran 72 abandoned jobs at once under `limit.max=20`, since every overload reaches half of a lowered maximum. The discard now applies only if the maximum is not lowered, and 20 run
+(`abandonedWorkStaysWithinALoweredMaximum`). So a lowered maximum needs room for the polls that timed out within `abandonedWorkTimeout`.

@@ -11,6 +11,7 @@ import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.ServerCall;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Takes a worker once the whole request has arrived, so that a slow sender holds none. A cancelled
@@ -18,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
  * the callbacks.
  */
 final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<RequestT> {
+  /** What is left of a 10 s deadline. A call with less is work, whose age can show a stall. */
+  private static final int MIN_POLL_SECONDS = 9;
+
   private final ReleasingCall<RequestT, ?> call;
   private final WorkerGate gate;
   private final AdmissionRequest admission;
@@ -95,6 +99,14 @@ final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<R
     if (call.isClosed()) {
       // Has an effect only if an interceptor closed the call before it had the permit.
       permit.discard();
+    } else if (mayBeLongPoll()) {
+      gate.markAsynchronous(permit);
     }
+  }
+
+  /** Uses the caller's own deadline, since the server's timeout does not end a call. */
+  private static boolean mayBeLongPoll() {
+    var deadline = Context.current().getDeadline();
+    return deadline == null || deadline.timeRemaining(TimeUnit.SECONDS) >= MIN_POLL_SECONDS;
   }
 }

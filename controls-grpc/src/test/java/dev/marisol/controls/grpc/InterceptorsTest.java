@@ -8,6 +8,8 @@ import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Mode;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.Timer;
 import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
@@ -60,6 +62,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,8 +133,14 @@ class InterceptorsTest {
 
   @BeforeEach
   void startServer() throws IOException {
+    startServer(gate, /* isDirect= */ false);
+  }
+
+  private void startServer(WorkerGate serverGate, boolean isDirect) throws IOException {
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+        (isDirect ? builder.directExecutor() : builder)
             .addService(
                 ServerServiceDefinition.builder("test")
                     .addMethod(UNARY, ServerCalls.asyncUnaryCall(this::handleRequest))
@@ -144,7 +154,8 @@ class InterceptorsTest {
                     .build())
             .intercept(new ValidatingInterceptor())
             .intercept(
-                new AdmissionInterceptor(gate, new ContextHeaders(Duration.ofMinutes(5), true)))
+                new AdmissionInterceptor(
+                    serverGate, new ContextHeaders(Duration.ofMinutes(5), true)))
             .build()
             .start();
     address = server.getListenSockets().get(0);
@@ -224,6 +235,44 @@ class InterceptorsTest {
       completedCalls.acquire();
       assertThat(gate.getRunningCount()).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({",OK", "3600,OK", "9,RESOURCE_EXHAUSTED"})
+  void openCallsAreAStallOnlyIfTheirDeadlineIsTooShortForALongPoll(
+      @Nullable Long deadlineSeconds, Status.Code expected) throws Exception {
+    AtomicLong nowNanos = new AtomicLong();
+    Scheduler steppedClock =
+        new Scheduler() {
+          @Override
+          public long nanoTime() {
+            return nowNanos.addAndGet(1000);
+          }
+
+          @Override
+          public Timer schedule(long delayNanos, Runnable task) {
+            return () -> {};
+          }
+        };
+    stopServer();
+    // On one thread, each handler has returned before the next call is admitted.
+    startServer(WorkerGate.builder().scheduler(steppedClock).build(), /* isDirect= */ true);
+    CallOptions options =
+        deadlineSeconds == null
+            ? CallOptions.DEFAULT
+            : CallOptions.DEFAULT.withDeadlineAfter(deadlineSeconds, TimeUnit.SECONDS);
+    sendRequest("reply").get();
+    seenContexts.take();
+    for (int index = 0; index < 31; index++) {
+      nowNanos.addAndGet(index == 30 ? TimeUnit.MINUTES.toNanos(6) : 0);
+      var unused = ClientCalls.futureUnaryCall(channel.newCall(UNARY, options), "ignore");
+      seenContexts.take();
+    }
+
+    Throwable failure = catchThrowable(sendRequest("reply")::get);
+
+    assertThat(failure == null ? Status.Code.OK : Status.fromThrowable(failure).getCode())
+        .isEqualTo(expected);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -212,6 +213,7 @@ final class GateQueue {
           partitions.setRunning(permit, false);
           partitions.setHung(permit, false);
           runningCount--;
+          permit.partition.openCount--;
           LatencySample sample = Objects.requireNonNull(permit.sample);
           sample.isIgnored |= !isMeasured;
           permit.partition.slowdownDetector.recordEnd(sample);
@@ -266,27 +268,45 @@ final class GateQueue {
     lock.callLocked(() -> Objects.requireNonNull(permit.sample).isAsynchronous = true);
   }
 
-  /**
-   * Returns the routes that may be long polls, and frees the workers of their requests. There are
-   * none once a limit is known, since it must hold for a route that has stalled.
-   */
-  List<String> suspendLongWaitRoutes() {
-    List<String> routes = new ArrayList<>();
+  /** Returns the routes that may be long polls. */
+  List<String> findLongWaitRoutes() {
+    return lock.callLocked(() -> partitions.findLongWaitRoutes(scheduler.nanoTime()));
+  }
+
+  /** Returns whether a limit is known, or a route not in {@code excludedRoutes} is delayed. */
+  boolean mayBeOverloaded(Set<String> excludedRoutes) {
+    return lock.callLocked(
+        () -> limit.getLimit() < bounds.initial() || partitions.hasDelayedRoute(excludedRoutes));
+  }
+
+  /** Frees the workers of up to {@code maxCount} of the oldest requests of {@code route}. */
+  void suspendRequests(String route, int maxCount) {
     updateState(
         () -> {
-          if (limit.getLimit() >= bounds.initial()) {
-            routes.addAll(partitions.findLongWaitRoutes(scheduler.nanoTime()));
-          }
-          for (String route : routes) {
-            for (GatePermit permit : List.copyOf(partitions.getPartition(route).runningPermits)) {
-              Objects.requireNonNull(permit.sample).isIgnored = true;
-              permit.controllerPermit.discard();
-              permit.suspensionCount++;
-              partitions.setRunning(permit, false);
-            }
+          for (GatePermit permit :
+              partitions.getPartition(route).runningPermits.stream().limit(maxCount).toList()) {
+            Objects.requireNonNull(permit.sample).isIgnored = true;
+            permit.controllerPermit.discard();
+            permit.suspensionCount++;
+            partitions.setRunning(permit, false);
           }
         });
-    return routes;
+  }
+
+  /** Returns how many requests of {@code route} have started and not ended. */
+  int getOpenCount(String route) {
+    return lock.callLocked(() -> partitions.getPartition(route).openCount);
+  }
+
+  /** Returns how many of those are suspended. */
+  int getSuspendedCount(String route) {
+    return lock.callLocked(
+        () -> {
+          Partition partition = partitions.getPartition(route);
+          return partition.openCount
+              - partition.runningPermits.size()
+              - partition.hungPermits.size();
+        });
   }
 
   /** Returns whether {@code route} has been measured, and its requests do not wait long. */
@@ -299,6 +319,12 @@ final class GateQueue {
               && serviceNanos < Partition.LONG_WAIT_NANOS
               && !partition.hasLongWaits(scheduler.nanoTime());
         });
+  }
+
+  /** Returns the time since a request of {@code route} last started, or since its first arrived. */
+  long getNanosSinceStart(String route) {
+    return lock.callLocked(
+        () -> scheduler.nanoTime() - partitions.getPartition(route).lastStartNanos);
   }
 
   /** Returns the mean service time of the route, or 0 if that may be a wait for an event. */
@@ -473,6 +499,7 @@ final class GateQueue {
     limit.recordStart(permit.sample);
     admittedCount++;
     runningCount++;
+    permit.partition.openCount++;
   }
 
   private void startWait(GatePermit permit) {

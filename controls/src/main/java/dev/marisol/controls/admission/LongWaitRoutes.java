@@ -1,23 +1,53 @@
 package dev.marisol.controls.admission;
 
 import dev.marisol.controls.NanoClock;
-import java.util.Set;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The routes of a gate whose requests wait for seconds without a thread, as long polls do. They
- * would hide the concurrency of other routes, so they use a queue with a limit of its own. That
- * still protects a route whose waits are real work. Thread-safe.
+ * would hide the concurrency of other routes, so as many as are usually open use a second queue.
+ * Their waits may be real work on a shared resource, so any excess stays in the main queue, under
+ * its limit and priorities. Thread-safe. See journal/open-polls-hide-overload.md.
  */
 final class LongWaitRoutes {
   private static final long UPDATE_INTERVAL_NANOS = 1_000_000_000;
 
+  /** A route is steady if this many consecutive counts differ by at most this ratio. */
+  private static final int WINDOW_SIZE = 8;
+
+  private static final double MAX_STEADY_RATIO = 1.25;
+
   private final GateQueue mainQueue;
   private final GateQueue longWaitQueue;
   private final NanoClock clock;
-  private final Set<String> routes = ConcurrentHashMap.newKeySet();
+  private final Map<String, Baseline> baselines = new ConcurrentHashMap<>();
   private final AtomicLong updateNanos;
+
+  /** How many requests of a route were open when it was last steady and no route was overloaded. */
+  private static final class Baseline {
+    private final Deque<Integer> recentCounts = new ArrayDeque<>();
+    volatile int count;
+
+    synchronized void recordCount(int openCount, boolean mayBeOverloaded) {
+      if (mayBeOverloaded) {
+        recentCounts.clear();
+        return;
+      }
+      recentCounts.add(openCount);
+      if (recentCounts.size() == WINDOW_SIZE) {
+        int maxCount = Collections.max(recentCounts);
+        if (maxCount <= MAX_STEADY_RATIO * Collections.min(recentCounts)) {
+          count = maxCount;
+        }
+        recentCounts.remove();
+      }
+    }
+  }
 
   LongWaitRoutes(GateQueue mainQueue, GateQueue longWaitQueue, NanoClock clock) {
     this.mainQueue = mainQueue;
@@ -26,14 +56,39 @@ final class LongWaitRoutes {
     this.updateNanos = new AtomicLong(clock.nanoTime());
   }
 
-  boolean containsRoute(String route) {
+  /** Returns whether the next request of {@code route} belongs in the second queue. */
+  boolean hasRoom(String route) {
     long nowNanos = clock.nanoTime();
     long lastNanos = updateNanos.get();
     if (nowNanos - lastNanos >= UPDATE_INTERVAL_NANOS
         && updateNanos.compareAndSet(lastNanos, nowNanos)) {
-      routes.removeIf(longWaitQueue::isFastRoute);
-      routes.addAll(mainQueue.suspendLongWaitRoutes());
+      updateBaselines();
     }
-    return routes.contains(route);
+    Baseline baseline = baselines.get(route);
+    return baseline != null && computeRoom(route, baseline) > 0;
+  }
+
+  private int computeRoom(String route, Baseline baseline) {
+    return baseline.count - longWaitQueue.getOpenCount(route) - mainQueue.getSuspendedCount(route);
+  }
+
+  private void updateBaselines() {
+    baselines.forEach(
+        (route, baseline) -> {
+          if ((baseline.count == 0 ? mainQueue : longWaitQueue).isFastRoute(route)) {
+            baselines.remove(route);
+          }
+        });
+    mainQueue.findLongWaitRoutes().forEach(route -> baselines.putIfAbsent(route, new Baseline()));
+    // A limit must hold for a route that has stalled, or whose backlog delays another.
+    boolean mayBeOverloaded = mainQueue.mayBeOverloaded(baselines.keySet());
+    baselines.forEach(
+        (route, baseline) -> {
+          baseline.recordCount(
+              mainQueue.getOpenCount(route) + longWaitQueue.getOpenCount(route), mayBeOverloaded);
+          if (!mayBeOverloaded) {
+            mainQueue.suspendRequests(route, Math.max(0, computeRoom(route, baseline)));
+          }
+        });
   }
 }

@@ -38,6 +38,9 @@ final class Partition {
   /** Above this share, the fast requests are the low end of one distribution. */
   private static final double MAX_MIXED_SHARE = 0.75;
 
+  /** A route is delayed if its mean service time exceeds twice its lowest by this much. */
+  private static final long MIN_DELAY_NANOS = 100_000_000;
+
   /** An asynchronous request that is this old may be a long poll. */
   static final long LONG_WAIT_NANOS = 2_000_000_000;
 
@@ -55,6 +58,9 @@ final class Partition {
   /** Those that much later requests have overtaken. They hold a thread, but no worker. */
   final Set<GatePermit> hungPermits = new LinkedHashSet<>();
 
+  /** Those that have started and not ended, including suspended ones. */
+  int openCount;
+
   long lastStartNanos;
 
   /** The share of its recent completions that did not bypass the bottleneck. */
@@ -67,6 +73,8 @@ final class Partition {
 
   /** The mean service time before the latest completion, or 0. */
   long previousServiceNanos;
+
+  private long minServiceNanos = Long.MAX_VALUE;
 
   /** The mean latency of its requests that were suspended, without their suspensions. */
   long unsuspendedNanos;
@@ -82,6 +90,7 @@ final class Partition {
 
   Partition(AdmissionController controller, long nowNanos) {
     this.limitedNanos = nowNanos;
+    this.lastStartNanos = nowNanos;
     this.controller = controller;
   }
 
@@ -133,6 +142,9 @@ final class Partition {
    * @param isVerifying whether a new limit is on trial. It can make every new request far faster
    */
   boolean recordCompletion(long latencyNanos, boolean isVerifying, long nowNanos) {
+    if (previousServiceNanos > 0) {
+      minServiceNanos = Math.min(minServiceNanos, previousServiceNanos);
+    }
     if (++completionCount > runningPermits.size() / MEDIAN_PERIOD_DIVISOR) {
       completionCount = 0;
       medianAgeNanos = findMedianAgeNanos(nowNanos);
@@ -173,6 +185,12 @@ final class Partition {
                 sample -> sample.isAsynchronous && nowNanos - sample.startNanos > LONG_WAIT_NANOS)
             .count();
     return 2 * longWaitCount > runningPermits.size();
+  }
+
+  /** Returns whether it is far slower than it has been, as in a queue for a shared resource. */
+  boolean isDelayed() {
+    return (controller.getServiceTimeNanos() - MIN_DELAY_NANOS) / CONTENDED_FACTOR
+        > minServiceNanos;
   }
 
   void recordServerLoad(double busyThreadShare) {

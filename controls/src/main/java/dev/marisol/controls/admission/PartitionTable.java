@@ -58,6 +58,13 @@ final class PartitionTable {
         .toList();
   }
 
+  /** Returns whether a route that is in use, and not in {@code excludedRoutes}, is delayed. */
+  boolean hasDelayedRoute(Set<String> excludedRoutes) {
+    return partitionsByName.entrySet().stream()
+        .filter(entry -> !excludedRoutes.contains(entry.getKey()) && !entry.getValue().isIdle())
+        .anyMatch(entry -> entry.getValue().isDelayed());
+  }
+
   int getWorkerCount() {
     return workerCount;
   }

@@ -4,13 +4,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A permit that lends its worker to one task of its holder at a time. Under a fixed limit it does
- * so only while the holder waits. A holder that waits for its tasks then cannot deadlock a full
- * gate, and one that works beside them does not exceed the limit. The worker is released once the
- * holder and that task have both ended. Thread-safe. See journal/fan-out-bypasses-limit.md.
+ * so only while the holder waits or the gate has stalled. A holder that waits for its tasks then
+ * cannot deadlock a full gate, and one that works beside them does not exceed the limit. The worker
+ * is released once the holder and that task have both ended. Thread-safe. See
+ * journal/fan-out-bypasses-limit.md.
  */
 @SuppressWarnings("CollectionUndefinedEquality") // A CompletableFuture equals only itself.
 abstract class SharedPermit implements Permit {
@@ -25,6 +27,12 @@ abstract class SharedPermit implements Permit {
 
   private static final long MAX_POLL_NANOS = 8_000_000;
 
+  /**
+   * A holder that polls for its task, or waits on a lock, looks as if it worked. So it lends once
+   * the task's partition has started no request for this long, or for half of the task's time.
+   */
+  private static final long MAX_STALL_NANOS = 1_000_000_000;
+
   final GateQueue queue;
   private final int depth;
   private final long createdNanos;
@@ -33,6 +41,10 @@ abstract class SharedPermit implements Permit {
   private final Set<CompletableFuture<Permit>> waiters = new LinkedHashSet<>();
 
   private boolean hasChild;
+
+  /** Stays set, so that the holder's later tasks need no stall of their own. */
+  private boolean hasStalled;
+
   private boolean isMeasured;
   private volatile boolean isClosed;
   private @Nullable PermitHolder holder;
@@ -94,7 +106,16 @@ abstract class SharedPermit implements Permit {
     // The next borrower needs no worker of its own, so a full queue is no reason to shed it.
     CompletableFuture<Permit> decision =
         isNextBorrower ? queue.enqueueRequest(request) : queue.submitRequest(request);
-    pollAncestors(queue, ancestors, decision, MIN_POLL_NANOS);
+    if (!decision.isDone() && !ancestors.isEmpty()) {
+      long stallNanos =
+          Math.min(MAX_STALL_NANOS, request.context().deadline().getRemainingNanos() / 2);
+      long arrivalNanos = queue.scheduler.nanoTime();
+      BooleanSupplier isStalled =
+          () ->
+              queue.scheduler.nanoTime() - arrivalNanos >= stallNanos
+                  && queue.getNanosSinceStart(request.partition()) >= stallNanos;
+      pollAncestors(queue, ancestors, decision, isStalled, MIN_POLL_NANOS);
+    }
     return decision;
   }
 
@@ -102,20 +123,25 @@ abstract class SharedPermit implements Permit {
       GateQueue queue,
       List<PermitHolder> ancestors,
       CompletableFuture<Permit> decision,
+      BooleanSupplier isStalled,
       long delayNanos) {
     if (decision.isDone() || ancestors.stream().noneMatch(PermitHolder::isActive)) {
       return;
     }
-    findPermits(queue, ancestors).forEach(lender -> lender.addWaiter(decision));
+    boolean isStalledNow = isStalled.getAsBoolean();
+    for (SharedPermit lender : findPermits(queue, ancestors)) {
+      lender.addWaiter(decision, isStalledNow && !decision.isDone());
+    }
     long nextDelayNanos = Math.min(MAX_POLL_NANOS, 2 * delayNanos);
     queue.scheduler.schedule(
-        delayNanos, () -> pollAncestors(queue, ancestors, decision, nextDelayNanos));
+        delayNanos, () -> pollAncestors(queue, ancestors, decision, isStalled, nextDelayNanos));
   }
 
-  private void addWaiter(CompletableFuture<Permit> decision) {
+  private void addWaiter(CompletableFuture<Permit> decision, boolean isStalled) {
     boolean isNew;
     synchronized (this) {
       isNew = waiters.add(decision);
+      hasStalled |= isStalled;
     }
     if (isNew) {
       var unused = decision.whenComplete((permit, failure) -> removeWaiter(decision));
@@ -167,7 +193,9 @@ abstract class SharedPermit implements Permit {
         !hasChild
             && !isClosed
             && queue.scheduler.nanoTime() - createdNanos >= (depth - 1) * LEVEL_DELAY_NANOS
-            && (!queue.isFixed() || (holder != null && holder.isWaiting(blockingThread)));
+            && (!queue.isFixed()
+                || hasStalled
+                || (holder != null && holder.isWaiting(blockingThread)));
     hasChild |= isFree;
     return isFree;
   }

@@ -33,6 +33,10 @@ public final class WorkerGate implements AdmissionStatistics {
   private final GateQueue longWaitQueue;
   private final ShadowAdmission longWaitShadow;
   private final @Nullable LongWaitRoutes longWaitRoutes;
+
+  /** Such a maximum must hold for all routes together, and for abandoned work. */
+  private final boolean hasConfiguredMaximum;
+
   private final Scheduler scheduler;
   private final long abandonedWorkTimeoutNanos;
   private volatile Mode mode = Mode.ENFORCE;
@@ -60,11 +64,10 @@ public final class WorkerGate implements AdmissionStatistics {
     this.shadow = new ShadowAdmission(queue, scheduler);
     this.longWaitQueue = builder.createQueue();
     this.longWaitShadow = new ShadowAdmission(longWaitQueue, scheduler);
-    // A configured maximum must hold for all routes together.
+    this.hasConfiguredMaximum =
+        builder.limit.isFixed() || builder.limit.max() < ConcurrencyLimit.ADAPTIVE.max();
     this.longWaitRoutes =
-        builder.limit.isFixed() || builder.limit.max() < ConcurrencyLimit.ADAPTIVE.max()
-            ? null
-            : new LongWaitRoutes(queue, longWaitQueue, scheduler);
+        hasConfiguredMaximum ? null : new LongWaitRoutes(queue, longWaitQueue, scheduler);
     this.abandonedWorkTimeoutNanos = builder.abandonedWorkTimeout.toNanos();
   }
 
@@ -129,8 +132,7 @@ public final class WorkerGate implements AdmissionStatistics {
         request.context().priority().equals(Priority.EXEMPT)
             || CurrentPermit.holdsPermit(queue)
             || CurrentPermit.holdsPermit(longWaitQueue);
-    boolean isLongWait =
-        longWaitRoutes != null && longWaitRoutes.containsRoute(request.partition());
+    boolean isLongWait = longWaitRoutes != null && longWaitRoutes.hasRoom(request.partition());
     GateQueue target = isLongWait ? longWaitQueue : queue;
     List<PermitHolder> ancestors = CurrentPermit.getAncestors();
     return switch (isExempt ? Mode.OFF : mode) {
@@ -168,11 +170,11 @@ public final class WorkerGate implements AdmissionStatistics {
   /**
    * Marks a permit whose caller has left while its work may still run. The work keeps its worker
    * until it closes the permit. In case it never does, the permit is discarded after the {@link
-   * Builder#abandonedWorkTimeout}. An adaptive gate in which half of the maximum runs discards it
-   * at once, since the work may be a long poll that has ended.
+   * Builder#abandonedWorkTimeout}. A gate without a lowered maximum discards it at once if half of
+   * that maximum runs, since the work may be a long poll that has ended.
    */
   public void abandonPermit(Permit permit) {
-    if (!queue.isFixed() && getRunningCount() > Math.max(1, queue.getMaxLimit() / 2)) {
+    if (!hasConfiguredMaximum && getRunningCount() > queue.getMaxLimit() / 2) {
       permit.discard();
       return;
     }

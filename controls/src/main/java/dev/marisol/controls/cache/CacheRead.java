@@ -45,6 +45,9 @@ final class CacheRead<K, V> {
   private final int requestCount;
   private boolean isStarted;
 
+  /** The key's last invalidation before the start. A lagging replica can give an earlier value. */
+  private long invalidationNanos;
+
   CacheRead(
       Shared<K, V> shared,
       K key,
@@ -68,6 +71,7 @@ final class CacheRead<K, V> {
   CompletableFuture<Result<V>> start(
       Function<RequestContext, CompletionStage<CacheLookup<V>>> lookup) {
     isStarted = true;
+    invalidationNanos = shared.bound().floors().getInvalidationNanos(key);
     Stages.subscribe(
         Stages.startIsolated(() -> lookup.apply(context)),
         this::onLookup,
@@ -211,7 +215,8 @@ final class CacheRead<K, V> {
   }
 
   private void completeIfFresh(Result<V> outcome) {
-    if (outcome.entry().ageNanos() <= shared.bound().maxNanos()) {
+    if (outcome.entry().ageNanos() <= shared.bound().maxNanos()
+        && outcome.entry().currentAtNanos() - invalidationNanos >= 0) {
       shared.bound().floors().recordValue(key, outcome.entry().currentAtNanos());
       result.complete(outcome);
     } else {

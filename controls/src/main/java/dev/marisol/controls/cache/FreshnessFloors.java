@@ -64,8 +64,12 @@ final class FreshnessFloors<K> {
         && entry.currentAtNanos() + STORE_RESOLUTION_NANOS - latestValues.getFloorNanos(key) >= 0;
   }
 
+  long getInvalidationNanos(K key) {
+    return invalidations.getFloorNanos(key);
+  }
+
   boolean wasInvalidatedAfter(K key, long timeNanos) {
-    return invalidations.getFloorNanos(key) - timeNanos > 0;
+    return getInvalidationNanos(key) - timeNanos > 0;
   }
 
   /** Returns a key under which only reads with the same floor share their work. */

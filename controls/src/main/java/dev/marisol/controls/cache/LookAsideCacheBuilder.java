@@ -91,7 +91,8 @@ public final class LookAsideCacheBuilder<K, V> {
 
   /**
    * Takes from each loaded value the time, on the cache's clock, at which it was current, for a
-   * source that reports it, such as a lagging replica. The default is the start of its load.
+   * source that reports it, such as a lagging replica. The default is the start of its load. A read
+   * fails with {@link StaleValueException} if its value predates an earlier invalidation.
    */
   public LookAsideCacheBuilder<K, V> currentAtNanos(ToLongFunction<? super V> currentAtNanos) {
     this.currentAtNanos = requireNonNull(currentAtNanos, "currentAtNanos");

@@ -3,7 +3,7 @@ package dev.marisol.controls.cache;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 
-/** A load took so long that its value is no longer provably within the staleness bound. */
+/** A loaded value is not provably within the staleness bound, or predates an invalidation. */
 public final class StaleValueException extends ShedException {
   private static final long serialVersionUID = 1;
 
@@ -13,6 +13,6 @@ public final class StaleValueException extends ShedException {
 
   @Override
   public String getMessage() {
-    return "the loaded value is older than maxStaleness";
+    return "the loaded value is older than maxStaleness or than its key's last invalidation";
   }
 }

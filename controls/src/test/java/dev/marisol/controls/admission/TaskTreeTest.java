@@ -19,7 +19,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -148,6 +151,65 @@ class TaskTreeTest {
         thread.join();
       }
       default -> RequestContext.wrapExecutor(Runnable::run).execute(task);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sleep", "spin", "timed-join", "lock", "monitor"})
+  void holdersWhoseWaitLooksLikeWorkDoNotDeadlockAFixedGate(String kind) throws Exception {
+    gate = new WorkerGate(2);
+    CountDownLatch fullGate = new CountDownLatch(2);
+    for (int index = 0; index < 2; index++) {
+      var unused =
+          submitTask(
+              () ->
+                  gate.runCall(
+                      () -> {
+                        fullGate.countDown();
+                        fullGate.await();
+                        runAndWaitUnseen(kind);
+                        return true;
+                      }));
+    }
+
+    awaitAllTasks();
+
+    Threads.waitUntil(() -> gate.getRunningCount() + gate.getWaitingCount() == 0);
+  }
+
+  /** Submits a task that enters the gate, and waits for it without parking on a future. */
+  private void runAndWaitUnseen(String kind) throws InterruptedException {
+    Lock lock = new ReentrantLock();
+    Object monitor = new Object();
+    AtomicBoolean hasLocks = new AtomicBoolean();
+    Future<?> task =
+        submitTask(
+            () -> {
+              lock.lock();
+              try {
+                synchronized (monitor) {
+                  hasLocks.set(true);
+                  return gate.runCall(() -> true);
+                }
+              } finally {
+                lock.unlock();
+              }
+            });
+    while (!task.isDone() && !Thread.currentThread().isInterrupted()) {
+      switch (hasLocks.get() ? kind : "spin") {
+        case "sleep" -> Thread.sleep(5);
+        case "timed-join" -> Thread.currentThread().join(5);
+        case "lock" -> {
+          lock.lockInterruptibly();
+          lock.unlock();
+        }
+        case "monitor" -> {
+          synchronized (monitor) {
+            hasLocks.set(false);
+          }
+        }
+        default -> Thread.onSpinWait();
+      }
     }
   }
 

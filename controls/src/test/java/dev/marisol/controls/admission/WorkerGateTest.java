@@ -29,6 +29,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -332,6 +333,47 @@ class WorkerGateTest {
     assertThat(task).isCompletedWithValueMatching(Permit::isGranted);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60000, 1000", "400, 200"})
+  void workingHolderLendsOnlyOnceNothingHasStartedForAWhile(long timeoutMillis, long stallMillis)
+      throws Exception {
+    RequestContext context =
+        DEFAULT.withDeadline(clock.createDeadline(Duration.ofMillis(timeoutMillis)));
+    try (RequestContext.Scope unused = CurrentPermit.attach(gate.acquire(DEFAULT))) {
+      CompletableFuture<Permit> first;
+      try (RequestContext.Scope unusedTask = RequestContext.captureRequest().get()) {
+        first = gate.acquireAsync(context);
+      }
+      clock.advance(Duration.ofMillis(stallMillis - 1));
+      assertThat(first).isNotDone();
+
+      clock.advance(Duration.ofMillis(10));
+      assertThat(first).isCompletedWithValueMatching(Permit::isGranted);
+      first.join().close();
+      assertThat(acquireInTask(gate)).isCompletedWithValueMatching(Permit::isGranted);
+      assertThat(acquireInTask(gate)).isNotDone();
+    }
+  }
+
+  @Test
+  void workingHolderDoesNotLendWhileTheQueueAdvances() throws Exception {
+    WorkerGate pair =
+        WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(2)).scheduler(clock).build();
+    Permit holder = pair.acquire(DEFAULT);
+    for (int index = 0; index < 5; index++) {
+      var unusedStage =
+          pair.acquireAsync(DEFAULT).thenAccept(other -> clock.schedule(900_000_000, other::close));
+    }
+    try (RequestContext.Scope unused = CurrentPermit.attach(holder)) {
+      CompletableFuture<Permit> task = acquireInTask(pair);
+
+      clock.advance(Duration.ofMillis(4499));
+      assertThat(task).isNotDone();
+      clock.advance(Duration.ofMillis(2));
+      assertThat(task).isCompletedWithValueMatching(Permit::isGranted);
+    }
+  }
+
   /** Returns the scope of a task whose submitter holds {@code permit} without a thread. */
   private static Supplier<RequestContext.Scope> captureIdleHolder(Permit permit) {
     try (RequestContext.Scope unused = CurrentPermit.attach(permit)) {
@@ -489,14 +531,24 @@ class WorkerGateTest {
     assertThat(gate.getRunningCount()).isZero();
   }
 
+  @Test
+  void abandonedWorkStaysWithinALoweredMaximum() {
+    WorkerGate capped =
+        WorkerGate.builder().limit(new ConcurrencyLimit(1, 20, 20)).scheduler(clock).build();
+    for (int index = 0; index < 20; index++) {
+      capped.abandonPermit(capped.acquireAsync(DEFAULT).join());
+    }
+
+    assertThat(capped.acquireAsync(DEFAULT)).isNotDone();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 10})
   void longPollsThatTimeOutDoNotExhaustTheMaximum(int timeoutSeconds) {
-    WorkerGate shared =
-        WorkerGate.builder().limit(new ConcurrencyLimit(1, 100, 100)).scheduler(clock).build();
+    WorkerGate shared = WorkerGate.builder().scheduler(clock).build();
     for (int round = 0; round < 30; round++) {
       List<CompletableFuture<Permit>> polls =
-          Stream.generate(() -> shared.acquireAsync(DEFAULT)).limit(30).toList();
+          Stream.generate(() -> shared.acquireAsync(DEFAULT)).limit(3000).toList();
       assertThat(polls).allMatch(poll -> poll.isDone() && poll.join().isGranted());
       polls.forEach(poll -> shared.markAsynchronous(poll.join()));
       clock.advance(Duration.ofSeconds(timeoutSeconds));

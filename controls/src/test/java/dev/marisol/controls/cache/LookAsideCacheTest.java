@@ -453,6 +453,29 @@ class LookAsideCacheTest {
     assertThat(readKey("a")).isCompletedWithValue("new");
   }
 
+  /** Each value is the time up to which the replica had applied changes. */
+  @Test
+  void laggingReplicaDoesNotUndoAnInvalidation() {
+    builder.currentAtNanos(Long::parseLong);
+    String oldValue = Long.toString(clock.nanoTime());
+    clock.advance(Duration.ofSeconds(1));
+    CompletableFuture<String> earlier = readKey("a");
+    getCache().invalidate("a");
+    clock.advance(Duration.ofSeconds(1));
+    List<CompletableFuture<String>> later = List.of(readKey("a"), readKey("a"));
+    loads.forEach(load -> load.value().complete(oldValue));
+
+    assertThat(earlier).isCompletedWithValue(oldValue);
+    assertThat(later)
+        .allSatisfy(
+            read -> assertThatThrownBy(read::join).hasCauseInstanceOf(StaleValueException.class));
+
+    String newValue = Long.toString(clock.nanoTime());
+    CompletableFuture<String> caughtUp = readKey("a");
+    loads.get(2).value().complete(newValue);
+    assertThat(caughtUp).isCompletedWithValue(newValue);
+  }
+
   @Test
   void invalidationThatTheStoreMissedOutlastsAnyNumberOfOthers() {
     store.put("a", createEntry("old", 5, TTL.toNanos()));

@@ -1,0 +1,9 @@
+# Two overloaded pools share one limit
+
+Found by a model in simulation, and open. One route has 2 connections for 660 requests/s, and another 14 for 72 requests/s. With both at twice their capacity, the first answers 660/s and the second 16/s.
+
+**Cause.** A gate has one limit, and gives its overloaded routes equal shares. It settled at 5, where the slow route alone needs 14.
+
+**Not attempted.** The repair is a limit for each bottleneck, and the gate would have to learn which routes share one. A [gate around each pool](../docs/library.md#a-database-or-any-call) gives each its own limit.
+
+**Test.** `SeparatePoolsTest`, expected to fail.
