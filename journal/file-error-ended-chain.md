@@ -11,3 +11,6 @@ unreadable output ends only that child. `logs/` is created again, and erasing a 
 **Test.** `LiveCommandsIT.fileErrorFailsOnlyTheRestartedNode`, `NodeDisksTest.emptiesDiskThatHasASubdirectory`.
 
 **Cost.** `restart --wait` now exits 3, not 0, if the new process dies.
+
+Without `--wait`, `fault` has exited before the node starts again, so it cannot report that start. `up` prints why it failed, as `status` does
+(`DirectoriesIT.refusesToRestartOnlyReplicaWithoutItsFiles`).

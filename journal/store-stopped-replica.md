@@ -21,7 +21,7 @@ the shard then stopped when the partition moved. The transport now reports a ref
 | The third is silent, as on a host without power | It may only be cut off. Excluded, it would need both others for its gate, so a partition that moves from it to another replica would stop a shard that always had a majority |
 | Five replicas, with two stopped | Not tried |
 
-**Tests.** `StoppedReplicaTest`, `BrokenPromisesTest.shardServesAfterOneReplicaIsKilledAndAnotherRestarts` and `UpCommandIT`. The Spin model lets any replica exclude
+**Tests.** `StoppedReplicaTest`, in which the first two cases above are expected to fail, `BrokenPromisesTest.shardServesAfterOneReplicaIsKilledAndAnotherRestarts` and `UpCommandIT`. The Spin model lets any replica exclude
 a running one at any time, and fails if the witness need not reach the reported position. It also failed at 3/2/2 while its gates did not collect their
 acceptances twice, as those of the code do.
 

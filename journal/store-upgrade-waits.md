@@ -15,5 +15,6 @@ entries that a later term skips, that later term, and a shorter log. `ForeignDir
 foreign directory and a follower that was down, and there the skipped entry is an acknowledged booking. The random faults apply the repair only to such disks.
 
 **Tests.** `MigrationTest.opensVersion1ShardWithDeposedLeaderAndLostDisk` and `repairOfVersion1ShardKeepsVoteOfDeposedLeader`.
+`opensVersion1ShardWithDeposedLeaderAndOldDisk` and `opensVersion1ShardThatWasStoppedDuringElection` are expected to fail.
 
 **Cost.** A lost disk together with a foreign directory of an earlier release, which is a damaged majority of three, can overwrite bookings whose commit was not recorded.

@@ -28,6 +28,8 @@ import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +53,9 @@ public final class Sockets {
 
   /** A host whose receive buffer is full drops retransmissions too, but answers each. */
   private static final long MAX_SILENCE_MILLIS = 1000;
+
+  private static final String ECONNREFUSED_MARKER = "error(-111)";
+  private static final String EADDRNOTAVAIL_MARKER = "error(-99)";
 
   /** Why a connection that this process opened has ended. */
   public enum CloseCause {
@@ -248,13 +253,20 @@ public final class Sockets {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  /** Netty reports a failed {@code socket} call by its type, and EADDRNOTAVAIL only by its text. */
+  /**
+   * Netty reports a failed {@code socket} call by its type. With epoll, only the message has the
+   * error number of a failed {@code connect}. The text after that number depends on the locale.
+   */
   private static CloseCause classifyConnectFailure(Throwable cause) {
-    if (String.valueOf(cause.getMessage()).contains("Connection refused")) {
+    String message = String.valueOf(cause.getMessage());
+    // The JDK's ConnectException also stands for ETIMEDOUT, which outlasts any attempt's timeout.
+    if (EPOLL ? message.contains(ECONNREFUSED_MARKER) : cause instanceof ConnectException) {
       return CloseCause.REFUSED;
     }
     return cause instanceof ChannelException
-            || String.valueOf(cause.getMessage()).contains("assign requested address")
+            || (EPOLL
+                ? message.contains(EADDRNOTAVAIL_MARKER)
+                : cause.getCause() instanceof BindException)
         ? CloseCause.NO_LOCAL_SOCKET
         : CloseCause.DISCONNECTED;
   }

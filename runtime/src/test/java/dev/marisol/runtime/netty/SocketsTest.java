@@ -1,18 +1,26 @@
 package dev.marisol.runtime.netty;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 @EnabledOnOs(OS.LINUX)
@@ -48,6 +56,52 @@ class SocketsTest {
         }
         assertThat(channel.isOpen()).isFalse();
       }
+    }
+  }
+
+  /** The C library translates its error messages where its German catalog is installed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void classifiesConnectFailuresInAnyLanguage(boolean usesEpoll) throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Dio.netty.transport.noNative=" + !usesEpoll,
+                "-cp",
+                System.getProperty("java.class.path"),
+                FailedConnectMain.class.getName())
+            .redirectErrorStream(true);
+    builder.environment().putAll(Map.of("LC_ALL", "C.UTF-8", "LANGUAGE", "de"));
+    String output = new String(builder.start().getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(output).contains("closed port: REFUSED", "unassigned address: NO_LOCAL_SOCKET");
+  }
+
+  /** Prints why two attempts to reach a bound port that does not listen fail. */
+  static final class FailedConnectMain {
+    private FailedConnectMain() {}
+
+    public static void main(String[] arguments) throws Exception {
+      try (NettyEventLoop loop = NettyEventLoop.start("test", PollSchedule.IMMEDIATE);
+          Socket server = new Socket()) {
+        server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        System.out.println("closed port: " + connectFrom(loop, "127.0.0.1", server));
+        System.out.println("unassigned address: " + connectFrom(loop, "192.0.2.1", server));
+      }
+    }
+
+    private static Sockets.CloseCause connectFrom(
+        NettyEventLoop loop, String localHost, Socket server) throws Exception {
+      CompletableFuture<Sockets.CloseCause> cause = new CompletableFuture<>();
+      loop.runAndWait(
+          () ->
+              Sockets.connect(
+                  loop,
+                  server.getLocalSocketAddress(),
+                  new InetSocketAddress(localHost, 0),
+                  opened -> {},
+                  cause::complete));
+      return cause.get(20, SECONDS);
     }
   }
 }

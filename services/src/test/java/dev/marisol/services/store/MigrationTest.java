@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens directories that the released versions wrote: 70 bookings in two terms, with a snapshot,
@@ -30,6 +31,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MigrationTest {
   private static final int BOOKING_COUNT = 70;
   private static final int VERSION_OFFSET = 12;
+  private static final String FORK_AMBIGUITY =
+      "The disks equal those of a fork beside its original, which holds an acknowledged booking";
 
   @ParameterizedTest
   @CsvSource({"0.1.0, 1", "0.1.0, 3", "0.2.0, 1", "0.2.0, 3", "0.3.0, 1", "0.3.0, 3"})
@@ -89,9 +92,7 @@ class MigrationTest {
   void opensVersion1ShardWithDeposedLeaderAndLostDisk() {
     SimulatedShard shard = new SimulatedShard(1, 3);
     shard.bookSeats(shard.waitForLeader(), 0, 30);
-    shard.isolate(0);
-    shard.call(0, SimulatedShard.createRequest(BOOKING_COUNT));
-    shard.getNode(0).kill();
+    deposeLeader(shard);
     int successor = shard.waitForLeader();
     shard.bookSeats(successor, 30, BOOKING_COUNT - 30);
     List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
@@ -100,6 +101,38 @@ class MigrationTest {
     SimulatedShard upgraded = new SimulatedShard(2, 3);
     upgraded.restartAll(disks);
     assertAllBookingsExist(upgraded);
+  }
+
+  @Test
+  @ExpectedToFail(value = FORK_AMBIGUITY, withExceptions = AssertionError.class)
+  void opensVersion1ShardWithDeposedLeaderAndOldDisk() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.bookSeats(shard.waitForLeader(), 0, 30);
+    Map<String, byte[]> backup = shard.getDisk(1).copyFiles();
+    deposeLeader(shard);
+    shard.bookSeats(shard.waitForLeader(), 30, BOOKING_COUNT - 30);
+    List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
+    disks.set(1, backup);
+    assertOpensAsVersion1(disks);
+  }
+
+  /** Only the new leader has written the first entry of its term. */
+  @Test
+  @ExpectedToFail(value = FORK_AMBIGUITY, withExceptions = AssertionError.class)
+  void opensVersion1ShardThatWasStoppedDuringElection() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.bookSeats(shard.waitForLeader(), 0, 30);
+    long term = shard.getTerm(0);
+    shard.isolate(0);
+    shard.send(
+        0, SimulatedShard.createRequest(30), SimulatedShard.CALL_TIMEOUT_NANOS, outcome -> {});
+    shard.waitUntil("a vote of replica 2", 5000, () -> shard.getTerm(2) > term);
+    shard.blockLink(1, 2);
+    shard.waitUntil(
+        "a new term's entry", 5000, () -> shard.readHistory(1).position().term() > term);
+    long usedBytes = shard.getDisk(1).getUsedBytes();
+    shard.waitUntil("its sync", 1000, () -> shard.getDisk(1).getUsedBytes() > usedBytes);
+    assertOpensAsVersion1(shard.copyDisks());
   }
 
   /**
@@ -148,6 +181,22 @@ class MigrationTest {
     // The term record, which ends at byte 62, differs, and the new term has added records.
     assertThat(ByteBuffer.wrap(converted, 62, released.length - 62))
         .isEqualTo(ByteBuffer.wrap(released, 62, released.length - 62));
+  }
+
+  /** Kills replica 0, the leader, with an entry that no other replica has. */
+  private static void deposeLeader(SimulatedShard shard) {
+    shard.isolate(0);
+    shard.call(0, SimulatedShard.createRequest(BOOKING_COUNT));
+    shard.getNode(0).kill();
+  }
+
+  private static void assertOpensAsVersion1(List<Map<String, byte[]>> disks) {
+    SimulatedShard upgraded = new SimulatedShard(2, 3);
+    upgraded.restartAll(disks.stream().map(Version1Files::convertFiles).toList());
+    upgraded.runForMillis(2000);
+    assertThat(DirectoryConflict.fromCode(upgraded.getMetric(0, Metric.STORE_DIRECTORY_CONFLICT)))
+        .isEqualTo(DirectoryConflict.NONE);
+    upgraded.waitForLeader();
   }
 
   private static int getLogVersion(SimulatedShard shard, int replica) {

@@ -55,6 +55,32 @@ class MismatchedFilesTest {
         .isEqualTo(DirectoryConflict.LOG_LOST);
   }
 
+  /** The second replica is new, or a copy from before the bookings that only the first proves. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newReplicaDoesNotStartBesideLogWithoutLedger(boolean hasOldReplica) {
+    SimulatedShard original = new SimulatedShard(1, 3);
+    original.bookSeats(original.waitForLeader(), 0, EARLY_COUNT);
+    Map<String, byte[]> second = hasOldReplica ? original.copyDisks().get(1) : Map.of();
+    original.bookSeats(original.findLeader(), EARLY_COUNT, LATE_COUNT - EARLY_COUNT);
+    original.runForMillis(500);
+    Map<String, byte[]> files = original.copyDisks().get(0);
+    Map<String, byte[]> log = Map.of("raft.log", files.get("raft.log"));
+    SimulatedShard shard = new SimulatedShard(2, 3);
+    shard.restartAll(List.of(log, second, Map.of()));
+    shard.runForMillis(3000);
+
+    assertThat(shard.findLeader()).isEqualTo(-1);
+    assertThat(DirectoryConflict.fromCode(shard.getMetric(0, Metric.STORE_DIRECTORY_CONFLICT)))
+        .isEqualTo(DirectoryConflict.LOG_LOST);
+    assertThat(shard.copyDisks().get(0)).usingRecursiveComparison().isEqualTo(log);
+
+    shard.restart(0, unused -> files);
+    for (int replica = 0; replica < 3; replica++) {
+      shard.waitForBookingCount(replica, LATE_COUNT);
+    }
+  }
+
   /** The power fails at each step of the first start. */
   @ParameterizedTest
   @CsvSource({"1, raft.log", "1, bookings.log", "3, raft.log", "3, bookings.log"})

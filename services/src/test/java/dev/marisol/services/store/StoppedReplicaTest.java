@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shards of three replicas of which one is stopped while another restarts. */
 class StoppedReplicaTest {
@@ -90,6 +91,35 @@ class StoppedReplicaTest {
     shard.healLinks();
     shard.redirectLink(1, 2, new Topology(1, 0, 0, 1, 3).getStoreIndex(0, 2));
     shard.bookSeats(shard.waitForLeader(), 0, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A silent replica may only be cut off, so the others do not exclude it",
+      withExceptions = AssertionError.class)
+  void servesAfterRestartBesideSilentReplica() {
+    assertThat(shard.waitForLeader()).isZero();
+    shard.bookSeats(0, 0, 60);
+    shard.isolate(2);
+    shard.runForMillis(3000);
+    shard.restart(1, files -> files);
+    shard.runForMillis(10_000);
+    assertThat(shard.findLeader()).isNotEqualTo(-1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The disks equal an old copy and a lagging replica's, beside a stopped one's commit",
+      withExceptions = AssertionError.class)
+  void servesAfterBothOtherReplicasRestartAtOnce() {
+    assertThat(shard.waitForLeader()).isZero();
+    shard.bookSeats(0, 0, 60);
+    shard.getNode(2).kill();
+    shard.runForMillis(3000);
+    IntStream.of(0, 1).forEach(replica -> shard.getNode(replica).kill());
+    IntStream.of(0, 1).forEach(shard::start);
+    shard.runForMillis(10_000);
+    assertThat(shard.findLeader()).isNotEqualTo(-1);
   }
 
   /** An excluded replica would need both others for its gate. */

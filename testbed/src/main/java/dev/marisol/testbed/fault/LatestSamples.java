@@ -17,6 +17,7 @@ public final class LatestSamples {
   private final EventLoop loop;
   private final Map<Integer, Sample> samplesByNode = new TreeMap<>();
   private final Map<Integer, Sample> recoveredSamplesByNode = new HashMap<>();
+  private final Map<Integer, Long> firstSampleNanosByNode = new HashMap<>();
 
   /**
    * One reading of a node's metrics.
@@ -39,6 +40,7 @@ public final class LatestSamples {
 
   public void addSample(Sample sample) {
     samplesByNode.put(sample.node(), sample);
+    firstSampleNanosByNode.putIfAbsent(sample.node(), sample.nanoTime());
     Sample recovered = recoveredSamplesByNode.get(sample.node());
     if (sample.getValue(Metric.STORE_DIRECTORY_CONFLICT) != 0) {
       recoveredSamplesByNode.remove(sample.node());
@@ -68,6 +70,12 @@ public final class LatestSamples {
   boolean hasRecoveredAfter(int node, long nanoTime) {
     Sample recovered = recoveredSamplesByNode.get(node);
     return recovered != null && recovered.nanoTime() > nanoTime;
+  }
+
+  /** Returns whether a node had reported by {@code nanoTime}, even if it has ended since. */
+  public boolean hasReportedBy(int node, long nanoTime) {
+    Long firstNanos = firstSampleNanosByNode.get(node);
+    return firstNanos != null && firstNanos <= nanoTime;
   }
 
   /** Forgets a node whose process has ended. */

@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Reports the replicas whose data directory contradicts their shard. Confined to the loop. */
 record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples) {
-  private static final long PRINT_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** Much longer than the election of a shard whose replicas all run. */
   private static final long ELECTION_TIMEOUT_NANOS = SECONDS.toNanos(10);
@@ -35,17 +36,7 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples)
 
   /** Returns {@code elections}, which it fails if a conflict leaves a shard without a leader. */
   CompletableFuture<?> failIfBlocked(CompletableFuture<?> elections) {
-    loop.schedule(
-        ELECTION_TIMEOUT_NANOS,
-        () -> {
-          List<String> conflicts = describeConflicts(topology, listSamplesWithoutLeader());
-          if (!conflicts.isEmpty()) {
-            elections.completeExceptionally(
-                new BadRequestException(String.join(System.lineSeparator(), conflicts)));
-          } else if (!elections.isDone()) {
-            var unused = failIfBlocked(elections);
-          }
-        });
+    loop.schedule(ELECTION_TIMEOUT_NANOS, () -> pollConflicts(elections));
     return elections;
   }
 
@@ -53,7 +44,17 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples)
   void printConflicts(PrintWriter out, List<String> printed) {
     List<String> conflicts = describeConflicts(topology, samples.getSamples());
     conflicts.stream().filter(conflict -> !printed.contains(conflict)).forEach(out::println);
-    loop.schedule(PRINT_INTERVAL_NANOS, () -> printConflicts(out, conflicts));
+    loop.schedule(POLL_INTERVAL_NANOS, () -> printConflicts(out, conflicts));
+  }
+
+  private void pollConflicts(CompletableFuture<?> elections) {
+    List<String> conflicts = describeConflicts(topology, listBlockedSamples());
+    if (!conflicts.isEmpty()) {
+      elections.completeExceptionally(
+          new BadRequestException(String.join(System.lineSeparator(), conflicts)));
+    } else if (!elections.isDone()) {
+      loop.schedule(POLL_INTERVAL_NANOS, () -> pollConflicts(elections));
+    }
   }
 
   /** Where the operator must choose between directories, each comes with its booking count. */
@@ -69,7 +70,7 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples)
         : description;
   }
 
-  private List<Sample> listSamplesWithoutLeader() {
+  private List<Sample> listBlockedSamples() {
     Set<Integer> shardsWithLeader =
         samples.getSamples().stream()
             .filter(sample -> sample.getValue(Metric.STORE_LEADER) == 1)
@@ -78,6 +79,15 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples)
     return samples.getSamples().stream()
         .filter(sample -> getConflict(sample) != DirectoryConflict.NONE)
         .filter(sample -> !shardsWithLeader.contains(topology.getShard(sample.node())))
+        .filter(sample -> isElectionOverdue(topology.getShard(sample.node())))
         .toList();
+  }
+
+  /** A replica on a late host may yet decide a conflict, or complete a majority beside it. */
+  private boolean isElectionOverdue(int shard) {
+    long latestStartNanos = loop.nanoTime() - ELECTION_TIMEOUT_NANOS;
+    return IntStream.range(0, topology.replicas())
+        .map(replica -> topology.getStoreIndex(shard, replica))
+        .allMatch(node -> samples.hasReportedBy(node, latestStartNanos));
   }
 }

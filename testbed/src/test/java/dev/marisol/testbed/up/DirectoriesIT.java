@@ -178,6 +178,8 @@ class DirectoriesIT {
       up.waitForOutput("Serving");
       Path moved = Files.move(replica, temporaryDirectory.resolve("moved"));
 
+      new LiveChain(output).injectFault(0, "restart store-1-0 --duration=2s");
+      up.waitForOutput("store-1-0 died: cannot start");
       assertThat(new LiveChain(output).injectFault(3, restart)).contains("has a raft.log");
       Files.move(moved, replica);
       new LiveChain(output).injectFault(0, restart);

@@ -83,6 +83,11 @@ public final class DataDirectory {
     return log;
   }
 
+  /** Returns the last index of a snapshot whose bookings the ledger lacked when loaded, or 0. */
+  public long getDiscardedIndex() {
+    return discardedIndex;
+  }
+
   /** Returns the history, with ledger hashes at its own checkpoints and at {@code logIndexes}. */
   public History readHistory(Collection<Long> logIndexes) {
     return historyReader.readHistory(logIndexes);

@@ -69,10 +69,12 @@ final class LedgerFile {
 
   /** Writes the bookings after the synced prefix again, since only the page cache may have them. */
   void rewriteTail() throws IOException {
-    if (savedCount > 0 && file.hasBytes(savedPrefix.size())) {
+    if (savedCount > 0 && !file.hasBytes(savedPrefix.size())) {
+      limitSavedPrefixToFile();
+    }
+    if (savedCount > 0) {
       file.truncateTo(savedPrefix);
     } else {
-      savedCount = 0;
       file.beginRewrite();
     }
     appendUnsavedBookings();
@@ -83,10 +85,32 @@ final class LedgerFile {
     try {
       appendUnsavedBookings();
     } catch (FileChangedException change) {
+      limitSavedPrefixToFile();
       LOGGER.warn(
-          "{}; rewriting {} bookings from memory", change.getMessage(), ledger.countBookings());
-      savedCount = 0;
+          "{}; rewriting {} bookings from memory", change.getMessage(), countUnsavedBookings());
       rewriteTail();
+    }
+  }
+
+  /**
+   * Ends the saved prefix at the first booking that a changed file lacks. A rewrite takes several
+   * writes, so one from the start would lose the others in a crash.
+   */
+  private void limitSavedPrefixToFile() throws IOException {
+    int previousCount = savedCount;
+    savedCount = 0;
+    try {
+      file.readRecords(
+          (input, prefix) -> {
+            if (savedCount == previousCount
+                || !BookingFormat.readBooking(input).equals(ledger.getBooking(savedCount))) {
+              throw new IllegalArgumentException("record " + savedCount + " is no saved booking");
+            }
+            savedCount++;
+            savedPrefix = prefix;
+          });
+    } catch (DataDirectoryException otherHeader) {
+      LOGGER.warn("{}; replacing the whole file", otherHeader.getMessage());
     }
   }
 

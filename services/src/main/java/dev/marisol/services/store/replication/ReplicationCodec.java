@@ -100,7 +100,8 @@ public final class ReplicationCodec implements MessageCodec {
           .writeInt(reply.coldStartTerm())
           .writeByte(reply.stoppedReplicaMask())
           .writeBoolean(reply.isSoleWitness())
-          .writeBoolean(reply.hasLostDisk());
+          .writeBoolean(reply.hasLostDisk())
+          .writeLong(reply.discardedIndex());
       reply.view().writeTo(output);
     } else {
       throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
@@ -156,6 +157,7 @@ public final class ReplicationCodec implements MessageCodec {
               input.readByte(),
               input.readBoolean(),
               input.readBoolean(),
+              input.readLong(),
               MembershipView.readFrom(input));
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };

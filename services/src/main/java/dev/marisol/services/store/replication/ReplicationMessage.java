@@ -87,6 +87,7 @@ sealed interface ReplicationMessage extends Message {
    * @param stoppedReplicaMask see {@link Members#getStoppedReplicaMask}
    * @param isSoleWitness whether its reply alone may open a gate. See {@link Exclusion}
    * @param hasLostDisk whether it started on an empty directory, and has no entry yet
+   * @param discardedIndex the last index of a snapshot whose bookings its ledger lacked, or 0
    */
   record ProbeReply(
       long incarnation,
@@ -98,8 +99,14 @@ sealed interface ReplicationMessage extends Message {
       int stoppedReplicaMask,
       boolean isSoleWitness,
       boolean hasLostDisk,
+      long discardedIndex,
       MembershipView view)
       implements ReplicationMessage {
+    /** Returns the last index that its files show to be committed, even if they lack the entry. */
+    long getProvenCommitIndex() {
+      return Math.max(history.appliedIndex(), discardedIndex);
+    }
+
     boolean isInGate() {
       return coldStartTerm < 0;
     }

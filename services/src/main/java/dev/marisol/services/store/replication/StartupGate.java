@@ -130,6 +130,7 @@ final class StartupGate {
         context.members().getStoppedReplicaMask(),
         isRecovered && exclusion.isSoleWitness(term, history.position()),
         initialDirectory.isEmpty() && history.position().index() == 0,
+        directory.getDiscardedIndex(),
         membership.createView());
   }
 
@@ -183,10 +184,11 @@ final class StartupGate {
         || !isAcceptedByWitnesses(comparison)) {
       return null;
     }
-    // New replicas must not start empty beside one that has bookings and no usable log.
-    if (history.appliedIndex() == 0
-        && findLastPosition(witnesses).index() == 0
-        && witnesses.stream().anyMatch(witness -> witness.history().appliedIndex() > 0)) {
+    // An empty replica must not complete a majority that lacks what damaged files prove committed.
+    long lastIndex = findLastPosition(witnesses).index();
+    if (history.position().index() == 0
+        && ownState.getProvenCommitIndex() == 0
+        && witnesses.stream().anyMatch(witness -> witness.getProvenCommitIndex() > lastIndex)) {
       return null;
     }
     long keptIndex = history.position().index();

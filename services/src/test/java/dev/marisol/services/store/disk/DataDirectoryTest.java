@@ -15,10 +15,16 @@ import dev.marisol.services.store.ledger.BookingLedger;
 import io.microraft.model.impl.log.DefaultLogEntryOrBuilder;
 import io.microraft.model.log.LogEntry;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import net.jqwik.api.ForAll;
@@ -295,6 +301,82 @@ class DataDirectoryTest {
       DataDirectory reloaded = DataDirectory.load(storage, UNREPLICATED);
       assertThat(reloaded.getLog().getEntries()).hasSize(LAST_INDEX);
       assertThat(reloaded.getLedger().countBookings()).isEqualTo(LAST_INDEX);
+    }
+  }
+
+  /** The ledger takes several writes, and a kill can follow any call of the storage. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "5, false", "-1, false", "-1, true"})
+  void rewriteOfReplacedLedgerNeverShortensItsValidBookings(
+      int sizeChange, boolean followsFailedWrite, @TempDir Path path) throws IOException {
+    int bookingCount = 20_000;
+    ReplicaIdentity identity = new ReplicaIdentity(0, 0, 1, 1, new Inventory(100, 100, 100));
+    Path ledgerPath = path.resolve(DataDirectory.LEDGER_NAME);
+    List<Long> sizes = new ArrayList<>();
+    try (FileStorage files = FileStorage.open(path)) {
+      InvocationHandler recordSize =
+          (proxy, method, arguments) -> {
+            sizes.add(ledgerPath.toFile().length());
+            try {
+              return method.invoke(files, arguments);
+            } catch (InvocationTargetException failure) {
+              throw failure.getCause();
+            }
+          };
+      Storage storage =
+          (Storage)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {Storage.class}, recordSize);
+      DataDirectory directory = DataDirectory.load(storage, identity);
+      LogPosition position = new LogPosition(1, bookingCount);
+      directory.rewriteFiles(1, position);
+      BookingLedger ledger = directory.getLedger();
+      for (int index = 0; index < bookingCount; index++) {
+        ledger.bookSeat(index + 1L, new BookSeat(index / 100, "id-" + index, 1, index % 100));
+      }
+      directory.saveSnapshot(position, List.of(new TermStart(1, 1, 1)));
+      byte[] bytes = Files.readAllBytes(ledgerPath);
+      Path copy =
+          Files.write(path.resolve("copy"), Arrays.copyOf(bytes, bytes.length + sizeChange));
+      Files.move(copy, ledgerPath, StandardCopyOption.REPLACE_EXISTING);
+      sizes.clear();
+
+      ledger.bookSeat(bookingCount + 1L, new BookSeat(bookingCount / 100, "last", 1, 0));
+      if (followsFailedWrite) {
+        directory.reloadLog().rewriteFiles(1, new LogPosition(1, bookingCount + 1L));
+      } else {
+        directory.saveLedger();
+      }
+
+      int lastRecordBytes = 49;
+      assertThat(Collections.min(sizes))
+          .isEqualTo(bytes.length - (sizeChange < 0 ? lastRecordBytes : 0));
+      assertThat(Files.readAllBytes(ledgerPath)).startsWith(bytes);
+      assertThat(DataDirectory.load(files, identity).getLedger().countBookings())
+          .isEqualTo(bookingCount + 1);
+    }
+  }
+
+  /** Only records that equal those in memory may stay. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rewritesLedgerThatIsReplacedByAnotherChains(boolean hasSameIdentity, @TempDir Path path)
+      throws IOException {
+    byte[] foreign =
+        createDisk(hasSameIdentity ? UNREPLICATED : REPLICATED).readFile(DataDirectory.LEDGER_NAME);
+    try (FileStorage storage = FileStorage.open(path)) {
+      DataDirectory directory = DataDirectory.load(storage, UNREPLICATED);
+      directory.rewriteFiles(2, LogPosition.EMPTY);
+      BookingLedger ledger = directory.getLedger();
+      for (int index = 1; index <= LAST_INDEX; index++) {
+        if (index == LAST_INDEX) {
+          Files.write(path.resolve(DataDirectory.LEDGER_NAME), foreign);
+        }
+        ledger.bookSeat(index, createRequest(index == 2 ? 99 : index));
+        directory.saveSnapshot(new LogPosition(2, index), List.of(new TermStart(2, 1, 1)));
+      }
+      assertThat(DataDirectory.load(storage, UNREPLICATED).getLedger().getHash(LAST_INDEX))
+          .isEqualTo(ledger.getHash(LAST_INDEX));
     }
   }
 

@@ -41,6 +41,7 @@ class HistoryComparisonTest {
         0,
         false,
         false,
+        0,
         new MembershipView(List.of(), List.of(), List.of(), List.of()));
   }
 }
