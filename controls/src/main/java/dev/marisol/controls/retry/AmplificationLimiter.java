@@ -15,7 +15,7 @@ import java.util.Arrays;
  * rate falls below that share for the rest of it.
  *
  * <p>A delayed first attempt lies in windows that lack its request. It must fit those, with the
- * rest of each at the recent rate. Retries must then fit them at the {@link BaselineRate} too. See
+ * rest of each at the {@link BaselineRate}, or at the recent rate if that is lower. See
  * journal/amplification-bound.md.
  */
 public final class AmplificationLimiter {
@@ -128,7 +128,7 @@ public final class AmplificationLimiter {
     boolean isLongDelay = (double) ageNanos > retryRatio * BUCKET_COUNT * (double) bucketNanos;
     for (int age = 0; age <= oldestAge; age++) {
       getBucket(age).hasLongDelay |= isLongDelay;
-      if (getBucket(age).hasLongDelay && !hasRoom(age, creditRate.getRecentRate())) {
+      if (getBucket(age).hasLongDelay && !hasRoom(age)) {
         // Its request will count as one without an attempt, which says nothing about those to come.
         creditRate.recordRequest(-1);
         return false;
@@ -140,11 +140,9 @@ public final class AmplificationLimiter {
     return true;
   }
 
-  /**
-   * Returns whether the windows of bucket {@code age} fit one more attempt, if they go on to earn
-   * {@code creditPerSecond}.
-   */
-  private boolean hasRoom(int age, double creditPerSecond) {
+  /** Returns whether the windows of bucket {@code age} fit one more attempt. */
+  private boolean hasRoom(int age) {
+    double creditPerSecond = Math.min(creditRate.getRate(), creditRate.getRecentRate());
     Bucket bucket = getBucket(age);
     double futureCredit =
         Math.max(MAX_SPARSE_CREDIT, creditPerSecond * BUCKET_COUNT * bucketNanos / 1e9);
@@ -165,14 +163,13 @@ public final class AmplificationLimiter {
     double savedCredit = balance - getBucket(BUCKET_COUNT / 10).maxBalance;
     double sparseCredit = Math.max(MIN_SPARSE_CREDIT, Math.min(MAX_SPARSE_CREDIT, savedCredit));
 
-    double lowestRate = Math.min(creditRate.getRate(), creditRate.getRecentRate());
     double borrowedCredit = Math.max(sparseCredit, recentCredit);
     for (int age = 0; age <= BUCKET_COUNT; age++) {
       Bucket bucket = getBucket(age);
       double elapsedShare = (double) age / BUCKET_COUNT;
       double windowCredit = balance - bucket.maxBalance - elapsedShare * bucket.delayedCredit;
       if (windowCredit + (1 - elapsedShare) * borrowedCredit < 1
-          || (bucket.delayedAttemptCount > 0 && !hasRoom(age, lowestRate))) {
+          || (bucket.delayedAttemptCount > 0 && !hasRoom(age))) {
         return false;
       }
     }

@@ -368,6 +368,7 @@ class BrokenPromisesTest {
   @ValueSource(
       strings = {
         "{at: 11s, type: pause, target: gateway, duration: 12s}",
+        "{at: 12s, type: surge, factor: 4, duration: 5s}, {at: 15s, type: pause, target: gateway, duration: 2100ms}",
         "{at: 8s, type: surge, factor: 0.33, duration: 20s}, {at: 10s, type: pause, target: gateway, duration: 3s}"
       })
   void pauseOfEveryGatewayKeepsTheBoundOnStoreAttempts(String faults) throws Exception {
@@ -390,6 +391,15 @@ class BrokenPromisesTest {
           - {at: 5s, type: cpu_limit, target: booking, cpu: 0.02, duration: 1080ms}
           - {at: 7400ms, type: cpu_limit, target: booking, cpu: 0.02, duration: 1080ms}
         """);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void shortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        BOOKINGS_ONLY.formatted(
+            "{at: 12s, type: surge, factor: 4, duration: 5s}, {at: 16300ms, type: pause, target: gateway, duration: 800ms}"));
   }
 
   /** A booking node that has just started knows no rate. */

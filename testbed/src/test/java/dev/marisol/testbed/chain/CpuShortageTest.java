@@ -67,6 +67,42 @@ class CpuShortageTest {
     assertThat(result.timeline().get(9).get(Figure.ADVERTISED_CAPACITY)).isBetween(1200.0, 1450.0);
   }
 
+  @Test
+  void slowLeaderIsReplacedWhileItPollsLessOften() throws Exception {
+    RunResult result =
+        simulateChain(
+            1,
+            """
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
+            workload: {rate: 500, booking_share: 1}
+            store: {capacity: 1000, cpu: 2}
+            faults:
+              - {at: 12s, type: pause, target: store-0-leader, duration: 40ms}
+              - {at: 12200ms, type: pause, target: store-0-leader, duration: 40ms}
+              - {at: 12400ms, type: pause, target: store-0-leader, duration: 40ms}
+              - {at: 12700ms, type: slowdown, target: store-0-leader, factor: 10, duration: 10s}
+            """);
+
+    assertThat(result.loss().lostBookings()).isLessThan(500);
+  }
+
+  @Test
+  void twoStallsOfEveryReplicaLoseNoBooking() throws Exception {
+    RunResult result =
+        simulateChain(
+            1,
+            """
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1}
+            workload: {rate: 500, booking_share: 1}
+            store: {capacity: 1000}
+            faults:
+              - {at: 5s, type: pause, target: store, duration: 80ms}
+              - {at: 5085ms, type: pause, target: store, duration: 80ms}
+            """);
+
+    assertThat(result.loss().lostBookings()).isZero();
+  }
+
   private RunResult simulateChain(int seed, String keys) throws Exception {
     String yaml =
         """

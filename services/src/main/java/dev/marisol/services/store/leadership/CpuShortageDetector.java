@@ -10,8 +10,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 final class CpuShortageDetector {
   private static final long MIN_STALLED_TICK_NANOS = MILLISECONDS.toNanos(70);
 
-  /** A pause delays only one tick. */
-  private static final int MIN_STALLED_TICK_COUNT = 2;
+  /** A pause delays only one tick, and a brief stall of the whole host often two. */
+  private static final int MIN_STALLED_TICK_COUNT = 3;
 
   /** So many consecutive ticks without a stall show that the leader can serve its load. */
   private static final int MIN_PUNCTUAL_TICK_COUNT = 80;

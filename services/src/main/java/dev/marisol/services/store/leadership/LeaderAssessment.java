@@ -65,7 +65,7 @@ public final class LeaderAssessment {
     timeoutNanos = callerTimeoutNanos;
     leader.onTick();
     followers.values().forEach(FollowerObservations::onTick);
-    if (leader.isLagging()) {
+    if (leader.precludesTrials(MIN_RATIO)) {
       // Its load delays every measurement of it, so only a transfer can test a follower's CPU.
       trials.clear();
       Optional<Integer> successor =

@@ -88,7 +88,23 @@ public final class LeaderObservations {
    * Returns whether the query loop has lately waited for the CPU, or polls less often to save it.
    */
   public boolean isLagging() {
-    return loop.isThrottled() || loop.nanoTime() - lastLagNanos < LAG_MEMORY_NANOS;
+    return loop.isThrottled() || hasWaitedForCpu();
+  }
+
+  /**
+   * Returns whether a trial would only measure the leader's load, and cost it CPU. Rare polls add
+   * less than a tick to a service, so they do not explain services that have slowed beyond that.
+   */
+  boolean precludesTrials(double minRatio) {
+    return hasWaitedForCpu()
+        || (loop.isThrottled()
+            && times.computeAverageNanos(WINDOW_SIZE)
+                <= Math.max(
+                    (double) ReplicaTiming.TICK_NANOS, minRatio * times.getBaselineNanos()));
+  }
+
+  private boolean hasWaitedForCpu() {
+    return loop.nanoTime() - lastLagNanos < LAG_MEMORY_NANOS;
   }
 
   boolean takeCpuShortage() {
