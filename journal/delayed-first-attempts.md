@@ -14,10 +14,10 @@ Only retries were limited. A first attempt that waits ahead of the store lies in
 ## Fix
 
 - `AmplificationLimiter.tryAcquireFirstAttempt` charges an attempt that is over 100 ms old to every window that began during its wait, and retries must then fit those windows.
-  Once a window has a delay of over 0.9 s, the least that can break the bound at a constant rate, such an attempt is shed if it does not fit at the recent rate.
+  Once a window has a delay of over 0.9 s, the least that can break the bound at a constant rate, such an attempt is shed if it does not fit.
 - That refusal would be late behind a queue. So `QueuedBookingLimit` sheds on arrival at a gateway's or booking node's stage, once the waiting bookings
   reach 45% of a window's credit and the wait exceeds 20 ms. Retries are shed first.
-- That limit and the retries take the rest of a window to have the `BaselineRate`, the lower quartile of the last 120 busy seconds.
+- Both take the rest of a window to have the `BaselineRate`, the lower quartile of the last 120 busy seconds. The first takes the recent rate if that is lower.
 
 No rule can keep the bound for every future: if the requests stop, one query in transit breaks it. So a booking node that has not had 3 s of load limits nothing, which
 `pauseSoonAfterTheBookingTierRestartsKeepsTheBoundOnStoreAttempts` shows with 1.49.
@@ -30,6 +30,7 @@ No rule can keep the bound for every future: if the requests stop, one query in 
 | The baseline includes every busy second | The few requests of a start-up set it, and a slow link then cost a healthy chain 29 bookings. Seconds with under a hundredth of the recent rate no longer count |
 | Its own sheds count as credit to come | 1.13 to 1.15 behind a slow link |
 | Every attempt over 100 ms old must fit at the baseline rate | A second model tester: after a rise from 20 to 600 bookings/s, a link of 120 ms shed half of them for a minute. A pause after a threefold fall gave 1.16 |
+| A long delay must fit at the recent rate | A third model tester: 1.24 when a fourfold surge ends in a pause of 2.1 s |
 | The rate is forgotten after 10 s of silence | The same tester: a 12 s pause gave 2.2 |
 | A window's debt is the greater of its finished and its sent delayed requests | Sheds hid the attempts that were still open: up to 1.18 |
 
@@ -55,6 +56,11 @@ A cache hit earns twelve times the credit of a booking, so chains with mostly re
 
 `BrokenPromisesTest.bookingsThatWaitedInAPausedGatewayKeepTheBoundOnStoreAttempts` and `bookingsThatStayQueuedAfterASurgeKeepEveryOverloadPromise`
 failed before. `AmplificationLimiterTest` has a property over random pauses. On real processes the tester's two cases now give 1.064 and 1.076.
+
+## Left: a short pause at the end of a surge
+
+A pause of 0.8 s as a fourfold surge ends gives 1.30 (`shortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts`). Checking such short delays against the baseline is the variant above
+that shed half of a healthy load. When the backlog arrives, a surge that has just ended looks like one that goes on.
 
 ## Left: retries at about 50 requests in a window
 

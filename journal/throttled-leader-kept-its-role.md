@@ -4,10 +4,13 @@
 
 **Cause.** A lagging leader did not compare itself, since an idle follower always looks better.
 
-**Fix.** `CpuShortageDetector`: a leader hands over after two consecutive ticks of over 70 ms, if it has had 2 s without one in this term and its request
+**Fix.** `CpuShortageDetector`: a leader hands over after three consecutive ticks of over 70 ms, if it has had 2 s without one in this term and its request
 rate is under 1.5 times the earlier one. A successor under the same limit never has those 2 s, and keeps the role. The five seeds lose nothing.
 
 Handing over at any two such stalls took the elections of 50 incidents with a limited store from 40 to 201.
+
+Two ticks were too few: a model tester stopped all nodes twice for 80 ms, and each time a healthy leader handed over and bookings failed (`CpuShortageTest.twoStallsOfEveryReplicaLoseNoBooking`).
+With four, one of the five seeds lost 153 bookings.
 
 **Tests.** `AvoidableLossTest.leaderOutOfCpuIsReplacedBeforeBookingsAreLost`; `StoreIncidentsTest.keepsLeaderWhoseShardIsOutOfCpu` for a surge.
 
