@@ -12,6 +12,12 @@ with the unit and multiplier in use. A conflict exits 2, unless `rate_unit` sett
 "unit" or "by" precedes it, or it is a power of ten. A model tester found that an exception for "1 million riders" let "1 thousand users" through, and
 that "1400 trains per day" was refused.
 
+The exception for that note let "HTTP 200 responses per minute" through, as the same tester found. It now lists the nouns that cannot be requests. The queries
+`increase(...[1m])`, `rate(...) * 60` and `as_count()` also count as periods.
+
+**Not fixed.** "max per bucket" and a constant column of `1000 req/s` are refused. The same texts can state the unit, and a refusal has a remedy that a wrong rate lacks.
+`ignoresAnUnrelatedNoteThatResemblesAUnit` is expected to fail.
+
 **Tests.** `RateCsvTest.refusesAnotherUnitOrMultiplierInAnyNote` and `ignoresANoteThatDoesNotContradictTheHeader` put each note in five positions.
 
 **Cost.** A note such as "2 million requests per day" needs `rate_unit`. Notes are matched by patterns, so a unit in other prose is not recognized.

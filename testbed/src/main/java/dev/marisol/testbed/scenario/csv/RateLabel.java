@@ -71,15 +71,24 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
               + "(?<![\\d.,])([1-9][\\d.,]{0,20}) ?(hundred|thousand|million|billion|k|(?-i:M)|mil|mio|mn|bn)\\b");
 
   /**
-   * A rate of something else, such as {@code 1400 trains per day}, or a text such as {@code n/d}.
+   * A rate of something that cannot be requests, such as {@code 1400 trains per day}, or a text
+   * such as {@code n/d}. Any other noun may name the requests.
    */
   private static final Pattern OTHER_RATE =
       Pattern.compile(
-          "(?i)(?<!\\S)(?:(?:(?!1[0,]* )[0-9][0-9.,]{0,20}|one) (?!"
-              + COUNTS
-              + "|hundred|thousand|million|billion|k\\b)\\p{L}{2,30}(?: per |/)"
+          "(?i)(?<!\\S)(?:(?:[0-9][0-9.,]{0,20}|one) (?:trains?|samples?|rows?|[kmgt]i?b)(?: per |/)"
               + PERIOD
-              + "|\\p{L}/[dm])(?!\\S)");
+              + "|n/d|y/m)(?!\\S)");
+
+  /** A PromQL or LogQL count. The groups are the length and the unit of its range, if literal. */
+  private static final Pattern RANGE_COUNT =
+      Pattern.compile(
+          "\\b(?:increase|i?delta|(?:count|sum)_over_time)\\((?:[^\\[]{0,1000}\\[([0-9]+)([smh])[\\]:])?");
+
+  /** A query whose period is unknown: Datadog's count per bucket, or a scaled function. */
+  private static final Pattern SCALED_QUERY =
+      Pattern.compile(
+          "\\bas_count\\(|\\b(?:i?rate|sum) ?(?:by ?)?\\(.{0,1000}\\) *[*/] *[0-9]|[0-9] *\\* *(?:sum|i?rate)\\b");
 
   /** A note that is only such a rate, as in {@code Unit: 1000 req/s}, states a multiplier. */
   private static final Pattern THOUSAND_AS_UNIT =
@@ -105,7 +114,10 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
   /** Parses free text, in which a quantity such as {@code 2 million riders} is no multiplier. */
   static RateLabel parseNote(String text) {
     String words =
-        OTHER_RATE.matcher(NOTE_PUNCTUATION.matcher(text).replaceAll(" ")).replaceAll(" ");
+        RANGE_COUNT
+            .matcher(text + (SCALED_QUERY.matcher(text).find() ? " per interval" : ""))
+            .replaceAll(match -> match.group(1) == null ? " per interval " : " per $1 $2 ");
+    words = OTHER_RATE.matcher(NOTE_PUNCTUATION.matcher(words).replaceAll(" ")).replaceAll(" ");
     words =
         NUMBER_WITH_MULTIPLIER.matcher(words).replaceAll(match -> isQuantity(match) ? " " : " $3 ");
     return parseLabel(THOUSAND_AS_UNIT.matcher(words).replaceAll(" thousand ").replace('=', ' '));

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario.csv;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RateCsvTest {
   private static final RateCsv.Options INFERRED =
@@ -148,6 +150,17 @@ class RateCsvTest {
         "divided by 2 million for display",
         "figures: 1 thousand users",
         "3000 requests per minute",
+        "HTTP 200 responses per minute",
+        "Release 2027 visits per day",
+        "peak 270 thousand riders per 5 minutes",
+        "Gateway 3 bookings/min",
+        "unit: r/m",
+        "sum(increase(http_requests_total[1m]))",
+        "increase(http_requests_total[$__interval])",
+        "sum(count_over_time({job=gateway}[5m]))",
+        "sum(rate(http_requests_total[5m])) * 60",
+        "60 * sum(rate(http_requests_total[5m]))",
+        "sum:http.hits{*}.as_count()",
         "1000 req/s",
         "2 million riders. Figures in thousands"
       })
@@ -169,6 +182,9 @@ class RateCsvTest {
         "time format Y/m",
         "n/d",
         "5 GB/h",
+        "sum(rate(http_requests_total[5m]))",
+        "increase(http_requests_total[1s])",
+        "with an increase (forecast)",
         "Sale of 1.5 million seats",
         "peak 45K req/s",
         "hits/s",
@@ -183,6 +199,15 @@ class RateCsvTest {
     for (String text : listFilesWithNote(note)) {
       assertThat(readText(text, createColumnOptions(null))).as(text).isEqualTo(EXPECTED_ROWS);
     }
+  }
+
+  /** The same text can say that the rates are counts per bucket. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void ignoresAnUnrelatedNoteThatResemblesAUnit() {
+    String text = "# max per bucket\ns,rate\n0,900.5\n60,45200\n";
+
+    assertThatCode(() -> readText(text, createColumnOptions(null))).doesNotThrowAnyException();
   }
 
   @Test
