@@ -12,7 +12,7 @@ A profile of the simulation is flat: no method has more than 5% of the samples. 
 
 | choice | effect |
 |---|---|
-| The first fault at 5 s, and a 3 s recovery window unless `recovery` fails | About 24 s of virtual time instead of 95 s |
+| The first fault at 5 s, and a 3 s recovery window unless `recovery` fails | About 24 s of virtual time instead of 95 s. The short window [missed collapses](search-missed-late-collapses.md) and was removed |
 | No baseline run when the controls lose nothing | Skipped in 132 of 200 incidents |
 | The baseline stops once it has lost as much as the controls | A collapse, the slowest thing to simulate, usually ends within seconds. The ranking needs only the loss above the baseline's, which is then 0 |
 

@@ -7,19 +7,17 @@ import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.run.RunProgress;
 import dev.marisol.testbed.scenario.Scenario;
-import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Simulates and checks incidents, with no more virtual time than their ranking needs. Thread-safe.
+ * Simulates and checks incidents. Thread-safe.
  *
  * @param scratchDirectory holds the record of each run until it is checked
  */
@@ -29,24 +27,11 @@ public record IncidentRunner(
     ControlSet controls,
     @Nullable ControlSet baseline,
     Path scratchDirectory) {
-  /** Only an incident that has not recovered by then is repeated with the scenario's window. */
-  private static final Duration FIRST_RECOVERY_WINDOW = Duration.ofSeconds(3);
-
   /** Throws {@code ScenarioException} if the faults of {@code incident} do not fit its chain. */
   Trial runIncident(Incident incident) throws IOException, InterruptedException {
-    ScenarioDocument document = generator.createDocument(incident);
-    Scenario complete = document.resolve();
-    boolean isShortened = complete.recoveryWindow().compareTo(FIRST_RECOVERY_WINDOW) > 0;
-    Scenario scenario =
-        isShortened
-            ? YamlValues.setValue(document, "recovery_window", FIRST_RECOVERY_WINDOW).resolve()
-            : complete;
+    Scenario scenario = generator.createDocument(incident).resolve();
     try {
       RunResult run = checkScenario(scenario, controls, ProgressListener.SILENT).orElseThrow();
-      if (isShortened && IncidentResult.failsToRecover(run.verdict())) {
-        scenario = complete;
-        run = checkScenario(scenario, controls, ProgressListener.SILENT).orElseThrow();
-      }
       Long baselineLoss =
           baseline == null ? null : measureLoss(scenario, baseline, run.loss().lostRequests());
       return new Trial(incident, scenario, IncidentResult.fromRun(incident, run, baselineLoss));

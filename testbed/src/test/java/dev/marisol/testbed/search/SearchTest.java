@@ -132,6 +132,30 @@ class SearchTest {
         .isEqualTo(Severity.NOT_RECOVERED);
   }
 
+  /** The remaining gateway gets 105% of its capacity, so its queue takes 20 s to reach 1 s. */
+  @Test
+  void findsACollapseLateInTheRecoveryWindow() throws Exception {
+    String chain =
+        """
+        topology: {gateways: 2, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 10, days: 20}
+        workload: {rate: 1050}
+        gateway: {capacity: 2000}
+        store: {capacity: 2000}
+        """;
+    IncidentGenerator generator =
+        new IncidentGenerator(
+            ScenarioDocument.parse(chain, "chain").resolve(), Set.of(), Set.of(), Set.of());
+    FaultEntry kill =
+        FaultEntry.of(FaultType.KILL, Duration.ofSeconds(5)).withValue("target", "gateway-0");
+
+    Trial trial =
+        new IncidentRunner(generator, new SimulatedRunner(), ControlSet.OFF, null, directory)
+            .runIncident(new Incident(1, Set.of(), List.of(kill)));
+
+    assertThat(trial.result().verdict()).isIn(Verdict.COLLAPSED, Verdict.DEGRADED);
+  }
+
   @Test
   void stoppedBaselineReportsALowerBoundOnItsLoss() throws Exception {
     IncidentRunner runner = createRunner(new SimulatedRunner());
