@@ -5,8 +5,13 @@ Found by a model tester. A scenario whose store is 73% busy became 121% busy on 
 **Cause.** Only the TTL was adjusted, which does nothing if misses come from eviction, and the result was not checked.
 
 **Fix.** If the TTL does not bring the miss ratio within 1% of the original's, `Reduction` also converts `cache.max_entries`. If that fails too,
-`sweep` keeps the full scale. `run` then still uses the nearest TTL.
+`sweep` keeps the full scale.
 
-**Tests.** `MachineSizingTest.keepsTheHitRatioIfMissesComeFromEviction`, `SweepTest.keepsTheScaleIfAReductionWouldChangeAPoint`.
+`run` still used the nearest TTL then, and nothing checked the rounding of `inventory.trains`. On two cores, `no-change-feed` had 20% more misses, 24 trains had 31% fewer keys
+per request, and a variant with `train_skew: 1.2` had 27% more misses. Sizing now takes another factor if one keeps both figures, or else the full scale. If that would
+exhaust the machine, it exits 2 and names the key. A sweep over the trains or their skew keeps the full scale.
 
-**Cost.** Up to 26 more predictions before a run; not timed.
+**Tests.** `MachineSizingTest.keepsTheHitRatioIfMissesComeFromEviction`, `refusesAReductionThatWouldChangeTheLoadOfTheStore`, `keepsTheKeysPerRequestOfFewTrains`, `SweepTest.keepsTheScaleIfAReductionWouldChangeAPoint`.
+
+**Cost.** Up to 26 more predictions before a run; not timed. `no-change-feed` exits 2 on two to four cores, and runs at full scale on eight. No other shipped scenario
+changes its size on 1, 2, 3, 4, 8 or 16 cores.

@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -47,6 +48,10 @@ final class OverrideOptions {
     return scale != null || assignments.stream().anyMatch(text -> text.startsWith("scale="));
   }
 
+  Scenario resolveForServing(ScenarioDocument document, PrintWriter out) {
+    return sizeForMachine(document, MachineSizing::shrinkToServe, out).resolve();
+  }
+
   Scenario resolveForMachine(ScenarioDocument document, PrintWriter out) {
     return sizeForMachine(document, out).resolve();
   }
@@ -56,12 +61,19 @@ final class OverrideOptions {
    * that is too large is shrunk, and one line on {@code out} says so.
    */
   ScenarioDocument sizeForMachine(ScenarioDocument document, PrintWriter out) {
+    return sizeForMachine(document, MachineSizing::shrinkToFit, out);
+  }
+
+  private ScenarioDocument sizeForMachine(
+      ScenarioDocument document,
+      BiFunction<ScenarioDocument, Machine, Optional<ScenarioDocument>> shrinker,
+      PrintWriter out) {
     if (document.hasService()) {
       return document;
     }
     Machine machine = Machine.detectLocal();
     Optional<ScenarioDocument> shrunk =
-        hasScale() ? Optional.empty() : MachineSizing.shrinkToFit(document, machine);
+        hasScale() ? Optional.empty() : shrinker.apply(document, machine);
     MachineSizing.requireMemory(shrunk.orElse(document), machine);
     Scenario scenario = shrunk.orElse(document).resolve();
     if (shrunk.isPresent()) {

@@ -74,7 +74,7 @@ final class UpCommand implements Callable<Integer> {
     DataLayout layout =
         directory.isEmpty() ? null : new ClusterData(directory.get()).findLayout().orElse(null);
     if (layout == null || document.hasService()) {
-      return overrides.resolveForMachine(document, out);
+      return overrides.resolveForServing(document, out);
     }
     Machine machine = Machine.detectLocal();
     ScenarioDocument sized =

@@ -20,13 +20,25 @@ public final class MachineSizing {
 
   /**
    * Returns the largest smaller scenario that fits {@code machine}, or the smallest valid one if
-   * none does. Returns empty if {@code document} fits as it is or cannot be shrunk.
+   * none does. It has the hit ratio and the keys per request of {@code document}. Returns empty if
+   * {@code document} fits as it is or cannot be shrunk.
    *
    * @throws ScenarioException if the document sets node counts that the memory cannot hold
    * @throws IrreducibleScenarioException if a key keeps the scenario so large that it would exhaust
    *     {@code machine}
    */
   public static Optional<ScenarioDocument> shrinkToFit(ScenarioDocument document, Machine machine) {
+    return shrinkToFit(document, machine, true);
+  }
+
+  /** As {@link #shrinkToFit}, with the nearest hit ratio, for a chain that gets no verdict. */
+  public static Optional<ScenarioDocument> shrinkToServe(
+      ScenarioDocument document, Machine machine) {
+    return shrinkToFit(document, machine, false);
+  }
+
+  private static Optional<ScenarioDocument> shrinkToFit(
+      ScenarioDocument document, Machine machine, boolean isJudged) {
     if (ResourceEstimate.of(document.resolve()).fits(machine)) {
       return Optional.empty();
     }
@@ -38,10 +50,7 @@ public final class MachineSizing {
     }
     ScenarioShrinker shrinker = new ScenarioShrinker(document);
     ScenarioDocument smallest = null;
-    for (double factor : FACTORS) {
-      if (factor < shrinker.getMinFactor() - 1e-9) {
-        break;
-      }
+    for (double factor : listFactors(shrinker)) {
       smallest = shrinker.shrinkChain(factor);
       if (ResourceEstimate.of(smallest.resolve()).fits(machine)) {
         break;
@@ -55,9 +64,53 @@ public final class MachineSizing {
           SmallForms.findForm(document)
               .orElseThrow(
                   () -> new IrreducibleScenarioException(limitingKey.get(), estimate, machine));
-      return shrinkToFit(form, machine);
+      return shrinkToFit(form, machine, isJudged);
     }
-    return Optional.ofNullable(smallest).map(shrinker::restoreHitRatio);
+    if (smallest == null) {
+      return Optional.empty();
+    }
+    ScenarioDocument restored = shrinker.restoreHitRatio(smallest);
+    Optional<Field> distortedKey =
+        isJudged ? shrinker.findDistortedKey(restored) : Optional.empty();
+    if (distortedKey.isEmpty()) {
+      return Optional.of(restored);
+    }
+    Optional<ScenarioDocument> alternative = findAlternative(shrinker, machine);
+    ResourceEstimate fullEstimate = ResourceEstimate.of(document.resolve());
+    if (alternative.isEmpty() && fullEstimate.exhaustsMachine(machine)) {
+      throw new IrreducibleScenarioException(distortedKey.get(), fullEstimate, machine);
+    }
+    return alternative;
+  }
+
+  /**
+   * Returns the largest reduction that keeps the store's load and fits {@code machine}, or else the
+   * smallest one that keeps it and does not exhaust {@code machine}.
+   */
+  private static Optional<ScenarioDocument> findAlternative(
+      ScenarioShrinker shrinker, Machine machine) {
+    ScenarioDocument alternative = null;
+    for (double factor : listFactors(shrinker)) {
+      ScenarioDocument candidate = shrinker.shrinkChain(factor);
+      ResourceEstimate estimate = ResourceEstimate.of(candidate.resolve());
+      if (estimate.exhaustsMachine(machine)) {
+        continue;
+      }
+      ScenarioDocument restored = shrinker.restoreHitRatio(candidate);
+      if (shrinker.findDistortedKey(restored).isEmpty()) {
+        alternative = restored;
+        if (estimate.fits(machine)) {
+          break;
+        }
+      }
+    }
+    return Optional.ofNullable(alternative);
+  }
+
+  private static double[] listFactors(ScenarioShrinker shrinker) {
+    return Arrays.stream(FACTORS)
+        .filter(factor -> factor >= shrinker.getMinFactor() - 1e-9)
+        .toArray();
   }
 
   /**

@@ -35,6 +35,12 @@ public final class ScenarioShrinker {
   /** The share by which a reduction may change the misses, and so the store's load. */
   private static final double MISS_RATIO_TOLERANCE = 0.01;
 
+  /** The same for a variant, whose TTL is converted by the scenario's factor. */
+  private static final double VARIANT_MISS_RATIO_TOLERANCE = 0.05;
+
+  /** The share by which rounding the trains may change the keys per request. */
+  private static final double TRAIN_COUNT_TOLERANCE = 0.05;
+
   private final ScenarioDocument document;
   private final Scenario original;
   private final List<Scenario> scenarios;
@@ -161,11 +167,61 @@ public final class ScenarioShrinker {
         .orElse(byTtl);
   }
 
-  /** Returns whether {@code shrunk} is predicted to miss as often as the original. */
-  public boolean keepsHitRatio(ScenarioDocument shrunk) {
-    double expectedHitRatio = Prediction.of(original).hitRatio();
-    return Math.abs(Prediction.of(shrunk.resolve()).hitRatio() - expectedHitRatio)
-        <= MISS_RATIO_TOLERANCE * (1 - expectedHitRatio);
+  /** Returns whether {@code shrunk} has the original's hit ratio and keys per request. */
+  public boolean keepsStoreLoad(ScenarioDocument shrunk) {
+    return findDistortedKey(document, shrunk.resolve(), MISS_RATIO_TOLERANCE).isEmpty();
+  }
+
+  /**
+   * Returns the key for which {@code shrunk}, or one of its variants, has another hit ratio or
+   * other keys per request than the original.
+   */
+  Optional<Field> findDistortedKey(ScenarioDocument shrunk) {
+    Optional<Field> key = findDistortedKey(document, shrunk.resolve(), MISS_RATIO_TOLERANCE);
+    List<Variant> variants = Variant.readVariants(document);
+    List<Variant> shrunkVariants;
+    try {
+      shrunkVariants = Variant.readVariants(shrunk);
+    } catch (ScenarioException e) {
+      // A variant sets a reduced size. The command that runs it reports that; validate does not.
+      return key;
+    }
+    for (int index = 0; index < variants.size() && key.isEmpty(); index++) {
+      key =
+          findDistortedKey(
+              variants.get(index).document(),
+              shrunkVariants.get(index).document().resolve(),
+              VARIANT_MISS_RATIO_TOLERANCE);
+    }
+    return key;
+  }
+
+  private static Optional<Field> findDistortedKey(
+      ScenarioDocument source, Scenario reduced, double missRatioTolerance) {
+    Scenario full = source.resolve();
+    Field root = source.getRootField();
+    // The time to refill the caches is proportional to the keys per query of the store.
+    double exactCount = full.inventory().trains() * reduced.scale() / full.scale();
+    if (Math.abs(reduced.inventory().trains() / exactCount - 1) > TRAIN_COUNT_TOLERANCE) {
+      return Optional.of(root.get("inventory").get("trains"));
+    }
+    if (keepsHitRatio(full, reduced, missRatioTolerance)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        full.cache().getEntryLifetime().equals(full.cache().ttl())
+            ? root.get("workload").get("train_skew")
+            : root.get("cache").get("change_feed"));
+  }
+
+  private boolean keepsHitRatio(ScenarioDocument shrunk) {
+    return keepsHitRatio(original, shrunk.resolve(), MISS_RATIO_TOLERANCE);
+  }
+
+  private static boolean keepsHitRatio(Scenario full, Scenario reduced, double missRatioTolerance) {
+    double expectedHitRatio = Prediction.of(full).hitRatio();
+    return Math.abs(Prediction.of(reduced).hitRatio() - expectedHitRatio)
+        <= missRatioTolerance * (1 - expectedHitRatio);
   }
 
   private ScenarioDocument bisectFactor(

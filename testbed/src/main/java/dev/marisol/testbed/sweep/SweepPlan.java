@@ -30,6 +30,11 @@ public record SweepPlan(
     List<Long> seeds) {
 
   static final String RATE_KEY = "workload.rate";
+
+  /** No one reduction keeps the hit ratio for every value of these keys. */
+  private static final List<String> FULL_SCALE_KEYS =
+      List.of("scale", "inventory.trains", "workload.train_skew");
+
   private static final String RATE_FACTOR_KEY = "workload.rate_factor";
 
   /** How long the load stays up after the trigger, before the hidden capacity search lowers it. */
@@ -93,11 +98,11 @@ public record SweepPlan(
         Math.max(
             REDUCED_RATE / scenario.workload().rateProfile().getMaxRate(),
             shrinker.getMinScaleFactor());
-    if (factor >= 1 || List.of(x.key(), y.key()).contains("scale")) {
+    if (factor >= 1 || Stream.of(x.key(), y.key()).anyMatch(FULL_SCALE_KEYS::contains)) {
       return this;
     }
     ScenarioDocument reduced = shrinker.restoreHitRatio(shrinker.reduceScale(factor));
-    return shrinker.keepsHitRatio(reduced)
+    return shrinker.keepsStoreLoad(reduced)
         ? new SweepPlan(reduced, x, y, rowCount, controls, seeds)
         : this;
   }

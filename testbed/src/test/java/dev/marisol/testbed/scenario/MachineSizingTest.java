@@ -85,6 +85,45 @@ class MachineSizingTest {
         .isCloseTo(Prediction.of(document.resolve()).hitRatio(), within(0.001));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "inventory.trains | inventory: {trains: 1}",
+        "inventory.trains | inventory: {trains: 40}",
+        "inventory.trains | variants: [{name: few, set: {inventory.trains: 1}}]",
+        "cache.change_feed | cache: {change_feed: false}",
+        "workload.train_skew | variants: [{name: steep, set: {workload.train_skew: 1.2}}]",
+        "workload.train_skew | workload: {train_skew: 3}"
+      })
+  void refusesAReductionThatWouldChangeTheLoadOfTheStore(String key, String yaml) {
+    assertThatThrownBy(() -> shrinkToCores(ScenarioDocument.parse(yaml, "test.yaml"), 2))
+        .isInstanceOf(IrreducibleScenarioException.class)
+        .hasMessageStartingWith("test.yaml:1: " + key + " would have another effect");
+  }
+
+  @Test
+  void reducesAnyInventoryForAChainThatGetsNoVerdict() {
+    ScenarioDocument document = ScenarioDocument.parse("inventory: {trains: 1}", "test.yaml");
+
+    assertThat(MachineSizing.shrinkToServe(document, new Machine(2, 64 * GIBIBYTE))).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 75, 1400})
+  void keepsTheKeysPerRequestOfFewTrains(int trainCount) {
+    Scenario shrunk =
+        shrinkToCores(
+                ScenarioDocument.parse(
+                    "{inventory: {trains: %d}, workload: {train_skew: 0}}".formatted(trainCount),
+                    "test.yaml"),
+                2)
+            .resolve();
+
+    assertThat(shrunk.inventory().trains() / (trainCount * shrunk.scale()))
+        .isCloseTo(1, within(0.05));
+  }
+
   @Test
   void reducesASmallPoolThatFewerNodesShare() {
     Scenario shrunk =

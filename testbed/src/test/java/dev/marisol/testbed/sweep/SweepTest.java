@@ -331,6 +331,9 @@ class SweepTest {
     "booking.max_concurrency=2, workload.rate=30000..90000",
     "seed=1, booking.max_concurrency=1..64",
     "workload.train_skew=3, workload.rate=30000..90000",
+    "inventory.trains=7, workload.rate=30000..90000",
+    "seed=1, workload.train_skew=0.1..1.2",
+    "seed=1, inventory.trains=7..1400",
     "seed=1, store.capacity=1000..9000"
   })
   void keepsTheScaleIfAReductionWouldChangeAPoint(String assignment, String axis) {
