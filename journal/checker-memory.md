@@ -38,3 +38,5 @@ ran out of memory before, and `SafetyPassesTest` compares the results with those
 
 A history that fits is read once, as before. With several passes the five examples of a violation can be others. All bookings of one key are in one
 pass, and the least possible loss keeps about 20 bytes for each booking.
+A model tester found that 290,000 bookings of one key do not fit 48 MiB. Dividing a key by seat was not tried, since
+`staleness` compares a read with every seat of its key. `CheckerMemoryIT.checksBookingsOfOneKeyInABoundedHeap` is expected to fail.

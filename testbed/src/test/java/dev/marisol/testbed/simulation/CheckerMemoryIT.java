@@ -1,6 +1,5 @@
 package dev.marisol.testbed.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.RunChecker;
@@ -12,9 +11,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks a record of 400,000 requests in a process with 40 MiB of heap. */
 class CheckerMemoryIT {
+  private static final String MANY_KEYS = "{trains: 100, days: 20}";
+
   @TempDir Path runDirectory;
 
   static final class CheckMain {
@@ -27,48 +29,38 @@ class CheckerMemoryIT {
 
   @Test
   void checksReadsInABoundedHeap() throws Exception {
-    assertThat(simulateAndCheck(0)).contains("RECOVERED");
+    assertThat(simulateAndCheck(0, MANY_KEYS)).contains("RECOVERED");
   }
 
   @Test
   void checksBookingsInABoundedHeap() throws Exception {
-    assertThat(simulateAndCheck(1)).contains("RECOVERED");
+    assertThat(simulateAndCheck(1, MANY_KEYS)).contains("RECOVERED");
   }
 
-  private String simulateAndCheck(int bookingShare) throws Exception {
+  /** The checker divides the bookings by key. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void checksBookingsOfOneKeyInABoundedHeap() throws Exception {
+    assertThat(simulateAndCheck(1, "{trains: 1, days: 1}")).doesNotContain("OutOfMemoryError");
+  }
+
+  private String simulateAndCheck(int bookingShare, String inventory) throws Exception {
     String yaml =
         """
         duration: 20s
         recovery_window: 1s
         topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
-        inventory: {trains: 100, days: 20}
+        inventory: %s
         workload: {rate: 20000, booking_share: %d, train_skew: 0, day_skew: 0}
         store: {capacity: 100000, service_time: 1ms}
         """
-            .formatted(bookingShare);
+            .formatted(inventory, bookingShare);
     new SimulatedRunner()
         .run(
             ScenarioDocument.parse(yaml, "memory").resolve(),
             ControlSet.ON,
             runDirectory,
             ProgressListener.SILENT);
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx40m",
-                "-XX:+UseSerialGC",
-                "-XX:ActiveProcessorCount=2",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-cp",
-                System.getProperty("java.class.path"),
-                CheckMain.class.getName(),
-                runDirectory.toString())
-            .redirectErrorStream(true)
-            .start();
-    try {
-      return new String(process.getInputStream().readAllBytes(), UTF_8);
-    } finally {
-      process.destroyForcibly().waitFor();
-    }
+    return BoundedHeap.runMain(40, CheckMain.class, runDirectory.toString());
   }
 }
