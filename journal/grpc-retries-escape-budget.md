@@ -14,3 +14,6 @@ Found by a model that read the manual's limits. A retry after a lost connection,
 for a hedge without credit. If only such hedges remain, the call ends with the last status (`hedgeNeedsCredit`, `callWithDeniedHedgesEndsWithItsOnlyAttempt`).
 
 An interceptor that runs later and replaces the credentials removes the barrier. One that sets them only if there are none must run earlier.
+
+**A regression.** A model tester saw 150 of 5,000 calls fail as a server rotated its connections. Beside a denied hedge, the call was cancelled before gRPC could resend a stream that had never left.
+An attempt that closes without trailers now leaves gRPC 100 ms for that, and no such call fails (`BudgetedAttemptsTest`). If gRPC does not resend, the failure can arrive that much later.

@@ -11,5 +11,11 @@ The starter also recognizes `Flux` and emitter streams by their element or media
 
 **Cost.** A stalled route that returns futures is refused only once contention has set a limit. Not measured.
 
-**gRPC.** A model tester noticed that unary calls were never marked. A call that is still open when its handler returns now is, unless its caller's deadline is under 10 s.
+**gRPC.** A model tester noticed that unary calls were never marked. A call that is still open when its handler returns now is, unless its caller's deadline is under 9 s.
 `InterceptorsTest.openCallsAreAStallOnlyIfTheirDeadlineIsTooShortForALongPoll` got `RESOURCE_EXHAUSTED` before. Such calls have the same cost, and once cancelled keep their permit only for `abandonedWorkTimeout`.
+
+**That cost was a collapse.** A model tester paused the database of a route that returns futures for 3 s, under 120 requests/s for a capacity of 100. It answered nothing for the remaining 60 s, and its first limit came from the backlog.
+Now a servlet request whose `Request-Timeout-Ms` is under 9 s is not marked either. The route answers 84 to 98 requests/s from 5 s on (`AdmissionFilterTest.openRequestsAreAStallOnlyIfTheirTimeoutIsTooShortForALongPoll`).
+So polls that outlast such a stated timeout can be taken for a stall.
+
+Without the header the collapse stays open, at 0 against 96 requests/s in simulation (`LongWaitRoutesTest.routeThatMayBeALongPollRecoversFromAPauseInAnOverload`). During the pause, that route looks like polls for which no event comes.

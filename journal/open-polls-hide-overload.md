@@ -31,3 +31,8 @@ Those are 12 seeds for each of eight steps and ramps, from between 1 and 7 repor
 **Test.** `LongWaitRoutesTest.slowAsynchronousRouteDoesNotStarveACriticalRouteOfItsPool`, whose four seeds failed before.
 
 **Cost.** Polls need about 10 s to move. Those above the baseline can be shed in another route's overload: of 4,000 that arrived at random, up to 174 were, against up to 1,545 without a second queue. The baseline of a background route is not shed for a critical one.
+
+## Open: polls that connect after an overload
+
+A model tester connected 500 pollers just after a 5 s overload of another route. They were shed for 50 to over 90 s, with or without the second queue. They keep the limit in use, and it grows only as they complete.
+Moving them under a limit would also free the slow work above. No other fix was tried. `LongWaitRoutesTest.pollsThatConnectAfterAnOverloadAreNotShed` is expected to fail, with 20,637 sheds in 60 s.

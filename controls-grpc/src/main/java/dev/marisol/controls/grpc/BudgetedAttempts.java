@@ -1,5 +1,6 @@
 package dev.marisol.controls.grpc;
 
+import dev.marisol.controls.Scheduler;
 import io.grpc.Attributes;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Context;
@@ -17,11 +18,15 @@ import org.jspecify.annotations.Nullable;
  * stays behind the {@link AttemptBarrier}.
  */
 final class BudgetedAttempts extends ClientStreamTracer.Factory {
+  /** gRPC decides on a free resend only after the tracer has seen the attempt close. */
+  private static final long TRANSPARENT_RETRY_DELAY_NANOS = 100_000_000;
+
   private final RetryReservations reservations;
   private final RetriedStatuses retriedStatuses;
   private final String methodName;
   private final Context.CancellableContext callContext;
   private final AttemptBarrier barrier;
+  private final Scheduler scheduler;
 
   /** The open attempts that may be sent. */
   private int allowedCount;
@@ -42,7 +47,9 @@ final class BudgetedAttempts extends ClientStreamTracer.Factory {
       RetriedStatuses retriedStatuses,
       String methodName,
       Context.CancellableContext callContext,
-      AttemptBarrier barrier) {
+      AttemptBarrier barrier,
+      Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.barrier = barrier;
     this.callContext = callContext;
     this.reservations = reservations;
@@ -82,6 +89,15 @@ final class BudgetedAttempts extends ClientStreamTracer.Factory {
     }
     callContext.cancel(null);
     return true;
+  }
+
+  /** Ends an allowed attempt that the server may not have seen, so that gRPC may resend it. */
+  private synchronized void recordUnansweredAttempt() {
+    allowedCount--;
+    if (hasDeniedAttempt) {
+      scheduler.schedule(
+          TRANSPARENT_RETRY_DELAY_NANOS, () -> recordAttempts(0, /* isDenied= */ false));
+    }
   }
 
   /** Returns the failure whose retry was stopped by cancelling the call, or null. */
@@ -132,6 +148,10 @@ final class BudgetedAttempts extends ClientStreamTracer.Factory {
           status.isOk()
               ? null
               : new Failure(status, Objects.requireNonNullElseGet(receivedTrailers, Metadata::new));
+      if ((isAllowed || isSent) && receivedTrailers == null) {
+        recordUnansweredAttempt();
+        return;
+      }
       if (recordAttempts(isAllowed || isSent ? -1 : 0, /* isDenied= */ false)
           || status.isOk()
           || receivedTrailers == null) {

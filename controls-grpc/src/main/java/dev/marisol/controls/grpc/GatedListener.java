@@ -19,9 +19,6 @@ import java.util.concurrent.TimeUnit;
  * the callbacks.
  */
 final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<RequestT> {
-  /** What is left of a 10 s deadline. A call with less is work, whose age can show a stall. */
-  private static final int MIN_POLL_SECONDS = 9;
-
   private final ReleasingCall<RequestT, ?> call;
   private final WorkerGate gate;
   private final AdmissionRequest admission;
@@ -107,6 +104,7 @@ final class GatedListener<RequestT> extends SimpleForwardingServerCallListener<R
   /** Uses the caller's own deadline, since the server's timeout does not end a call. */
   private static boolean mayBeLongPoll() {
     var deadline = Context.current().getDeadline();
-    return deadline == null || deadline.timeRemaining(TimeUnit.SECONDS) >= MIN_POLL_SECONDS;
+    return deadline == null
+        || deadline.timeRemaining(TimeUnit.SECONDS) >= WorkerGate.MIN_LONG_POLL_TIMEOUT.toSeconds();
   }
 }

@@ -3,6 +3,7 @@ package dev.marisol.controls.grpc;
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.retry.RetryBudget;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -46,7 +47,12 @@ public final class PropagationInterceptor implements ClientInterceptor {
     AttemptBarrier barrier = new AttemptBarrier(options.getCredentials());
     BudgetedAttempts attempts =
         new BudgetedAttempts(
-            reservations, retriedStatuses, method.getFullMethodName(), callContext, barrier);
+            reservations,
+            retriedStatuses,
+            method.getFullMethodName(),
+            callContext,
+            barrier,
+            Scheduler.SYSTEM);
     ClientCall<RequestT, ReplyT> call;
     Context previous = callContext.attach();
     try {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.ContextHeaders;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.Scheduler;
+import dev.marisol.controls.Timer;
 import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.WorkerGate;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.server.Server;
 import org.junit.jupiter.api.AfterEach;
@@ -95,9 +98,13 @@ class AdmissionFilterTest {
 
   @BeforeEach
   void startServer() throws Exception {
+    startServer(gate);
+  }
+
+  private void startServer(WorkerGate serverGate) throws Exception {
     AdmissionFilter filter =
         new AdmissionFilter(
-            gate,
+            serverGate,
             new ContextHeaders(Duration.ofMinutes(5), true),
             request ->
                 request.getRequestURI().equals("/healthz") ? Priority.EXEMPT : Priority.NORMAL);
@@ -173,6 +180,39 @@ class AdmissionFilterTest {
     secondCycle.complete();
     assertThat(response.get().statusCode()).isEqualTo(200);
     assertOneRequestWasAdmittedAndReleased();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Unrelated,8000,200", "Request-Timeout-Ms,9000,200", "Request-Timeout-Ms,8000,429"})
+  void openRequestsAreAStallOnlyIfTheirTimeoutIsTooShortForALongPoll(
+      String header, String value, int expectedStatus) throws Exception {
+    AtomicLong nowNanos = new AtomicLong();
+    Scheduler steppedClock =
+        new Scheduler() {
+          @Override
+          public long nanoTime() {
+            return nowNanos.addAndGet(1000);
+          }
+
+          @Override
+          public Timer schedule(long delayNanos, Runnable task) {
+            return () -> {};
+          }
+        };
+    WorkerGate adaptive = WorkerGate.builder().scheduler(steppedClock).build();
+    server.stop();
+    startServer(adaptive);
+    sendRequest("/ok").get();
+    while (adaptive.getRunningCount() > 0) {
+      Thread.sleep(1);
+    }
+    for (int index = 0; index < 31; index++) {
+      nowNanos.addAndGet(index == 30 ? Duration.ofMinutes(6).toNanos() : 0);
+      var unused = sendRequest("/suspend", header, value);
+      suspended.take();
+    }
+
+    assertThat(sendRequest("/ok").get().statusCode()).isEqualTo(expectedStatus);
   }
 
   @Test

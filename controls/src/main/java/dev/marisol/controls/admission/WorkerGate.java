@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * thread that already holds a {@link CurrentPermit} of this gate, nothing is counted.
  */
 public final class WorkerGate implements AdmissionStatistics {
+  /**
+   * A request whose caller states a shorter timeout is taken for work, not for a {@linkplain
+   * #markAsynchronous long poll}. It allows for what a 10 s timeout has left on arrival.
+   */
+  public static final Duration MIN_LONG_POLL_TIMEOUT = Duration.ofSeconds(9);
+
   /** Abandoned work may hold its worker for at least this many mean service times. */
   private static final int ABANDONED_SERVICE_TIMES = 10;
 

@@ -7,16 +7,29 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SimulatedService.Counts;
 import dev.marisol.controls.admission.SimulatedService.Model;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long polls neither hide an overload nor are shed for it, and slow work is still limited. */
 class LongWaitRoutesTest {
   private static final long SECOND = 1_000_000_000;
+  private static final RouteLoad REPORT =
+      new RouteLoad("report", Priority.BACKGROUND, 5 * SECOND, 10, true);
+  private static final RouteLoad CHECKOUT =
+      new RouteLoad("checkout", Priority.CRITICAL, SECOND / 25, 2, false);
+
+  private record RouteLoad(
+      String name,
+      Priority priority,
+      long serviceNanos,
+      int timeoutSeconds,
+      boolean isAsynchronous) {}
 
   private final SimulatedService service = new SimulatedService(Model.POOL, 1);
   private final Random random = new Random(1);
@@ -38,6 +51,65 @@ class LongWaitRoutesTest {
     assertThat(counts.answeredCount / 20.0).isGreaterThan(0.95 * Model.POOL.capacity);
     assertThat(shedPollCount).isZero();
     assertThat(service.gate.getRunningCount()).isEqualTo(pollerCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The polls keep the limit in use, and look like work that it must hold back",
+      withExceptions = AssertionError.class)
+  void pollsThatConnectAfterAnOverloadAreNotShed() {
+    service.offerLoad(0.5, 3);
+    service.offerLoad(2, 5);
+    for (int index = 0; index < 500; index++) {
+      service.clock.schedule(random.nextLong(10 * SECOND), this::sendPoll);
+    }
+
+    service.offerLoad(0.5, 60);
+
+    assertThat(shedPollCount).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Requests that may be long polls are no evidence of a stall",
+      withExceptions = AssertionError.class)
+  void routeThatMayBeALongPollRecoversFromAPauseInAnOverload() {
+    assertThat(measureGoodputAfterPause(/* isAsynchronous= */ true)).isGreaterThan(80);
+  }
+
+  @Test
+  void otherRouteRecoversFromAPauseInAnOverload() {
+    assertThat(measureGoodputAfterPause(/* isAsynchronous= */ false)).isGreaterThan(80);
+  }
+
+  /** The pool serves 100 requests/s, and pauses for 6 s as the rate rises from 70/s to 150/s. */
+  private double measureGoodputAfterPause(boolean isAsynchronous) {
+    RouteLoad route = new RouteLoad("query", Priority.NORMAL, 2 * SECOND / 5, 2, isAsynchronous);
+    releaseConnectionsAt(service.clock.nanoTime());
+    offerQueries(route, 70, 10);
+    releaseConnectionsAt(service.clock.nanoTime() + 6 * SECOND);
+    offerQueries(route, 150, 20);
+    return offerQueries(route, 150, 30).answeredCount / 30.0;
+  }
+
+  private Counts offerQueries(RouteLoad route, double rate, int seconds) {
+    Counts counts = new Counts();
+    runArrivals(rate, seconds, () -> sendQuery(route, counts));
+    return counts;
+  }
+
+  private void runArrivals(double rate, int seconds, Runnable sender) {
+    long endNanos = service.clock.nanoTime() + seconds * SECOND;
+    while (service.clock.nanoTime() < endNanos) {
+      service.clock.advanceTo(
+          service.clock.nanoTime() + (long) (SECOND * random.nextExponential() / rate));
+      sender.run();
+    }
+  }
+
+  private void releaseConnectionsAt(long freeNanos) {
+    connectionFreeNanos.clear();
+    connectionFreeNanos.addAll(Collections.nCopies(40, freeNanos));
   }
 
   @Test
@@ -69,9 +141,7 @@ class LongWaitRoutesTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void slowAsynchronousRouteDoesNotStarveACriticalRouteOfItsPool(long seed) {
     random.setSeed(seed);
-    for (int index = 0; index < 40; index++) {
-      connectionFreeNanos.add(service.clock.nanoTime());
-    }
+    releaseConnectionsAt(service.clock.nanoTime());
     offerReportsAndCheckouts(4, 20);
     offerReportsAndCheckouts(16, 10);
 
@@ -84,38 +154,37 @@ class LongWaitRoutesTest {
   private Counts offerReportsAndCheckouts(double reportRate, int seconds) {
     Counts checkouts = new Counts();
     double rate = reportRate + 30;
-    long endNanos = service.clock.nanoTime() + seconds * SECOND;
-    while (service.clock.nanoTime() < endNanos) {
-      service.clock.advanceTo(
-          service.clock.nanoTime() + (long) (SECOND * random.nextExponential() / rate));
-      boolean isReport = random.nextDouble(rate) < reportRate;
-      sendQuery(isReport, isReport ? new Counts() : checkouts);
-    }
+    runArrivals(
+        rate,
+        seconds,
+        () -> {
+          boolean isReport = random.nextDouble(rate) < reportRate;
+          sendQuery(isReport ? REPORT : CHECKOUT, isReport ? new Counts() : checkouts);
+        });
     return checkouts;
   }
 
-  private void sendQuery(boolean isReport, Counts counts) {
+  private void sendQuery(RouteLoad route, Counts counts) {
     counts.offeredCount++;
     RequestContext context =
         RequestContext.DEFAULT
-            .withPriority(isReport ? Priority.BACKGROUND : Priority.CRITICAL)
-            .withDeadline(service.clock.createDeadline(Duration.ofSeconds(isReport ? 10 : 2)));
+            .withPriority(route.priority())
+            .withDeadline(service.clock.createDeadline(Duration.ofSeconds(route.timeoutSeconds())));
     var unused =
         service
             .gate
-            .acquireAsync(new AdmissionRequest(context, isReport ? "report" : "checkout", 0))
+            .acquireAsync(new AdmissionRequest(context, route.name(), 0))
             .thenAccept(
                 permit -> {
                   if (!permit.isGranted()) {
                     return;
                   }
-                  if (isReport) {
+                  if (route.isAsynchronous()) {
                     service.gate.markAsynchronous(permit);
                   }
                   long nowNanos = service.clock.nanoTime();
                   long endNanos =
-                      Math.max(nowNanos, connectionFreeNanos.remove())
-                          + (isReport ? 5 * SECOND : SECOND / 25);
+                      Math.max(nowNanos, connectionFreeNanos.remove()) + route.serviceNanos();
                   connectionFreeNanos.add(endNanos);
                   service.clock.schedule(
                       endNanos - nowNanos,
