@@ -42,8 +42,8 @@ runs no trials. A busy host or a long overload can start the backoff too. Single
 
 - One stall renewed the backoff. So a 40 ms stop every 5 s kept a slow leader in its role, which lost 8,863 bookings against 49, and held the advertised capacity at the present load.
   Now only two stalls within 1 s renew it: `LoopPacerTest.isolatedStallsDoNotProlongTheBackoff`. The cut-off shard below then has 478 late failures.
-- A leader that slowed tenfold during its backoff still kept its role for 9 s, and lost 3,302 bookings. It now runs trials if its services take over a tick, and loses 428:
-  `CpuShortageTest.slowLeaderIsReplacedWhileItPollsLessOften`. Running them throughout the backoff lost 51 there, but their CPU took a busy shard from 29 lost to 2,113.
+- A leader that slowed tenfold during its backoff still kept its role for 9 s, and lost 3,302 bookings. It now runs trials if its requests fail or its services take over a tick, and loses 428:
+  `CpuShortageTest.faultyLeaderIsReplacedWhileItPollsLessOften`. Running them throughout the backoff lost 51 there, but their CPU took a busy shard from 29 lost to 2,113.
 - A booking tier at 0.02 cores for three times 1 s had no late failure, and has 1,215 to 1,709. Without the backoff it has 0 to 74, but the cut-off shard has 13,989 again. A half-life of 1 s
   gave 1,288 to 1,983. The backoff stays, since it gains on all three samples: `briefShortageOfCpuInTheBookingTierCausesNoLateFailure` is expected to fail.
 

@@ -67,8 +67,9 @@ class CpuShortageTest {
     assertThat(result.timeline().get(9).get(Figure.ADVERTISED_CAPACITY)).isBetween(1200.0, 1450.0);
   }
 
-  @Test
-  void slowLeaderIsReplacedWhileItPollsLessOften() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"slowdown, factor: 10", "error"})
+  void faultyLeaderIsReplacedWhileItPollsLessOften(String fault) throws Exception {
     RunResult result =
         simulateChain(
             1,
@@ -80,8 +81,9 @@ class CpuShortageTest {
               - {at: 12s, type: pause, target: store-0-leader, duration: 40ms}
               - {at: 12200ms, type: pause, target: store-0-leader, duration: 40ms}
               - {at: 12400ms, type: pause, target: store-0-leader, duration: 40ms}
-              - {at: 12700ms, type: slowdown, target: store-0-leader, factor: 10, duration: 10s}
-            """);
+              - {at: 12700ms, type: %s, target: store-0-leader, duration: 10s}
+            """
+                .formatted(fault));
 
     assertThat(result.loss().lostBookings()).isLessThan(500);
   }

@@ -18,6 +18,7 @@ public final class LeaderObservations {
   private static final int MAX_REQUEST_COUNT = 1024;
   private static final int RATE_WINDOW_TICKS = 40;
   private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(10);
+  private static final long FAILURE_MEMORY_NANOS = MILLISECONDS.toNanos(200);
   private static final long LAG_MEMORY_NANOS = MILLISECONDS.toNanos(200);
 
   // By how many standard errors a difference must exceed chance.
@@ -39,11 +40,13 @@ public final class LeaderObservations {
   private double weightedNanos;
   private long lastTickNanos;
   private long lastLagNanos;
+  private long lastFailureNanos;
 
   LeaderObservations(EventLoop loop) {
     this.loop = loop;
     this.times = new ServiceTimes(loop);
     this.lastLagNanos = loop.nanoTime() - LAG_MEMORY_NANOS;
+    this.lastFailureNanos = loop.nanoTime() - FAILURE_MEMORY_NANOS;
     this.lastTickNanos = loop.nanoTime();
   }
 
@@ -58,6 +61,7 @@ public final class LeaderObservations {
   /** Records a caller's report of a request that the leader failed. */
   public void recordFailure() {
     failureCount++;
+    lastFailureNanos = loop.nanoTime();
     failures.set((int) (requestCount++ % MAX_REQUEST_COUNT));
   }
 
@@ -93,11 +97,13 @@ public final class LeaderObservations {
 
   /**
    * Returns whether a trial would only measure the leader's load, and cost it CPU. Rare polls add
-   * less than a tick to a service, so they do not explain services that have slowed beyond that.
+   * less than a tick to a service, so they do not explain services that have slowed beyond that, or
+   * requests that fail.
    */
   boolean precludesTrials(double minRatio) {
     return hasWaitedForCpu()
         || (loop.isThrottled()
+            && loop.nanoTime() - lastFailureNanos >= FAILURE_MEMORY_NANOS
             && times.computeAverageNanos(WINDOW_SIZE)
                 <= Math.max(
                     (double) ReplicaTiming.TICK_NANOS, minRatio * times.getBaselineNanos()));
