@@ -26,3 +26,6 @@ a running one at any time, and fails if the witness need not reach the reported 
 acceptances twice, as those of the code do.
 
 **Cost.** A few probes after each kill, and three bytes per probe reply. A replica that both others are refused by, as through a firewall, must pass its gate again.
+
+**A flaky test.** `UpCommandIT` restarted a replica right after the kill, and failed when that was within the 0.1 s. Each survivor now logs the exclusion, and the test waits for that line.
+`StoppedReplicaTest.servesAfterRestartJustAfterKill` keeps the immediate restart, and is expected to fail.

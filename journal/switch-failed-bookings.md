@@ -21,3 +21,7 @@ With both, the same script had no failure in its 16 switches to `on` or `off`. S
 On four cores, 14 switches among `on`, `off`, `industry` and `netflix` failed none of 10,941 bookings. With seven processes, the riders and the command on two cores,
 2 of 12 switches gave 18 of 20,675 bookings a 504, one of them a switch to `on`. Those that were printed came after 23 to 57 ms. That fits `failover`, which gives up on a silent
 node in time for the 50 ms of a refusal, but it was not traced further. No fix was tried.
+
+A simulation shows one such case. A gateway stalls for 400 ms across a switch, and the booking node for 80 ms longer: 146 of 4,384 bookings fail, and none without the switch.
+The gateway's own stall makes the node's last reply too old for `RecentReplies`, so the node gets no hold time. With 780 ms in place of its 330 ms, none fails, but that only moves
+the limit. Whether the real 504s have this cause is unknown. `ControlSwitchesTest.switchOnBusyHostLosesNoBooking` is expected to fail.

@@ -1,5 +1,6 @@
 package dev.marisol.services.store;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.store.replication.Leader;
@@ -77,6 +79,7 @@ final class DuplicateFaults {
     // A replaced machine is an old backup, whose uncommitted entries can look like a fork's
     // original.
     if (members.stream().anyMatch(Machine::isUndecided)) {
+      assertAmbiguousLogs(members.stream().map(Machine::readHistory).toList());
       members.stream().filter(member -> member.index < spareCount).forEach(Machine::restartEmpty);
     }
     int expectedCount = machines.stream().mapToInt(Machine::countBookings).max().orElseThrow() + 1;
@@ -87,6 +90,25 @@ final class DuplicateFaults {
         .as("a new booking on every machine that has an address")
         .isTrue();
     return world.getEventCount();
+  }
+
+  /** A shard may wait only if a minority's later term lacks another member's last entry. */
+  private void assertAmbiguousLogs(List<History> histories) {
+    for (History history : histories) {
+      assertThat(histories).as("contradictions within one shard").noneMatch(history::contradicts);
+    }
+    assertThat(histories)
+        .as("an ambiguous log in a waiting shard")
+        .anyMatch(
+            history -> {
+              List<History> laterHistories =
+                  histories.stream()
+                      .filter(other -> other.position().term() > history.position().term())
+                      .toList();
+              return laterHistories.size() <= histories.size() / 2
+                  && laterHistories.stream()
+                      .anyMatch(later -> later.skipsEntry(history.position()));
+            });
   }
 
   private void applyFault() {
@@ -173,6 +195,10 @@ final class DuplicateFaults {
 
     int countBookings() {
       return replica == null ? 0 : replica.getDirectory().getLedger().countBookings();
+    }
+
+    History readHistory() {
+      return requireNonNull(replica).getDirectory().readHistory(List.of());
     }
 
     boolean isUndecided() {

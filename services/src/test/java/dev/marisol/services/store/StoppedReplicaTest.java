@@ -122,6 +122,19 @@ class StoppedReplicaTest {
     assertThat(shard.findLeader()).isNotEqualTo(-1);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The exclusion of a stopped replica takes both others about 0.1 s",
+      withExceptions = AssertionError.class)
+  void servesAfterRestartJustAfterKill() {
+    assertThat(shard.waitForLeader()).isZero();
+    shard.getNode(2).kill();
+    shard.runForMillis(10);
+    shard.restart(1, files -> files);
+    shard.runForMillis(10_000);
+    assertThat(shard.findLeader()).isNotEqualTo(-1);
+  }
+
   /** An excluded replica would need both others for its gate. */
   @Test
   void partitionedReplicaIsNotExcluded() {

@@ -96,6 +96,26 @@ class StoreSlownessTest {
     assertThat(shard.getTerm(shard.findLeader())).isOne();
   }
 
+  /** A batch of 50 ms of this link in each round trip is less than the new bookings. */
+  @Test
+  void followerBehindSlowLinkWithLatencyCatchesUpUnderLoad() {
+    int follower = 1;
+    SimulatedShard shard = new SimulatedShard(1, new Topology(1, 0, 0, 1, 3), 0, 8192);
+    assertThat(shard.waitForLeader()).isZero();
+    shard.bookSeats(0, 0, 3000);
+    shard.setLinkBytesPerSecond(250_000);
+    shard.getNode(follower).setDelay(MILLISECONDS.toNanos(400));
+    shard.restart(follower, files -> Map.of());
+    for (int rider = 3000; rider < 39_000; rider++) {
+      shard.send(0, SimulatedShard.createRequest(rider), SECONDS.toNanos(1), outcome -> {});
+      shard.runForNanos(SECONDS.toNanos(1) / 900);
+    }
+
+    assertThat(shard.getLedger(0).countBookings()).isGreaterThan(38_800);
+    assertThat(shard.getLedger(follower).countBookings()).isGreaterThan(37_000);
+    assertThat(shard.getTerm(shard.findLeader())).isOne();
+  }
+
   @Test
   void admitsShortDeadlinesAgainAfterOneSlowCommit() {
     SimulatedShard shard = new SimulatedShard(1, 3);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A simulation is deterministic, so a switch that had no effect would give an identical run. */
 class ControlSwitchesTest {
@@ -46,6 +47,27 @@ class ControlSwitchesTest {
   /** The pauses stand for real processes that load the classes of the new controls. */
   @Test
   void switchOfHealthyChainLosesNoBooking() throws Exception {
+    assertSwitchesLoseNoBooking(
+        """
+          - {at: 2990ms, type: pause, target: booking, duration: 80ms}
+          - {at: 3990ms, type: pause, target: store, duration: 80ms}
+        """);
+  }
+
+  /** Without the switches, these pauses lose no booking. */
+  @Test
+  @ExpectedToFail(
+      value = "After its own stall, the gateway's new service gives a silent node no hold time",
+      withExceptions = AssertionError.class)
+  void switchOnBusyHostLosesNoBooking() throws Exception {
+    assertSwitchesLoseNoBooking(
+        """
+          - {at: 2990ms, type: pause, target: gateway, duration: 400ms}
+          - {at: 2990ms, type: pause, target: booking, duration: 480ms}
+        """);
+  }
+
+  private void assertSwitchesLoseNoBooking(String faults) throws Exception {
     String scenario =
         """
         duration: 1s
@@ -55,16 +77,15 @@ class ControlSwitchesTest {
         workload: {rate: 300, booking_share: 1}
         rider: {retries: 0}
         gateway: {retries: 0}
-        faults:
-          - {at: 2990ms, type: pause, target: booking, duration: 80ms}
-          - {at: 3990ms, type: pause, target: store, duration: 80ms}
         actions:
           - {at: 3s, type: set_controls, controls: on-without-near-cache}
           - {at: 4s, type: set_controls, controls: 'on'}
+        faults:
         """;
 
     RunResult result =
-        CheckedSimulation.runAndCheck(scenario, "on", SimulationHooks.NONE, outputDirectory);
+        CheckedSimulation.runAndCheck(
+            scenario + faults, "on", SimulationHooks.NONE, outputDirectory);
 
     assertThat(result.loss().bookingCount()).isPositive();
     assertThat(result.loss().lostBookings()).isZero();

@@ -213,7 +213,14 @@ class UpCommandIT {
 
   private void assertRepairsShardWithKilledReplica() throws Exception {
     waitUntil("every replica has caught up", () -> countNodesInState("leader|follower") == 3);
+    Path witnessLog = getDirectory().resolve("logs/store-0-0.log");
+    int logLength = Files.readString(witnessLog).length();
     runCommand(0, "fault", "kill", "store-0-2");
+    waitUntil(
+        "store-0-0 has excluded the killed replica",
+        () -> Files.readString(witnessLog).indexOf("replica 1 can restart", logLength) >= 0);
+    // The witness must also have the other's log, which may take an election.
+    assertThat(waitForReply("GET", "")).contains("\"rider\":42");
     runCommand(0, "fault", "restart", "store-0-1", "--duration=1ms", "--wait");
     waitUntil("both others serve", () -> countNodesInState("leader|follower") == 2);
     assertThat(waitForReply("GET", "")).contains("\"rider\":42");

@@ -36,6 +36,14 @@ public final class AwaitedReplicas {
             Long.bitCount(replicaMask) == 1 ? names : "NAME");
   }
 
+  /** Tells an operator that the gate of {@code other} no longer needs {@code excluded}. */
+  static void logExclusion(Member excluded, Member other) {
+    LOGGER.warn(
+        "replica {} of this shard is stopped and excluded, so replica {} can restart without it",
+        excluded.replica(),
+        other.replica());
+  }
+
   /** Returns a bit for each awaited replica. Thread-safe. */
   int getMask() {
     return replicaMask;

@@ -68,6 +68,7 @@ final class Exclusion {
             .filter(reply.view().superseded()::contains)
             .isPresent()) {
       confirmation = reply;
+      AwaitedReplicas.logExclusion(third, member);
     }
   }
 

@@ -274,6 +274,7 @@ final class Followers {
     }
     long sentTick = tickCount;
     long sentNanos = context.loop().nanoTime();
+    long sentCommitIndex = node.state().commitIndex();
     calls.sendRequest(
         follower.member,
         request,
@@ -284,7 +285,10 @@ final class Followers {
           if (result instanceof AppendRejection) {
             follower.window.reset();
           } else {
-            follower.window.recordRoundTrip(batchSize, context.loop().nanoTime() - sentNanos);
+            follower.window.recordRoundTrip(
+                batchSize,
+                context.loop().nanoTime() - sentNanos,
+                node.state().commitIndex() - sentCommitIndex);
           }
           follower.roundTripTicks = Math.max(tickCount - sentTick, follower.roundTripTicks * 3 / 4);
           follower.responseDueTick = tickCount + follower.roundTripTicks;
