@@ -11,7 +11,7 @@ Found by a model tester. A scenario whose store is 73% busy became 121% busy on 
 per request, and a variant with `train_skew: 1.2` had 27% more misses. Sizing now takes another factor if one keeps both figures, or else the full scale. If that would
 exhaust the machine, it exits 2 and names the key. A sweep over the trains or their skew keeps the full scale.
 
-**Tests.** `MachineSizingTest.keepsTheHitRatioIfMissesComeFromEviction`, `refusesAReductionThatWouldChangeTheLoadOfTheStore`, `keepsTheKeysPerRequestOfFewTrains`, `SweepTest.keepsTheScaleIfAReductionWouldChangeAPoint`.
+**Tests.** `MachineSizingTest.keepsTheHitRatioIfMissesComeFromEviction`, `refusesAKeyWhoseEffectTheReductionWouldChange`, `keepsTheKeysPerRequestOfFewTrains`, `SweepTest.keepsTheScaleIfAReductionWouldChangeAPoint`.
 
 **Cost.** Up to 26 more predictions before a run; not timed. `no-change-feed` exits 2 on two to four cores, and runs at full scale on eight. No other shipped scenario
 changes its size on 1, 2, 3, 4, 8 or 16 cores.

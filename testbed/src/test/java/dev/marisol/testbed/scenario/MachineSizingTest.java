@@ -85,23 +85,6 @@ class MachineSizingTest {
         .isCloseTo(Prediction.of(document.resolve()).hitRatio(), within(0.001));
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "inventory.trains | inventory: {trains: 1}",
-        "inventory.trains | inventory: {trains: 40}",
-        "inventory.trains | variants: [{name: few, set: {inventory.trains: 1}}]",
-        "cache.change_feed | cache: {change_feed: false}",
-        "workload.train_skew | variants: [{name: steep, set: {workload.train_skew: 1.2}}]",
-        "workload.train_skew | workload: {train_skew: 3}"
-      })
-  void refusesAReductionThatWouldChangeTheLoadOfTheStore(String key, String yaml) {
-    assertThatThrownBy(() -> shrinkToCores(ScenarioDocument.parse(yaml, "test.yaml"), 2))
-        .isInstanceOf(IrreducibleScenarioException.class)
-        .hasMessageStartingWith("test.yaml:1: " + key + " would have another effect");
-  }
-
   @Test
   void reducesAnyInventoryForAChainThatGetsNoVerdict() {
     ScenarioDocument document = ScenarioDocument.parse("inventory: {trains: 1}", "test.yaml");
@@ -157,6 +140,12 @@ class MachineSizingTest {
   @CsvSource(
       delimiter = '|',
       value = {
+        "inventory.trains | inventory: {trains: 1}",
+        "inventory.trains | inventory: {trains: 40}",
+        "inventory.trains | variants: [{name: few, set: {inventory.trains: 1}}]",
+        "cache.change_feed | cache: {change_feed: false}",
+        "workload.train_skew | variants: [{name: steep, set: {workload.train_skew: 1.2}}]",
+        "workload.train_skew | workload: {train_skew: 3}",
         "gateway.cpu | gateway: {cpu: 0.3}",
         "booking.max_concurrency | booking: {max_concurrency: 2}",
         "store.cpu | variants: [{name: small, set: {store.cpu: 0.3}}]",
