@@ -7,6 +7,6 @@ Found by a model developer, in the code. Two replicas that contradict each other
 
 **Fix.** They begin once every replica of the shard has reported.
 
-**Test.** `ConflictMonitorTest`.
+**Test.** `ConflictMonitorTest`. On real processes, with the third host 35 s late, `up` ended before the fix and served after it.
 
 **Cost.** If a host never comes, `up` waits for its start-up timeout of 10 minutes, as it does without a conflict. Only the replica's log then names the conflict.
