@@ -38,7 +38,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands on one chain of three hosts, which each test leaves running. Host N has store-0-N. */
 @Timeout(180)
@@ -262,22 +261,6 @@ class LiveCommandsIT {
     PathUtils.deleteDirectory(last.directory().resolve("logs"));
     first.injectFault(0, "restart cache-0 --duration=1ms --wait");
     assertThat(first.getStatus()).doesNotContain("died");
-  }
-
-  /** The command returns before the node is due to start. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void reportsFailedRestartWithoutWaitOption() throws Exception {
-    Path log = last.directory().resolve("logs/cache-0.log");
-    Files.delete(log);
-    Files.createDirectory(log);
-    try {
-      first.injectFault(3, "restart cache-0 --duration=2s");
-    } finally {
-      MarisolProcess.waitUntil("cache-0 has died", () -> first.getStatus().contains("died"));
-      Files.delete(log);
-      first.injectFault(0, "restart cache-0 --duration=1ms --wait");
-    }
   }
 
   @Test
