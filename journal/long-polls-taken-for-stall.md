@@ -15,7 +15,7 @@ The starter also recognizes `Flux` and emitter streams by their element or media
 `InterceptorsTest.openCallsAreAStallOnlyIfTheirDeadlineIsTooShortForALongPoll` got `RESOURCE_EXHAUSTED` before. Such calls have the same cost, and once cancelled keep their permit only for `abandonedWorkTimeout`.
 
 **That cost was a collapse.** A model tester paused the database of a route that returns futures for 3 s, under 120 requests/s for a capacity of 100. It answered nothing for the remaining 60 s, and its first limit came from the backlog.
-Now a servlet request whose `Request-Timeout-Ms` is under 9 s is not marked either. The route answers 84 to 98 requests/s from 5 s on (`AdmissionFilterTest.openRequestsAreAStallOnlyIfTheirTimeoutIsTooShortForALongPoll`).
-So polls that outlast such a stated timeout can be taken for a stall.
+An attempt did not mark a servlet request whose `Request-Timeout-Ms` was under 9 s. The route then answered 84 to 98 requests/s from 5 s on.
+But another model tester found that healthy 5 s polls with a stated timeout of 8 s were shed without end, since their abandoned permits looked like a stall. It was undone (`AdmissionFilterTest.openPollsAreNoStallWhateverTheirTimeout`).
 
-Without the header the collapse stays open, at 0 against 96 requests/s in simulation (`LongWaitRoutesTest.routeThatMayBeALongPollRecoversFromAPauseInAnOverload`). During the pause, that route looks like polls for which no event comes.
+So the collapse stays open, at 0 against 96 requests/s in simulation (`LongWaitRoutesTest.routeThatMayBeALongPollRecoversFromAPauseInAnOverload`). During the pause, that route looks like polls for which no event comes.

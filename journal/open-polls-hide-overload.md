@@ -36,3 +36,8 @@ Those are 12 seeds for each of eight steps and ramps, from between 1 and 7 repor
 
 A model tester connected 500 pollers just after a 5 s overload of another route. They were shed for 50 to over 90 s, with or without the second queue. They keep the limit in use, and it grows only as they complete.
 Moving them under a limit would also free the slow work above. No other fix was tried. `LongWaitRoutesTest.pollsThatConnectAfterAnOverloadAreNotShed` is expected to fail, with 20,637 sheds in 60 s.
+
+## Open: a route of variable latency
+
+A model tester ran 500 polls beside a healthy route whose first requests were fast, or whose latency is exponential. In a third route's overload, 3,648 to 11,430 polls were shed, and in two of three cases thousands of requests timed out.
+`Partition` keeps the lowest mean latency that it has ever seen, so the healthy route always counts as delayed, and no poll moves to its own queue. That rule keeps slow work from starving a critical route, which was worse. No fix was tried.

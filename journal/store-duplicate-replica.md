@@ -13,3 +13,7 @@ This left [blocked elections](store-duplicate-blocks-election.md) and [a split s
 **Test.** `DuplicateReplicaTest`.
 
 **Cost.** Ten bytes per request between replicas, and a few more probes at each restart. Not measured.
+
+## Open: two duplicated members of five
+
+`StoreFaultsMain DUPLICATE 5` fails seeds 12101336 and 12101635 with "a leader lacks a committed entry". They are not traced. The first is an expected failure in `StoreRandomFaultsTest`.

@@ -148,7 +148,7 @@ public final class AdmissionFilter extends HttpFilter {
       if (request.isAsyncStarted() && !isEventStream(request, response)) {
         request.getAsyncContext().addListener(admitted);
         isReleaseDeferred = true;
-        if (mayBeLongPoll(request)) {
+        if (request.getAttribute(BLOCKING_WORK_ATTRIBUTE) == null) {
           gate.markAsynchronous(permit);
         }
       }
@@ -157,15 +157,6 @@ public final class AdmissionFilter extends HttpFilter {
         permit.close();
       }
     }
-  }
-
-  /** Uses the caller's own timeout, since the server's does not end a request. */
-  private static boolean mayBeLongPoll(HttpServletRequest request) {
-    String timeoutMillis = request.getHeader(ContextHeaders.TIMEOUT_HEADER);
-    return request.getAttribute(BLOCKING_WORK_ATTRIBUTE) == null
-        && (timeoutMillis == null
-            || ContextHeaders.parseNumber(ContextHeaders.TIMEOUT_HEADER, timeoutMillis)
-                >= WorkerGate.MIN_LONG_POLL_TIMEOUT.toMillis());
   }
 
   private static boolean isEventStream(HttpServletRequest request, HttpServletResponse response) {

@@ -183,9 +183,8 @@ class AdmissionFilterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Unrelated,8000,200", "Request-Timeout-Ms,9000,200", "Request-Timeout-Ms,8000,429"})
-  void openRequestsAreAStallOnlyIfTheirTimeoutIsTooShortForALongPoll(
-      String header, String value, int expectedStatus) throws Exception {
+  @CsvSource({"Unrelated,8000", "Request-Timeout-Ms,9000", "Request-Timeout-Ms,8000"})
+  void openPollsAreNoStallWhateverTheirTimeout(String header, String value) throws Exception {
     AtomicLong nowNanos = new AtomicLong();
     Scheduler steppedClock =
         new Scheduler() {
@@ -212,7 +211,7 @@ class AdmissionFilterTest {
       suspended.take();
     }
 
-    assertThat(sendRequest("/ok").get().statusCode()).isEqualTo(expectedStatus);
+    assertThat(sendRequest("/ok").get().statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerGate implements AdmissionStatistics {
   /**
-   * A request whose caller states a shorter timeout is taken for work, not for a {@linkplain
+   * A gRPC call whose caller states a shorter timeout is taken for work, not for a {@linkplain
    * #markAsynchronous long poll}. It allows for what a 10 s timeout has left on arrival.
    */
   public static final Duration MIN_LONG_POLL_TIMEOUT = Duration.ofSeconds(9);

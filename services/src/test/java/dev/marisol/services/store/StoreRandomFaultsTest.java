@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Set {@code marisol.firstSeed} and {@code marisol.seedCount} to replay a seed or to run more. */
 class StoreRandomFaultsTest {
@@ -28,6 +29,12 @@ class StoreRandomFaultsTest {
     LongStream.range(firstSeed, firstSeed + Long.getLong("marisol.seedCount", 25))
         .parallel()
         .forEach(seed -> schedule.runSeed(seed, replicaCount));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void leaderKeepsCommittedEntriesWhileTwoOfFiveMembersRunOnTwoMachines() {
+    FaultSchedule.DUPLICATE.runSeed(12_101_336, 5);
   }
 
   @Test
