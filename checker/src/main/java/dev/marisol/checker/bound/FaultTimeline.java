@@ -91,20 +91,28 @@ final class FaultTimeline {
         Stream.concat(
             listProcessStops(node).stream(),
             listPeriods(node, FaultType.RESTART).stream()
-                .map(
-                    restart ->
-                        new Interval(restart.endNanos(), findRejoin(node, restart.endNanos())))));
+                .map(restart -> new Interval(restart.endNanos(), findRejoin(node, restart)))));
   }
 
-  /** A restarted replica may have lost data, so it must first hear from a majority of others. */
-  private long findRejoin(int node, long startNanos) {
+  /**
+   * A restarted replica may have lost data, so it must first hear from a majority of others. It
+   * does not wait for one whose process ended earlier, which the rest may have excluded.
+   */
+  private long findRejoin(int node, Interval restart) {
+    long startNanos = restart.endNanos();
     if (node == RIDERS || run.nodes().get(node).tier() != RunDescription.Tier.STORE) {
       return startNanos;
     }
     List<Integer> replicas = run.findReplicas(run.nodes().get(node).group());
     return replicas.stream()
         .filter(other -> other != node)
-        .mapToLong(other -> Link.skipOutages(listProcessStops(other), startNanos))
+        .mapToLong(
+            other ->
+                listDowntimes(other).stream()
+                        .anyMatch(
+                            downtime -> downtime.startNanos() - lagNanos < restart.startNanos())
+                    ? startNanos
+                    : Link.skipOutages(listProcessStops(other), startNanos))
         .sorted()
         .skip(replicas.size() / 2)
         .findFirst()

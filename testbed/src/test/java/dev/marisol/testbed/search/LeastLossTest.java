@@ -119,6 +119,22 @@ class LeastLossTest {
     assertNear(bound.lostBookings(), bookings, result.loss().lostBookings());
   }
 
+  /** The other two exclude a killed replica, so the one that restarts does not wait for it. */
+  @Test
+  void restartBesideAKilledReplicaEndsTheOutage() throws Exception {
+    String faults =
+        """
+        faults:
+          - {at: 2s, type: kill, target: store-0-1}
+          - {at: 3s, type: restart, target: store-0-2, duration: 5s}
+          - {at: 12s, type: surge, factor: 1.1, duration: 2s}
+        """;
+    RunResult result = simulate(ScenarioDocument.parse(CHAIN + faults, "chain"), "on");
+
+    assertThat(requireNonNull(result.minLoss()).lostRequests())
+        .isBetween(2000L, result.loss().lostRequests());
+  }
+
   /** The store serves 200 of the 2,000 equally popular keys a second. */
   @ParameterizedTest
   @CsvSource({"'[cache, booking]', true", "cache, false"})
