@@ -15,9 +15,19 @@ that "1400 trains per day" was refused.
 The exception for that note let "HTTP 200 responses per minute" through, as the same tester found. It now lists the nouns that cannot be requests. The queries
 `increase(...[1m])`, `rate(...) * 60` and `as_count()` also count as periods.
 
-**Not fixed.** "max per bucket" and a constant column of `1000 req/s` are refused. The same texts can state the unit, and a refusal has a remedy that a wrong rate lacks.
-`ignoresAnUnrelatedNoteThatResemblesAUnit` is expected to fail.
-
 **Tests.** `RateCsvTest.refusesAnotherUnitOrMultiplierInAnyNote` and `ignoresANoteThatDoesNotContradictTheHeader` put each note in five positions.
 
-**Cost.** A note such as "2 million requests per day" needs `rate_unit`. Notes are matched by patterns, so a unit in other prose is not recognized.
+**Cost.** A note such as "2 million requests per day" needs `rate_unit`.
+
+## A rule that fails safe
+
+A model tester found that `SUM(INCREASE(x[1m]))`, `increase (x[1m])`, `count(*) by bin(5m)` and `Period: 60 seconds` were still read as requests/s.
+Each earlier fix had listed more phrases to refuse, so whatever it missed was a wrong rate.
+
+**Fix.** `RateNote` reverses that. It removes the phrases whose meaning is known: a plain PromQL `rate`, "sampled every", "max per bucket" and rates of trains or bytes.
+If the header is only `rate`, any remaining duration, name of a time bucket, count, scale or `unit:` exits 2, whatever surrounds it. A header or cell with
+its own unit yields only to another stated unit, or to a count together with a duration. A constant column named `limit`, `capacity`, `threshold`, `target` or `quota` is a series.
+
+**Tests.** `refusesAnyNoteWithAnUnexplainedDuration` draws durations in arbitrary surroundings. With `aHeaderWithAUnitYieldsOnlyToACountOverAnotherPeriod` and the new notes, 71 cases failed before.
+
+**Cost.** Under the header `rate`, a harmless note such as "last 6 hours" needs `rate_unit`, or the header `req/s`. A unit in a language whose words for time the parser lacks is still not seen.

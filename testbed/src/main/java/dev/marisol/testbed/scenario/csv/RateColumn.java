@@ -40,7 +40,8 @@ record RateColumn(
 
   List<Double> parseRates(List<Cell> cells) {
     // The header "rate" means what the scenario key of that name does.
-    RateLabel label = RateLabel.parseLabel(header.equalsIgnoreCase("rate") ? "req/s" : header);
+    boolean hasDefaultUnit = header.equalsIgnoreCase("rate");
+    RateLabel label = RateLabel.parseLabel(hasDefaultUnit ? "req/s" : header);
     Set<Scale> scales = new LinkedHashSet<>();
     Optional<RateUnit> columnUnit = Optional.ofNullable(options.rateUnit()).or(label::findUnit);
     double secondsPerRow = options.rateUnit() == RateUnit.PER_ROW ? bucketSeconds.getAsDouble() : 1;
@@ -83,7 +84,10 @@ record RateColumn(
       multipliers.add(label.multiplier() * cellLabel.multiplier() / unitSeconds);
     }
     if (options.rateUnit() == null) {
-      notes.forEach(note -> rejectConflict(note, scales));
+      boolean isUnitAssumed =
+          hasDefaultUnit
+              && cellLabels.values().stream().anyMatch(cellLabel -> cellLabel.findUnit().isEmpty());
+      notes.forEach(note -> rejectConflict(note, scales, isUnitAssumed));
     }
     List<BigDecimal> numbers = NumberColumn.parseNumbers(numberCells, options.decimalSeparator());
     return IntStream.range(0, numbers.size())
@@ -93,8 +97,9 @@ record RateColumn(
   }
 
   /** A note such as {@code Figures in thousands} may or may not describe the rate column. */
-  private static void rejectConflict(Cell note, Set<Scale> scales) {
-    RateLabel label = RateLabel.parseNote(note.text());
+  private static void rejectConflict(Cell note, Set<Scale> scales, boolean isUnitAssumed) {
+    RateNote parsedNote = RateNote.parseNote(note.text());
+    RateLabel label = parsedNote.label();
     if (label.multiplier() != 1
         && scales.stream().noneMatch(scale -> scale.multiplier() == label.multiplier())) {
       throw new RateCsvException(
@@ -109,6 +114,12 @@ record RateColumn(
       throw new RateCsvException(
           note,
           "has another unit than the rates; move it into their header, or set workload.rate_csv.rate_unit");
+    }
+    if (isUnitAssumed ? parsedNote.mayStateUnit() : parsedNote.mayCountOverPeriod()) {
+      throw new RateCsvException(
+          note,
+          "has a duration, count or unit that may describe the rates; set"
+              + " workload.rate_csv.rate_unit, and workload.rate_factor if they need a multiplier");
     }
   }
 

@@ -39,7 +39,7 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
           RateUnit.PER_HOUR, "h|hrs?|hours?|hourly|stunden?|heures?|horas?");
 
   /** Such as {@code min} or {@code 5 minutes}. Group 1 is the count, and group 2 the unit. */
-  private static final String PERIOD =
+  static final String PERIOD =
       "((?:[0-9]{1,9} ?){1,2}|(?:half|quarter|one|two|three|four|five|six|ten|twelve|fifteen|twenty|thirty|sixty) )?("
           + String.join("|", UNIT_NAMES.values())
           + "|ms|millis|milliseconds?|d|days?|tag|jour|weeks?|months?|years?|row|bucket|interval|bin"
@@ -76,19 +76,19 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
    */
   private static final Pattern OTHER_RATE =
       Pattern.compile(
-          "(?i)(?<!\\S)(?:(?:[0-9][0-9.,]{0,20}|one) (?:trains?|samples?|rows?|[kmgt]i?b)(?: per |/)"
+          "(?i)(?<![^\\s#])(?:(?:[0-9][0-9.,]{0,20}|one) (?:trains?|samples?|rows?|[kmgt]i?b)(?: per |/)"
               + PERIOD
               + "|n/d|y/m)(?!\\S)");
 
   /** A PromQL or LogQL count. The groups are the length and the unit of its range, if literal. */
   private static final Pattern RANGE_COUNT =
       Pattern.compile(
-          "\\b(?:increase|i?delta|(?:count|sum)_over_time)\\((?:[^\\[]{0,1000}\\[([0-9]+)([smh])[\\]:])?");
+          "(?i)\\b(?:increase|i?delta|(?:count|sum)_over_time)\\((?:[^\\[]{0,1000}\\[([0-9]+)((?-i:[smh]))[\\]:])?");
 
   /** A query whose period is unknown: Datadog's count per bucket, or a scaled function. */
   private static final Pattern SCALED_QUERY =
       Pattern.compile(
-          "\\bas_count\\(|\\b(?:i?rate|sum) ?(?:by ?)?\\(.{0,1000}\\) *[*/] *[0-9]|[0-9] *\\* *(?:sum|i?rate)\\b");
+          "(?i)\\bas_count\\(|\\b(?:i?rate|sum) ?(?:by ?)?\\(.{0,1000}\\) *[*/] *[0-9]|[0-9] *\\* *(?:sum|i?rate)\\b");
 
   /** A note that is only such a rate, as in {@code Unit: 1000 req/s}, states a multiplier. */
   private static final Pattern THOUSAND_AS_UNIT =
@@ -117,10 +117,14 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
         RANGE_COUNT
             .matcher(text + (SCALED_QUERY.matcher(text).find() ? " per interval" : ""))
             .replaceAll(match -> match.group(1) == null ? " per interval " : " per $1 $2 ");
-    words = OTHER_RATE.matcher(NOTE_PUNCTUATION.matcher(words).replaceAll(" ")).replaceAll(" ");
+    words = removeOtherRates(NOTE_PUNCTUATION.matcher(words).replaceAll(" "));
     words =
         NUMBER_WITH_MULTIPLIER.matcher(words).replaceAll(match -> isQuantity(match) ? " " : " $3 ");
     return parseLabel(THOUSAND_AS_UNIT.matcher(words).replaceAll(" thousand ").replace('=', ' '));
+  }
+
+  static String removeOtherRates(String text) {
+    return OTHER_RATE.matcher(text).replaceAll(" ");
   }
 
   /** A power of ten may be a scale whatever surrounds it. */

@@ -38,6 +38,10 @@ record Table(
   /** Starts with {@code #}, but is not a spreadsheet's error value such as {@code #DIV/0!}. */
   private static final Pattern COMMENT = Pattern.compile("#(?!N/A$|[A-Z/0]+[!?]$)");
 
+  /** The header of a series that may be constant. */
+  private static final Pattern LIMIT_HEADER =
+      Pattern.compile("(?i)limit|capacity|threshold|target|quota");
+
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("(?<=[a-z])(?=[A-Z])|[-_.,()\\[\\] ]+");
 
@@ -101,13 +105,16 @@ record Table(
 
   /**
    * The header and the units of a series describe only that series. A text such as {@code 1/min} or
-   * {@code per 5 minutes} looks numeric, but a series starts with a digit and varies.
+   * {@code per 5 minutes} looks numeric, but a series starts with a digit, and varies unless it is
+   * a limit.
    */
   private Stream<Cell> streamColumnNotes(int index) {
     List<Cell> cells = rows.stream().map(row -> row.get(index)).toList();
     Predicate<Cell> isValue = cell -> isNumeric(cell) && !Character.isLetter(cell.text().charAt(0));
-    boolean varies = cells.stream().filter(isValue).map(Cell::text).distinct().count() > 1;
-    Stream<Cell> texts = cells.stream().filter(cell -> !varies || !isValue.test(cell));
+    boolean isSeries =
+        cells.stream().filter(isValue).map(Cell::text).distinct().count() > 1
+            || LIMIT_HEADER.matcher(headerCells.get(index).text()).matches();
+    Stream<Cell> texts = cells.stream().filter(cell -> !isSeries || !isValue.test(cell));
     return cells.stream().noneMatch(isValue)
         ? Stream.concat(Stream.of(headerCells.get(index)), texts)
         : texts;

@@ -1,22 +1,24 @@
 package dev.marisol.testbed.scenario.csv;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RateCsvTest {
   private static final RateCsv.Options INFERRED =
@@ -161,6 +163,23 @@ class RateCsvTest {
         "sum(rate(http_requests_total[5m])) * 60",
         "60 * sum(rate(http_requests_total[5m]))",
         "sum:http.hits{*}.as_count()",
+        "SUM(INCREASE(x[1m]))",
+        "increase (x[1m])",
+        "increase (x[$__interval])",
+        "stats count(*) by bin(5m)",
+        "Period: 60 seconds - Statistic: Sum",
+        "timechart span=1m count",
+        "stats count by _time",
+        "per_minute(sum:requests{*})",
+        "avg(rate(x[1m])) * 60",
+        "sum(rate(x[$range])) * $factor",
+        "unknown_function(sum(rate(x[1m])))",
+        "aggregation PT5M",
+        "5min",
+        "minutely",
+        "step 60",
+        "unit: lakh",
+        "multiply by 60",
         "1000 req/s",
         "2 million riders. Figures in thousands"
       })
@@ -193,7 +212,12 @@ class RateCsvTest {
         "Sampled every 5 minutes",
         "Daily export of GET /api/m",
         "dates are d/m/y",
-        "as per the forecast"
+        "as per the forecast",
+        "max per bucket",
+        "total requests per second",
+        "sum by (job) (irate(http_requests_total{code=200}[$__rate_interval]))",
+        "Query: SUM(RATE(x[5m])) by (job)",
+        "Exported 2027-01-08 18:00"
       })
   void ignoresANoteThatDoesNotContradictTheHeader(String note) throws IOException {
     for (String text : listFilesWithNote(note)) {
@@ -201,13 +225,54 @@ class RateCsvTest {
     }
   }
 
-  /** The same text can say that the rates are counts per bucket. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void ignoresAnUnrelatedNoteThatResemblesAUnit() {
-    String text = "# max per bucket\ns,rate\n0,900.5\n60,45200\n";
+  /** The parser needs to know neither the query language nor the words around a duration. */
+  @RepeatedTest(50)
+  void refusesAnyNoteWithAnUnexplainedDuration(RepetitionInfo repetition) {
+    Random random = new Random(repetition.getCurrentRepetition());
+    List<String> frames = List.of("f(x[%s])", "g (x %s)", "key=%s", "%s", "x:%s!y", "wort %s mot");
+    List<String> units = List.of("s", "sec", "m", "min", "Minutes", "h", "HOURS", "d", "ms", "w");
+    String duration =
+        random.nextInt(2, 400)
+            + (random.nextBoolean() ? " " : "")
+            + units.get(random.nextInt(units.size()));
 
-    assertThatCode(() -> readText(text, createColumnOptions(null))).doesNotThrowAnyException();
+    refusesAnotherUnitOrMultiplierInAnyNote(
+        frames.get(random.nextInt(frames.size())).formatted(duration));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          rps | SUM(INCREASE(x[1m]))                  | false
+          rps | increase (x[1m])                      | false
+          rps | count(*) by bin(5m)                   | false
+          rps | sum(rate(x[1m])) * 60                 | false
+          rpm | sum(rate(x[5m]))                      | false
+          rpm | SUM(INCREASE(x[1m]))                  | true
+          rps | step: 60s sum(rate(x[5m]))            | true
+          rps | uptime 3 days                         | true
+          rps | count of the seats                    | true
+          """)
+  void aHeaderWithAUnitYieldsOnlyToACountOverAnotherPeriod(
+      String header, String note, boolean isAccepted) {
+    Throwable error =
+        catchThrowable(
+            () -> readText("# %s\ns,%s\n0,9\n60,45\n".formatted(note, header), INFERRED));
+
+    if (isAccepted) {
+      assertThat(error).isNull();
+    } else {
+      assertThat(error).hasMessageContaining("rate_unit");
+    }
+  }
+
+  @Test
+  void takesAConstantLimitForASeries() throws IOException {
+    String text = "s,rate,limit\n0,900.5,1000 req/s\n60,45200,1000 req/s\n";
+
+    assertThat(readText(text, createColumnOptions(null))).isEqualTo(EXPECTED_ROWS);
   }
 
   @Test

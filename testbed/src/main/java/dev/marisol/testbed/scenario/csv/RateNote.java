@@ -1,0 +1,73 @@
+package dev.marisol.testbed.scenario.csv;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/**
+ * A text beside the rates, such as a title, a comment or the query that produced them. No list of
+ * phrases covers every language, so a term that could change the unit counts against the note
+ * unless it is part of a phrase whose meaning is known.
+ *
+ * @param label the multiplier and the periods that the note is known to state
+ * @param unexplainedText the words of the note, in lower case, outside the known phrases
+ */
+record RateNote(RateLabel label, String unexplainedText) {
+  private static final String GROUPING = "(?: *(?:by|without) *\\([^()]{0,200}\\))?";
+  private static final String AGGREGATION = "(?:sum|avg|max|min)" + GROUPING + " *\\( *";
+
+  /** A PromQL rate that is neither an operand nor the argument of an unknown function. */
+  private static final Pattern PER_SECOND_QUERY =
+      Pattern.compile(
+          "(?i)^([^()*/]{0,200}?)\\b(?:%s){0,4}i?rate *\\([^()\\[]{0,1000}\\[[^\\]]{0,40}\\](?: *\\)%s){1,5} *$"
+              .formatted(AGGREGATION, GROUPING));
+
+  /** Phrases about the spacing of the rows, which leave the unit of their numbers unchanged. */
+  private static final Pattern SAMPLING =
+      Pattern.compile(
+          "(?i)\\b(?:sampled every|(?:max|mean|median|avg|average) per(?= bucket)) "
+              + RateLabel.PERIOD
+              + "\\b");
+
+  private static final Pattern DURATION =
+      compileTerms(
+          "(?!1 ?(?:s|sec|second)\\b)(?:pt?)?[0-9][0-9.]{0,20} ?(?:[smhdw]|(?:sec|sek|seg|day|tag|jour|week|wk|month)\\p{L}*)"
+              + "|[0-9]{0,20}(?:ms|mins?|minut\\p{L}*|hrs?|hours?|hourly|stund\\p{L}*|heures?|horas?)"
+              + "|(?:bucket|interval|bin|period|step|span|window|range|rollup|resolution|granularity)s?");
+
+  private static final Pattern COUNT =
+      compileTerms("counts?|sums?|i?delta|cumulative|increase(?=.{0,1000}[\\[{])");
+
+  private static final Pattern SCALE =
+      compileTerms("(?:multipl|divid|scal)\\p{L}*|factor|lakhs?|crores?|dozens?");
+
+  private static final Pattern UNIT_STATEMENT = compileTerms("units? ?[:=] ?\\p{L}+");
+
+  private static Pattern compileTerms(String regex) {
+    return Pattern.compile("(?<![\\p{L}0-9.])(?:" + regex + ")(?!\\p{L})");
+  }
+
+  static RateNote parseNote(String text) {
+    String explained = PER_SECOND_QUERY.matcher(text).replaceFirst("$1 per second");
+    explained = SAMPLING.matcher(explained).replaceAll(" ");
+    explained = RateLabel.removeOtherRates(explained);
+    return new RateNote(
+        RateLabel.parseNote(explained),
+        explained.replaceAll("(?<=[a-z])(?=[A-Z])|_|\\.(?![0-9])|-", " ").toLowerCase(Locale.ROOT));
+  }
+
+  /** Returns whether the note may state a count over a period that {@link #label} lacks. */
+  boolean mayCountOverPeriod() {
+    return label.periods().isEmpty() && hasTerm(COUNT) && hasTerm(DURATION);
+  }
+
+  /** Returns whether the note may state any unit or multiplier that {@link #label} lacks. */
+  boolean mayStateUnit() {
+    return hasTerm(DURATION)
+        || (label.multiplier() == 1 && hasTerm(SCALE))
+        || (label.periods().isEmpty() && (hasTerm(COUNT) || hasTerm(UNIT_STATEMENT)));
+  }
+
+  private boolean hasTerm(Pattern terms) {
+    return terms.matcher(unexplainedText).find();
+  }
+}
