@@ -14,3 +14,7 @@ The fault hits the only shard, so counts do not scale, and the output says so. A
 On another topology `random-faults` draws another schedule. Five files in `incidents/` and `varied/` name a shard or a train, and have no form.
 
 **Tests.** `MachineSizingTest` has `leader-failover` on two cores again, and `everyReferenceScenarioRunsOnTwoCores`. `SmallFormsTest` compares the verdicts.
+
+**Invalid runs.** A model tester's `cache-flush` and `leader-failover` with controls on were `invalid` on two cores, for a host out of CPU. `cache-flush` was again, with a build on the same cores.
+On two cores of their own both recovered and exited 0, once each. The cores were 78% and 79% busy at the median, and at most 88% and 96%, against a limit of 97% for 5 s.
+So a fifth of the machine in other use is enough, and `invalid` is then the right verdict.

@@ -1,9 +1,11 @@
 package dev.marisol.testbed.scenario;
 
+import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +42,17 @@ public final class ScenarioShrinker {
 
   /** The share by which rounding the trains may change the keys per request. */
   private static final double TRAIN_COUNT_TOLERANCE = 0.05;
+
+  /**
+   * The share by which a reduction may change the utilization of the store or its busiest shard.
+   */
+  private static final double UTILIZATION_TOLERANCE = 0.05;
+
+  /** A smaller difference of two utilizations is accepted whatever its share. */
+  private static final double NEGLIGIBLE_UTILIZATION = 0.03;
+
+  /** The share by which a reduction may change the ratio of the busiest node's load to the mean. */
+  private static final double IMBALANCE_TOLERANCE = 0.15;
 
   private final ScenarioDocument document;
   private final Scenario original;
@@ -167,14 +180,16 @@ public final class ScenarioShrinker {
         .orElse(byTtl);
   }
 
-  /** Returns whether {@code shrunk} has the original's hit ratio and keys per request. */
+  /**
+   * Returns whether {@code shrunk} has the original's hit ratio, keys per request and hot spots.
+   */
   public boolean keepsStoreLoad(ScenarioDocument shrunk) {
     return findDistortedKey(document, shrunk.resolve(), MISS_RATIO_TOLERANCE).isEmpty();
   }
 
   /**
-   * Returns the key for which {@code shrunk}, or one of its variants, has another hit ratio or
-   * other keys per request than the original.
+   * Returns the key for which {@code shrunk}, or one of its variants, has another hit ratio, other
+   * keys per request or other hot spots than the original.
    */
   Optional<Field> findDistortedKey(ScenarioDocument shrunk) {
     Optional<Field> key = findDistortedKey(document, shrunk.resolve(), MISS_RATIO_TOLERANCE);
@@ -205,13 +220,52 @@ public final class ScenarioShrinker {
     if (Math.abs(reduced.inventory().trains() / exactCount - 1) > TRAIN_COUNT_TOLERANCE) {
       return Optional.of(root.get("inventory").get("trains"));
     }
-    if (keepsHitRatio(full, reduced, missRatioTolerance)) {
-      return Optional.empty();
+    Field skew = root.get("workload").get("train_skew");
+    if (!keepsHitRatio(full, reduced, missRatioTolerance)) {
+      return Optional.of(
+          full.cache().getEntryLifetime().equals(full.cache().ttl())
+              ? skew
+              : root.get("cache").get("change_feed"));
     }
-    return Optional.of(
-        full.cache().getEntryLifetime().equals(full.cache().ttl())
-            ? root.get("workload").get("train_skew")
-            : root.get("cache").get("change_feed"));
+    return keepsUtilization(full, reduced) ? Optional.empty() : Optional.of(skew);
+  }
+
+  /**
+   * Returns whether the store and its busiest shard are as busy in {@code reduced} as in {@code
+   * full}, also when every request reaches the store, as after the loss of the caches.
+   */
+  public static boolean keepsUtilization(Scenario full, Scenario reduced) {
+    Prediction expected = Prediction.of(full);
+    Prediction actual = Prediction.of(reduced);
+    return isSameUtilization(expected.storeUtilization(), actual.storeUtilization())
+        && isSameUtilization(expected.maxShardUtilization(), actual.maxShardUtilization())
+        && keepsImbalance(full, reduced, Tier.STORE)
+        && (full.getCapacity(Tier.CACHE) == 0 || keepsImbalance(full, reduced, Tier.CACHE));
+  }
+
+  private static boolean isSameUtilization(double expected, double actual) {
+    return Math.abs(actual - expected)
+        <= Math.max(NEGLIGIBLE_UTILIZATION, UTILIZATION_TOLERANCE * expected);
+  }
+
+  private static boolean keepsImbalance(Scenario full, Scenario reduced, Tier tier) {
+    return Math.abs(computeImbalance(reduced, tier) / computeImbalance(full, tier) - 1)
+        <= IMBALANCE_TOLERANCE;
+  }
+
+  /** Returns the requests for the keys of the busiest shard or cache node, divided by the mean. */
+  private static double computeImbalance(Scenario scenario, Tier tier) {
+    Topology topology = scenario.topology();
+    KeyDistribution keys = scenario.createKeyDistribution();
+    double[] shares = new double[countGroups(topology, tier)];
+    for (int key = 0; key < scenario.inventory().countKeys(); key++) {
+      int owner =
+          tier == Tier.STORE
+              ? Placement.getShard(key, topology)
+              : Placement.getCacheNode(key, topology);
+      shares[owner] += keys.getProbability(key);
+    }
+    return Arrays.stream(shares).max().orElseThrow() * shares.length;
   }
 
   private boolean keepsHitRatio(ScenarioDocument shrunk) {

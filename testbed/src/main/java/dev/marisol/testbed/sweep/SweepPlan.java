@@ -35,6 +35,9 @@ public record SweepPlan(
   private static final List<String> FULL_SCALE_KEYS =
       List.of("scale", "inventory.trains", "workload.train_skew");
 
+  /** The values of each axis at which a reduction is compared with the full scale. */
+  private static final int CHECKED_VALUE_COUNT = 5;
+
   private static final String RATE_FACTOR_KEY = "workload.rate_factor";
 
   /** How long the load stays up after the trigger, before the hidden capacity search lowers it. */
@@ -88,8 +91,8 @@ public record SweepPlan(
   }
 
   /**
-   * Returns this plan at the lowest scale that keeps the topology, the hit ratio, stable shards and
-   * the meaning of every key, at each corner of the map.
+   * Returns this plan at the lowest scale that keeps the topology, the store's load, stable shards
+   * and the meaning of every key, across the map.
    */
   public SweepPlan withReducedScale() {
     Scenario scenario = document.resolve();
@@ -102,9 +105,22 @@ public record SweepPlan(
       return this;
     }
     ScenarioDocument reduced = shrinker.restoreHitRatio(shrinker.reduceScale(factor));
-    return shrinker.keepsStoreLoad(reduced)
-        ? new SweepPlan(reduced, x, y, rowCount, controls, seeds)
-        : this;
+    SweepPlan plan = new SweepPlan(reduced, x, y, rowCount, controls, seeds);
+    return shrinker.keepsStoreLoad(reduced) && keepsUtilization(plan) ? plan : this;
+  }
+
+  /** The reduction was fitted at the scenario's own point, and may not suit the rest of the map. */
+  private boolean keepsUtilization(SweepPlan reduced) {
+    for (double xValue : x.listValues(CHECKED_VALUE_COUNT)) {
+      for (double yValue : y.listValues(CHECKED_VALUE_COUNT)) {
+        if (!ScenarioShrinker.keepsUtilization(
+            createPoint(xValue, yValue, 1).resolve(),
+            reduced.createPoint(xValue, yValue, 1).resolve())) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Returns the scenario's own value of {@code axis}, or its upper bound if it has none. */
