@@ -87,7 +87,7 @@ final class LoopAdmission implements RequestHandler {
     if (!queue.tryEnqueue(
         new RequestContext(snapshot, priority, context.isRetry()),
         () -> next.handle(request, context, responder))) {
-      countShed();
+      countShed(metrics, isGateway);
       responder.reply(isGateway ? Refusal.LOCAL_SHED : Refusal.SHED);
     }
   }
@@ -97,7 +97,7 @@ final class LoopAdmission implements RequestHandler {
     if (queue.tryReserveSlot(isRetry)) {
       return false;
     }
-    countShed();
+    countShed(metrics, isGateway);
     return true;
   }
 
@@ -119,7 +119,7 @@ final class LoopAdmission implements RequestHandler {
     return queue.getBacklogNanos();
   }
 
-  private void countShed() {
+  static void countShed(Metrics metrics, boolean isGateway) {
     metrics.increment(Metric.REQUESTS);
     metrics.increment(Metric.SHED);
     if (isGateway) {

@@ -13,6 +13,9 @@ public interface RiderHandler extends RequestHandler {
     return Long.MAX_VALUE;
   }
 
+  /** Counts a request that the server has shed at one of its own limits. */
+  default void countShed() {}
+
   /** Returns true if the caller must refuse the next read as shed, instead of decoding it. */
   default boolean tryShedRead(boolean isRetry) {
     return false;

@@ -87,6 +87,11 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
+  public void countShed() {
+    LoopAdmission.countShed(metrics, /* isGateway= */ true);
+  }
+
+  @Override
   public boolean tryShedRead(boolean isRetry) {
     return admission != null && admission.tryShedRead(isRetry);
   }

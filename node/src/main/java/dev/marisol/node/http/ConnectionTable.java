@@ -12,6 +12,9 @@ import java.util.Set;
  * enforces both by closing the connections that are least useful. Confined to the server's loop.
  */
 final class ConnectionTable {
+  /** One connection in this many is kept free of requests, so that a new one can get a refusal. */
+  private static final int RESERVE_DIVISOR = 9;
+
   private final int maxConnections;
   private final long maxBufferedBytes;
   private final Set<ServerConnection> connections = new HashSet<>();
@@ -42,6 +45,12 @@ final class ConnectionTable {
     connections.add(connection);
     idleConnections.add(connection);
     return true;
+  }
+
+  /** Returns whether connections that cannot be evicted have begun to fill the reserve. */
+  boolean isReserveInUse() {
+    int busyCount = connections.size() - idleConnections.size() - halfClosedConnections.size();
+    return busyCount > maxConnections - maxConnections / RESERVE_DIVISOR;
   }
 
   void remove(ServerConnection connection) {

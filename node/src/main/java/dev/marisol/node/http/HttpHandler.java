@@ -17,6 +17,12 @@ public interface HttpHandler {
     handle(request, startNanos, responder);
   }
 
+  /** Handles an HTTP/1.1 request that must not wait, since the server is out of connections. */
+  default void handleAtConnectionLimit(
+      Request request, long startNanos, Consumer<Response> responder) {
+    handleHttp1(request, startNanos, responder);
+  }
+
   /** Returns the wait in the accept queue past which the server refuses new connections. */
   default long getMaxAcceptWaitNanos() {
     return Long.MAX_VALUE;

@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /** The limits of the HTTP server and client, as docs/rider-api.md lists them. */
 final class HttpLimits {
-  static final int MAX_CONNECTIONS = 8192;
+  /** 8,192 that execute requests, and the {@link ConnectionTable}'s reserve for refusals. */
+  static final int MAX_CONNECTIONS = 9216;
 
   /** The limit of a metrics or control port. */
   static final int MAX_OPERATOR_CONNECTIONS = 256;

@@ -145,7 +145,7 @@ public final class HttpServer {
       return;
     }
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    var dispatcher = new RequestDispatcher(loop, faults, handler, connection);
+    var dispatcher = new RequestDispatcher(loop, faults, handler, connection, connections);
     Supplier<Http2ServerSession> http2Factory =
         () ->
             new Http2ServerSession(

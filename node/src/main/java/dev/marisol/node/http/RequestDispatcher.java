@@ -12,9 +12,15 @@ final class RequestDispatcher {
   private final NetworkFaults faults;
   private final HttpHandler handler;
   private final ServerConnection connection;
+  private final ConnectionTable table;
 
   RequestDispatcher(
-      NettyEventLoop loop, NetworkFaults faults, HttpHandler handler, ServerConnection connection) {
+      NettyEventLoop loop,
+      NetworkFaults faults,
+      HttpHandler handler,
+      ServerConnection connection,
+      ConnectionTable table) {
+    this.table = table;
     this.loop = loop;
     this.faults = faults;
     this.handler = handler;
@@ -31,7 +37,9 @@ final class RequestDispatcher {
     connection.recordRequest();
     ResponseSender sender = new ResponseSender(responder);
     try {
-      if (isHttp1) {
+      if (isHttp1 && table.isReserveInUse()) {
+        handler.handleAtConnectionLimit(request, startNanos, sender);
+      } else if (isHttp1) {
         handler.handleHttp1(request, startNanos, sender);
       } else {
         handler.handle(request, startNanos, sender);

@@ -4,6 +4,7 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.node.assembly.RiderHandler;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
+import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.Inventory;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -48,6 +49,12 @@ public final class RiderApi implements HttpHandler {
   }
 
   @Override
+  public void handleAtConnectionLimit(
+      Request request, long startNanos, Consumer<Response> responder) {
+    decodeRequest(request, startNanos, this::shedRequest, responder);
+  }
+
+  @Override
   public long getMaxAcceptWaitNanos() {
     return gateway.getMaxAcceptWaitNanos();
   }
@@ -75,13 +82,19 @@ public final class RiderApi implements HttpHandler {
     }
   }
 
+  private void shedRequest(Message request, RequestContext context, Responder responder) {
+    gateway.countShed();
+    responder.reply(Refusal.LOCAL_SHED);
+  }
+
   private void forwardRequest(
       Message request,
       RequestContext context,
       RequestHandler handler,
       Consumer<Response> responder) {
     if (unansweredCount == MAX_UNANSWERED_REQUESTS) {
-      responder.accept(responseCodec.encode(request, Refusal.LOCAL_SHED));
+      shedRequest(
+          request, context, reply -> responder.accept(responseCodec.encode(request, reply)));
       return;
     }
     unansweredCount++;
