@@ -8,12 +8,8 @@ one term: 20 seats were sold twice, and 20 bookings were lost.
 **Fix.** A member is the process that replies at its address. Each request carries its sender's incarnation, and a replica ignores it
 unless that incarnation gave the latest probe reply from that address. A mismatch starts a new probe, so a restarted member is known by the time
 its gate opens. Binding a vote to an incarnation was rejected on paper: the two machines could each get one of the other two votes.
-This left [blocked elections](store-duplicate-blocks-election.md) and [a split shard](store-duplicate-splits-shard.md).
+This left [blocked elections](store-duplicate-blocks-election.md) and [a split shard](store-duplicate-splits-shard.md), and with five replicas [a lost entry](store-duplicate-of-five.md).
 
 **Test.** `DuplicateReplicaTest`.
 
 **Cost.** Ten bytes per request between replicas, and a few more probes at each restart. Not measured.
-
-## Open: two duplicated members of five
-
-`StoreFaultsMain DUPLICATE 5` fails seeds 12101336 and 12101635 with "a leader lacks a committed entry". They are not traced. The first is an expected failure in `StoreRandomFaultsTest`.

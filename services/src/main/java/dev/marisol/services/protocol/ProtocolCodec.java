@@ -186,12 +186,8 @@ public final class ProtocolCodec implements MessageCodec {
         input -> new Measurement(input.readLong())),
     new Format<>(
         ConfirmTerm.class,
-        (message, output) ->
-            output
-                .writeInt(message.term())
-                .writeByte(message.replica())
-                .writeLong(message.incarnation()),
-        input -> new ConfirmTerm(input.readInt(), input.readByte(), input.readLong())),
+        (message, output) -> message.sender().writeTo(output.writeInt(message.term())),
+        input -> new ConfirmTerm(input.readInt(), IncarnationVector.readFrom(input))),
     new Format<>(
         RelayedComplaint.class,
         (message, output) ->

@@ -35,10 +35,10 @@ public sealed interface StoreMessage extends Message {
   record FailedCall(int term) implements StoreMessage {}
 
   /**
-   * The sender, {@code incarnation} of {@code replica}, is in {@code term}. A leader sends it in a
-   * ReadIndex round, and a replica that is in that term replies with its own.
+   * {@code sender} is in {@code term}. A leader sends it in a ReadIndex round, and a replica that
+   * is in that term replies with its own.
    */
-  record ConfirmTerm(int term, int replica, long incarnation) implements StoreMessage {}
+  record ConfirmTerm(int term, IncarnationVector sender) implements StoreMessage {}
 
   /** A {@link LeaderComplaint} that {@code follower} has received. It needs no reply. */
   record RelayedComplaint(int follower, int term, long excessNanos) implements StoreMessage {}

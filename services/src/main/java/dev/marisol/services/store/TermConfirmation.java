@@ -4,12 +4,12 @@ import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.store.leadership.ReplicaClients;
+import dev.marisol.services.store.replication.Quorum;
 import dev.marisol.services.store.replication.Replica;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * ReadIndex rounds. A majority that has not left the leader's term since a round began proves that
@@ -40,18 +40,19 @@ final class TermConfirmation {
     if (requiredCount == 0) {
       onConfirmed.run();
     }
-    List<Integer> confirmingFollowers = new ArrayList<>();
+    Quorum quorum = new Quorum(requiredCount);
+    AtomicBoolean isConfirmed = new AtomicBoolean();
     for (int follower : asksAllFollowers ? otherReplicas.getReplicas() : fastestFollowers) {
       otherReplicas.call(
           follower,
           request.get(),
           reply -> {
             if (reply instanceof ConfirmTerm confirmation
-                && confirmation.replica() == follower
+                && confirmation.sender().replica() == follower
                 && hasCurrentSender(confirmation)) {
-              confirmingFollowers.add(follower);
-              if (confirmingFollowers.size() == requiredCount) {
-                fastestFollowers = List.copyOf(confirmingFollowers);
+              Optional<List<Integer>> followers = quorum.addSender(confirmation.sender());
+              if (followers.isPresent() && !isConfirmed.getAndSet(true)) {
+                fastestFollowers = followers.get();
                 onConfirmed.run();
               }
             }
@@ -66,13 +67,10 @@ final class TermConfirmation {
 
   /** A replaced machine must neither confirm a term nor have its own confirmed. */
   private boolean hasCurrentSender(ConfirmTerm message) {
-    return replica.isCurrentIncarnation(message.replica(), message.incarnation());
+    return replica.isCurrentIncarnation(message.sender().replica(), message.sender().getOwnId());
   }
 
   private Optional<ConfirmTerm> createConfirmation(int term) {
-    OptionalLong incarnation = replica.findIncarnationInTerm(term);
-    return incarnation.isPresent()
-        ? Optional.of(new ConfirmTerm(term, replica.getIndex(), incarnation.getAsLong()))
-        : Optional.empty();
+    return replica.findIncarnationInTerm(term).map(vector -> new ConfirmTerm(term, vector));
   }
 }

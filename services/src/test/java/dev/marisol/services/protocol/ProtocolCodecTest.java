@@ -79,7 +79,7 @@ class ProtocolCodecTest {
           new ReadSyncTime(),
           MeasureReplica.REPLICATION_LATENCY,
           new Measurement(12),
-          new ConfirmTerm(4, 2, -5),
+          new ConfirmTerm(4, new IncarnationVector(2, List.of(-3L, 0L, -5L))),
           new RelayedComplaint(2, 5, 7),
           new SoldOutConflict(
               BookingResult.withoutBooking(BookingResult.Status.SOLD_OUT), List.of(-1, 7)),

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DuplicateFaults {
   private static final int STEP_COUNT = 60;
+  private static final int ROUND_COUNT = 8;
 
   private final SplittableRandom random;
   private final Topology topology;
@@ -67,10 +68,42 @@ final class DuplicateFaults {
   long applyFaults() {
     machines.forEach(Machine::restart);
     for (int step = 0; step < STEP_COUNT; step++) {
-      runUntil(
-          () -> false, MILLISECONDS.toNanos(random.nextInt(random.nextBoolean() ? 120 : 2500)));
+      runForMillis(random.nextInt(random.nextBoolean() ? 120 : 2500));
       applyFault();
     }
+    return verifyRecovery();
+  }
+
+  /**
+   * As {@link #applyFaults}, but each partition begins while the senders reach different machines,
+   * and changes no address. So the replicas of one side often accept different machines.
+   */
+  long applySplitAddresses() {
+    machines.forEach(Machine::restart);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      healLinks();
+      machines.stream().filter(machine -> !machine.node.isRunning()).forEach(Machine::restart);
+      IntStream.range(0, spareCount).forEach(this::moveAddress);
+      runForMillis(random.nextInt(500, 1500));
+      int member = random.nextInt(spareCount);
+      for (Machine machine : machines) {
+        if (random.nextInt(4) != 0) {
+          machine.setAddress(member, !machine.reachedSpares.contains(member));
+        }
+      }
+      runForMillis(random.nextInt(400));
+      if (random.nextInt(3) == 0) {
+        applyFault();
+        runForMillis(random.nextInt(200));
+      }
+      Set<Integer> side = drawSide();
+      machines.forEach(machine -> blockLinks(machine, side));
+      runForMillis(random.nextInt(800));
+    }
+    return verifyRecovery();
+  }
+
+  private long verifyRecovery() {
     healLinks();
     IntStream.range(0, spareCount).forEach(this::moveAddress);
     machines.stream().filter(machine -> !machine.node.isRunning()).forEach(Machine::restart);
@@ -131,6 +164,17 @@ final class DuplicateFaults {
 
   /** Separates the two machines of each member. Each side reaches its own at the address. */
   private void partitionMachines() {
+    Set<Integer> side = drawSide();
+    for (Machine machine : machines) {
+      blockLinks(machine, side);
+      boolean isInSide = side.contains(machines.indexOf(machine));
+      IntStream.range(0, spareCount)
+          .forEach(replica -> machine.setAddress(replica, side.contains(replica) == isInSide));
+    }
+  }
+
+  /** Returns node indexes, with one of the two machines of each duplicated member. */
+  private Set<Integer> drawSide() {
     Set<Integer> side = new HashSet<>();
     for (int replica = 0; replica < topology.replicas(); replica++) {
       if (random.nextBoolean()) {
@@ -139,17 +183,17 @@ final class DuplicateFaults {
         side.add(replica);
       }
     }
-    for (Machine machine : machines) {
-      boolean isInSide = side.contains(machines.indexOf(machine));
-      machine.node.setBlockedDestinations(
-          Set.copyOf(
-              IntStream.range(0, machines.size())
-                  .filter(node -> side.contains(node) != isInSide)
-                  .boxed()
-                  .toList()));
-      IntStream.range(0, spareCount)
-          .forEach(replica -> machine.setAddress(replica, side.contains(replica) == isInSide));
-    }
+    return side;
+  }
+
+  private void blockLinks(Machine machine, Set<Integer> side) {
+    boolean isInSide = side.contains(machines.indexOf(machine));
+    machine.node.setBlockedDestinations(
+        Set.copyOf(
+            IntStream.range(0, machines.size())
+                .filter(node -> side.contains(node) != isInSide)
+                .boxed()
+                .toList()));
   }
 
   private void moveAddress(int replica) {
@@ -165,6 +209,10 @@ final class DuplicateFaults {
   private boolean hasAddress(Machine machine) {
     return machines.get(machines.size() - 1).reachedSpares.contains(machine.index)
         == (machines.indexOf(machine) < spareCount);
+  }
+
+  private void runForMillis(long millis) {
+    runUntil(() -> false, MILLISECONDS.toNanos(millis));
   }
 
   private boolean runUntil(BooleanSupplier condition, long timeoutNanos) {

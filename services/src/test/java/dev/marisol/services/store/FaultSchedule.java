@@ -18,14 +18,18 @@ enum FaultSchedule {
   /** {@code MIXED} or {@code RECOVERY}, with {@link ForeignDirectories} and a migration. */
   FOREIGN,
   /** See {@link DuplicateFaults}. */
-  DUPLICATE;
+  DUPLICATE,
+  /** See {@link DuplicateFaults#applySplitAddresses}. */
+  SPLIT_ADDRESS;
 
   /** Runs {@code seed} under a checked workload, and returns the number of simulated events. */
   long runSeed(long seed, int replicaCount) {
     try {
-      return this == DUPLICATE
-          ? new DuplicateFaults(seed, replicaCount).applyFaults()
-          : runShard(seed, replicaCount);
+      return switch (this) {
+        case DUPLICATE -> new DuplicateFaults(seed, replicaCount).applyFaults();
+        case SPLIT_ADDRESS -> new DuplicateFaults(seed, replicaCount).applySplitAddresses();
+        default -> runShard(seed, replicaCount);
+      };
     } catch (RuntimeException | AssertionError failure) {
       throw new AssertionError(
           "%s seed %d with %d replicas: %s".formatted(this, seed, replicaCount, failure), failure);

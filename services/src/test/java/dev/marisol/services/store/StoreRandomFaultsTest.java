@@ -6,7 +6,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Set {@code marisol.firstSeed} and {@code marisol.seedCount} to replay a seed or to run more. */
 class StoreRandomFaultsTest {
@@ -22,7 +21,9 @@ class StoreRandomFaultsTest {
     "FOREIGN, 3",
     "FOREIGN, 5",
     "DUPLICATE, 3",
-    "DUPLICATE, 5"
+    "DUPLICATE, 5",
+    "SPLIT_ADDRESS, 3",
+    "SPLIT_ADDRESS, 5"
   })
   void staysLinearizableAndConverges(FaultSchedule schedule, int replicaCount) {
     long firstSeed = Long.getLong("marisol.firstSeed", 0);
@@ -31,10 +32,16 @@ class StoreRandomFaultsTest {
         .forEach(seed -> schedule.runSeed(seed, replicaCount));
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void leaderKeepsCommittedEntriesWhileTwoOfFiveMembersRunOnTwoMachines() {
-    FaultSchedule.DUPLICATE.runSeed(12_101_336, 5);
+  @ParameterizedTest
+  @CsvSource({
+    "DUPLICATE, 12101336",
+    "DUPLICATE, 12101635",
+    "SPLIT_ADDRESS, 153",
+    "SPLIT_ADDRESS, 241"
+  })
+  void leaderKeepsCommittedEntriesWhileTwoOfFiveMembersRunOnTwoMachines(
+      FaultSchedule schedule, long seed) {
+    schedule.runSeed(seed, 5);
   }
 
   @Test

@@ -192,7 +192,11 @@ class PlantedBugsTest {
             + BOOKINGS_ONLY
             + faults,
         new MutatedChain()
-            .replaceMethod(REPLICATION + "RestartDetector", "beginEpoch", StubMethod.INSTANCE));
+            .replaceMethod(REPLICATION + "RestartDetector", "beginEpoch", StubMethod.INSTANCE)
+            .replaceMethod(
+                REPLICATION + "Followers",
+                "discardDisagreeingAcknowledgements",
+                StubMethod.INSTANCE));
   }
 
   @Test

@@ -9,8 +9,6 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +31,7 @@ final class Elections {
   private final ReplicaContext context;
   private final RaftCalls calls;
   private final CampaignTimer timer;
-  private final Set<Member> voters = new HashSet<>();
+  private Quorum voters;
   private LogPosition requiredPosition;
 
   /** Counts the leader's requests and this replica's votes. Either cancels earlier pre-votes. */
@@ -58,6 +56,7 @@ final class Elections {
     this.calls = calls;
     this.timer = timer;
     this.requiredPosition = requiredPosition;
+    this.voters = createQuorum(context);
   }
 
   /** Returns whether the log has ever reached the position that the start-up gate requires. */
@@ -158,7 +157,7 @@ final class Elections {
 
   /** Discards the votes of a candidacy, if there is one, and asks every member for its vote. */
   void requestVotes() {
-    voters.clear();
+    voters = createQuorum(context);
     if (state.role() != RaftRole.CANDIDATE) {
       return;
     }
@@ -166,12 +165,12 @@ final class Elections {
       calls.sendRequest(
           member,
           createRequest(false),
-          (result, isCountable) -> {
-            if (isCountable && result == Vote.GRANTED && state.role() == RaftRole.CANDIDATE) {
-              voters.add(member);
-              if (completesMajority(voters)) {
-                node.toLeader();
-              }
+          (result, sender, isCountable) -> {
+            if (isCountable
+                && result == Vote.GRANTED
+                && state.role() == RaftRole.CANDIDATE
+                && voters.addSender(sender).isPresent()) {
+              node.toLeader();
             }
           });
     }
@@ -219,18 +218,18 @@ final class Elections {
       return;
     }
     long initialProgressCount = progressCount;
-    Set<Member> preVoters = new HashSet<>();
+    Quorum preVoters = createQuorum(context);
     for (Member member : context.members().getOthers()) {
       calls.sendRequest(
           member,
           createRequest(true),
           // A pre-vote promises nothing, so a restart cannot invalidate it.
-          (result, isCountable) -> {
-            if (result == Vote.GRANTED && progressCount == initialProgressCount && timer.isDue()) {
-              preVoters.add(member);
-              if (completesMajority(preVoters)) {
-                becomeCandidate();
-              }
+          (result, sender, isCountable) -> {
+            if (result == Vote.GRANTED
+                && progressCount == initialProgressCount
+                && timer.isDue()
+                && preVoters.addSender(sender).isPresent()) {
+              becomeCandidate();
             }
           });
     }
@@ -249,8 +248,8 @@ final class Elections {
     timer.onVoted();
   }
 
-  private boolean completesMajority(Set<Member> others) {
-    return others.size() + 1 >= context.identity().getMajority();
+  private static Quorum createQuorum(ReplicaContext context) {
+    return new Quorum(context.identity().getMajority() - 1);
   }
 
   private RequestVote createRequest(boolean isPreVote) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.controls.Timer;
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.replication.ReplicationMessage.Append;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
@@ -70,6 +71,9 @@ final class Followers {
     long pendingBatchRequest;
 
     @Nullable Timer hedgeTimer;
+
+    /** Of its last acknowledgement, unless another follower's has discarded that. */
+    @Nullable IncarnationVector vector;
 
     Follower(Member member, boolean standby) {
       this.member = member;
@@ -239,9 +243,32 @@ final class Followers {
   void discardAcknowledgements() {
     if (isLeading()) {
       for (Follower follower : followers.values()) {
-        FollowerState state = getState(follower);
-        state.matchIndex(Math.min(state.matchIndex(), node.state().commitIndex()));
+        discardAcknowledgement(follower);
         resendEntries(follower);
+      }
+    }
+  }
+
+  private void discardAcknowledgement(Follower follower) {
+    FollowerState state = getState(follower);
+    state.matchIndex(Math.min(state.matchIndex(), node.state().commitIndex()));
+  }
+
+  /**
+   * MicroRaft commits with any followers, so those with an acknowledgement past the commit index
+   * must all accept each other (see {@link Quorum}). The latest acknowledgement is kept.
+   */
+  private void discardDisagreeingAcknowledgements(Follower follower, IncarnationVector vector) {
+    follower.vector = vector;
+    for (Follower other : followers.values()) {
+      if (!other.member.equals(follower.member)
+          && other.vector != null
+          && !other.vector.agreesWith(vector)) {
+        other.vector = null;
+        discardAcknowledgement(other);
+        context.members().requestProbe(other.member);
+        context.members().requestProbe(follower.member);
+        hedgeTicks = HEDGE_DURATION_TICKS;
       }
     }
   }
@@ -278,7 +305,7 @@ final class Followers {
     calls.sendRequest(
         follower.member,
         request,
-        (result, isCountable) -> {
+        (result, sender, isCountable) -> {
           if (requestNumber >= follower.pendingBatchRequest || result instanceof AppendRejection) {
             follower.pendingBatchRequest = 0;
           }
@@ -293,7 +320,7 @@ final class Followers {
           follower.roundTripTicks = Math.max(tickCount - sentTick, follower.roundTripTicks * 3 / 4);
           follower.responseDueTick = tickCount + follower.roundTripTicks;
           if (isCountable) {
-            applyResult(follower, result);
+            applyResult(follower, sender, result);
           }
           if (isLeading()) {
             cancelHedge(follower);
@@ -301,8 +328,12 @@ final class Followers {
         });
   }
 
-  private void applyResult(Follower follower, Result result) {
+  private void applyResult(Follower follower, IncarnationVector sender, Result result) {
     if (result instanceof AppendSuccess success) {
+      // With three replicas, each follower completes a majority by itself.
+      if (isLeading() && context.identity().getMajority() > 2) {
+        discardDisagreeingAcknowledgements(follower, sender);
+      }
       node.handle(success.response());
       // MicroRaft sends nothing after a response that repeats the match index.
       if (isLeading() && getState(follower).nextIndex() <= getLastIndex()) {

@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
@@ -23,8 +24,15 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
 
   /** Returns whether the recovered states hold every entry that the shard has committed. */
   boolean hasRecoveredMajority() {
-    return listRecovered().size() >= majority
+    return Quorum.existsAmong(listRecovered().stream().map(ProbeReply::sender).toList(), majority)
         || states.stream().anyMatch(ProbeReply::isSoleWitness);
+  }
+
+  /** Returns whether the members that have passed their gates all accept each other. */
+  boolean hasAgreeingMembers() {
+    List<IncarnationVector> senders =
+        states.stream().filter(state -> !state.isInGate()).map(ProbeReply::sender).toList();
+    return Quorum.existsAmong(senders, senders.size());
   }
 
   /** Returns the states that are not proven foreign. */

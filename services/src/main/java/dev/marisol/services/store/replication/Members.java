@@ -82,7 +82,7 @@ final class Members {
     return membership;
   }
 
-  /** Returns the members for which {@link #verifySender} has failed, until they answer a probe. */
+  /** Returns the members that were passed to {@link #requestProbe}, until they answer a probe. */
   List<Member> listUnverified() {
     return List.copyOf(unverifiedSequences.keySet());
   }
@@ -94,9 +94,14 @@ final class Members {
   boolean verifySender(Incarnation sender) {
     boolean isCurrent = membership.isCurrent(sender);
     if (!isCurrent && clients.containsKey(sender.member())) {
-      unverifiedSequences.put(sender.member(), probeCount);
+      requestProbe(sender.member());
     }
     return isCurrent;
+  }
+
+  /** Has {@code member} probed until it answers, which exchanges the two replicas' views. */
+  void requestProbe(Member member) {
+    unverifiedSequences.put(member, probeCount);
   }
 
   /** Returns whether {@code incarnation}, accepted or not, has its member's address. */
@@ -129,7 +134,7 @@ final class Members {
         createRequest(body),
         Response.class,
         response -> {
-          if (verifySender(new Incarnation(member, response.incarnation()))) {
+          if (verifySender(new Incarnation(member, response.sender().getOwnId()))) {
             onResponse.accept(response);
           }
         });

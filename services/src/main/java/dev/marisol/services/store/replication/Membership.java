@@ -1,11 +1,13 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -15,7 +17,8 @@ import java.util.stream.Stream;
  *
  * <p>A replica accepts an incarnation that replies at the member's address from its start-up gate.
  * That supersedes the previous one for good. A gate opens only once a majority has accepted it (see
- * {@link StartupGate}), so every earlier incarnation has then lost its majority.
+ * {@link StartupGate}), so every earlier incarnation has then lost its majority, as all replicas of
+ * a majority must accept each other (see {@link Quorum}).
  *
  * <p>An incarnation that has passed its gate without this replica may be an earlier one, which no
  * running process remembers. So it is accepted only if its gate knew of this process and of the
@@ -25,14 +28,13 @@ import java.util.stream.Stream;
 final class Membership {
   private static final int MAX_SHARED_INCARNATIONS_PER_MEMBER = 8;
 
-  /** No incarnation has this id. */
-  private static final long NONE = 0;
+  private static final long NONE = IncarnationVector.NONE;
 
   private final Member self;
   private final long[] acceptedIds;
 
-  /** As {@code acceptedIds}, but {@link #NONE} for a superseded incarnation. */
-  private final AtomicLongArray currentIds;
+  /** As {@code acceptedIds}, with the own id, and {@link #NONE} for a superseded incarnation. */
+  private volatile IncarnationVector vector;
 
   /** For each provisionally accepted incarnation, its predecessors. */
   private final Map<Member, List<Incarnation>> provisionalPredecessors = new HashMap<>();
@@ -46,7 +48,7 @@ final class Membership {
   Membership(Member self, int replicaCount) {
     this.self = self;
     this.acceptedIds = new long[replicaCount];
-    this.currentIds = new AtomicLongArray(replicaCount);
+    this.vector = new IncarnationVector(self.replica(), Collections.nCopies(replicaCount, NONE));
     this.ownIncarnation = new Incarnation(self, NONE);
   }
 
@@ -54,7 +56,13 @@ final class Membership {
     return ownIncarnation;
   }
 
+  /** Thread-safe. */
+  IncarnationVector getVector() {
+    return vector;
+  }
+
   void beginIncarnation(long id) {
+    setCurrentId(self, id);
     ownIncarnation = new Incarnation(self, id);
     ownIncarnations.addIncarnation(self, id);
     acceptedAtOpening = List.of();
@@ -63,19 +71,12 @@ final class Membership {
 
   /** Returns whether {@code incarnation} is accepted and not superseded. Thread-safe. */
   boolean isCurrent(Incarnation incarnation) {
-    int replica = incarnation.member().replica();
-    return replica >= 0
-        && replica < acceptedIds.length
-        && incarnation.id() != NONE
-        && currentIds.get(replica) == incarnation.id();
+    return !incarnation.member().equals(self)
+        && vector.acceptsIncarnation(incarnation.member().replica(), incarnation.id());
   }
 
   List<Incarnation> listCurrent() {
     return listAccepted().stream().filter(this::isCurrent).toList();
-  }
-
-  boolean hasCurrentIncarnation(Member member) {
-    return currentIds.get(member.replica()) != NONE;
   }
 
   Incarnation getAccepted(Member member) {
@@ -89,7 +90,7 @@ final class Membership {
   void supersedeIncarnation(Incarnation incarnation) {
     superseded.addIncarnation(incarnation.member(), incarnation.id());
     if (isCurrent(incarnation)) {
-      currentIds.set(incarnation.member().replica(), NONE);
+      setCurrentId(incarnation.member(), NONE);
     }
   }
 
@@ -182,9 +183,14 @@ final class Membership {
     if (previous.id() != NONE) {
       supersedeIncarnation(previous);
     }
-    int replica = incarnation.member().replica();
-    acceptedIds[replica] = incarnation.id();
-    currentIds.set(replica, isSuperseded(incarnation) ? NONE : incarnation.id());
+    acceptedIds[incarnation.member().replica()] = incarnation.id();
+    setCurrentId(incarnation.member(), isSuperseded(incarnation) ? NONE : incarnation.id());
+  }
+
+  private void setCurrentId(Member member, long id) {
+    List<Long> ids = new ArrayList<>(vector.ids());
+    ids.set(member.replica(), id);
+    vector = new IncarnationVector(self.replica(), ids);
   }
 
   private List<Member> listOthers() {

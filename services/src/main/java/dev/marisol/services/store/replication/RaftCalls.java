@@ -1,6 +1,7 @@
 package dev.marisol.services.store.replication;
 
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.replication.ReplicationMessage.Response;
 import dev.marisol.services.store.replication.ReplicationMessage.Result;
 import io.microraft.impl.RaftNodeImpl;
@@ -18,12 +19,11 @@ final class RaftCalls {
      *
      * @param isCountable whether a vote or an acknowledgement may count toward a majority
      */
-    void onResponse(Result result, boolean isCountable);
+    void onResponse(Result result, IncarnationVector sender, boolean isCountable);
   }
 
   private final RaftNodeImpl node;
   private final Members members;
-  private final long incarnation;
   private final RestartDetector restarts;
   private final RaftStoreAdapter store;
   private final Map<Member, Long> syncNanosByMember = new HashMap<>();
@@ -33,14 +33,12 @@ final class RaftCalls {
   RaftCalls(
       RaftNodeImpl node,
       Members members,
-      long incarnation,
       RestartDetector restarts,
       RaftStoreAdapter store,
       Executor sessionExecutor) {
     this.store = store;
     this.node = node;
     this.members = members;
-    this.incarnation = incarnation;
     this.restarts = restarts;
     this.sessionExecutor = sessionExecutor;
   }
@@ -60,7 +58,8 @@ final class RaftCalls {
                   syncNanosByMember.put(member, response.syncNanos());
                   restarts.recordGeneration(member, response.generation());
                   if (term == node.state().term()) {
-                    handler.onResponse(response.result(), epoch == restarts.getEpoch());
+                    handler.onResponse(
+                        response.result(), response.sender(), epoch == restarts.getEpoch());
                   }
                 }));
   }
@@ -73,7 +72,7 @@ final class RaftCalls {
   void sendResponse(Responder responder, Result result) {
     responder.reply(
         new Response(
-            incarnation,
+            members.getMembership().getVector(),
             restarts.getGeneration(),
             node.state().term(),
             store.getSyncNanos(),

@@ -86,14 +86,7 @@ final class RaftSession implements Leader {
             this::scheduleFlush,
             context.snapshotInterval());
     restarts = new RestartDetector(gate.getIncarnation(), this::discardPromises);
-    calls =
-        new RaftCalls(
-            node,
-            context.members(),
-            gate.getIncarnation(),
-            restarts,
-            store,
-            task -> runStep(task::run));
+    calls = new RaftCalls(node, context.members(), restarts, store, task -> runStep(task::run));
     campaignTimer = new CampaignTimer(context.identity(), context.random());
     elections =
         new Elections(node, directory.getLog(), context, calls, campaignTimer, bounds.position());

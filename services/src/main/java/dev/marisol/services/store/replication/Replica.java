@@ -7,6 +7,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcServer;
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.DataDirectoryException;
@@ -17,6 +18,7 @@ import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.Request;
 import dev.marisol.services.store.replication.ReplicationMessage.Superseded;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -99,14 +101,15 @@ public final class Replica {
   }
 
   /**
-   * Returns the id of this incarnation if it runs Raft in {@code term}, and so has cast no later
-   * vote. Thread-safe.
+   * Returns the vector of this incarnation if it runs Raft in {@code term}, and so has cast no
+   * later vote. Thread-safe.
    */
-  public OptionalLong findIncarnationInTerm(int term) {
+  public Optional<IncarnationVector> findIncarnationInTerm(int term) {
     RaftSession currentSession = session;
     return currentSession != null && currentSession.getState().term() == term
-        ? OptionalLong.of(currentSession.getIncarnation())
-        : OptionalLong.empty();
+        ? Optional.of(context.members().getMembership().getVector())
+            .filter(vector -> vector.getOwnId() == currentSession.getIncarnation())
+        : Optional.empty();
   }
 
   /** Returns whether {@code incarnation} is the current one of {@code replica}. Thread-safe. */

@@ -2,6 +2,7 @@ package dev.marisol.services.store.replication;
 
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogEntryFormat;
 import dev.marisol.services.store.disk.LogPosition;
@@ -67,9 +68,8 @@ public final class ReplicationCodec implements MessageCodec {
     } else if (message instanceof Superseded superseded) {
       output.writeByte(SUPERSEDED).writeLong(superseded.incarnation());
     } else if (message instanceof Response response) {
+      response.sender().writeTo(output.writeByte(RESPONSE));
       output
-          .writeByte(RESPONSE)
-          .writeLong(response.incarnation())
           .writeLong(response.generation())
           .writeInt(response.term())
           .writeLong(response.syncNanos());
@@ -92,8 +92,8 @@ public final class ReplicationCodec implements MessageCodec {
       writeBatch(probe.checkpoints(), (index, buffer) -> buffer.writeLong(index), output);
       writeBatch(probe.currentIncarnations(), Incarnation::writeTo, output);
     } else if (message instanceof ProbeReply reply) {
-      output.writeByte(PROBE_REPLY).writeLong(reply.incarnation()).writeInt(reply.term());
-      reply.history().writeTo(output);
+      reply.sender().writeTo(output.writeByte(PROBE_REPLY));
+      reply.history().writeTo(output.writeInt(reply.term()));
       output
           .writeBoolean(reply.recovered())
           .writeInt(reply.knownTerm())
@@ -122,7 +122,7 @@ public final class ReplicationCodec implements MessageCodec {
           new Append(readMessage(AppendEntriesRequest.class, input), input.readBoolean());
       case RESPONSE ->
           new Response(
-              input.readLong(),
+              IncarnationVector.readFrom(input),
               input.readLong(),
               input.readInt(),
               input.readLong(),
@@ -148,7 +148,7 @@ public final class ReplicationCodec implements MessageCodec {
               readBatch(Incarnation::readFrom, input));
       case PROBE_REPLY ->
           new ProbeReply(
-              input.readLong(),
+              IncarnationVector.readFrom(input),
               input.readInt(),
               History.readFrom(input),
               input.readBoolean(),

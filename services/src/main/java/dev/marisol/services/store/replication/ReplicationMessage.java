@@ -1,6 +1,7 @@
 package dev.marisol.services.store.replication;
 
 import dev.marisol.runtime.Message;
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
@@ -90,7 +91,7 @@ sealed interface ReplicationMessage extends Message {
    * @param discardedIndex the last index of a snapshot whose bookings its ledger lacked, or 0
    */
   record ProbeReply(
-      long incarnation,
+      IncarnationVector sender,
       int term,
       History history,
       boolean recovered,
@@ -102,6 +103,10 @@ sealed interface ReplicationMessage extends Message {
       long discardedIndex,
       MembershipView view)
       implements ReplicationMessage {
+    long incarnation() {
+      return sender.getOwnId();
+    }
+
     /** Returns the last index that its files show to be committed, even if they lack the entry. */
     long getProvenCommitIndex() {
       return Math.max(history.appliedIndex(), discardedIndex);
@@ -118,7 +123,8 @@ sealed interface ReplicationMessage extends Message {
    * @param generation see {@link RestartDetector}
    * @param syncNanos how long the replica's syncs have lately taken
    */
-  record Response(long incarnation, long generation, int term, long syncNanos, Result result)
+  record Response(
+      IncarnationVector sender, long generation, int term, long syncNanos, Result result)
       implements ReplicationMessage {}
 
   /** The part of a {@link Response} that depends on the request. */

@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>In both cases, those members must also have accepted this incarnation at one instant, which a
- * second reply from each shows. See {@link Membership}.
+ * second reply from each shows. Those that have passed their gates must accept each other. See
+ * {@link Membership}.
  */
 final class StartupGate {
   private static final long ABSENCE_NANOS = SECONDS.toNanos(1);
@@ -121,7 +122,7 @@ final class StartupGate {
     int term = Math.max(directory.getLog().getTerm(), initialDirectory.discardedTerm());
     History history = directory.readHistory(checkpoints);
     return new ProbeReply(
-        incarnation,
+        membership.getVector(),
         term,
         history,
         isRecovered,
@@ -345,7 +346,9 @@ final class StartupGate {
     if (hasRecoveredMajority(comparison)) {
       return comparison.listRecovered();
     }
-    return hasSimultaneousReplies() && comparison.isDecided() ? comparison.listAccepted() : null;
+    return hasSimultaneousReplies() && comparison.hasAgreeingMembers() && comparison.isDecided()
+        ? comparison.listAccepted()
+        : null;
   }
 
   private boolean hasRecoveredMajority(HistoryComparison comparison) {

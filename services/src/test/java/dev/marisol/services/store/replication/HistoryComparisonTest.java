@@ -2,12 +2,14 @@ package dev.marisol.services.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.TermStart;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,14 +30,41 @@ class HistoryComparisonTest {
     assertThat(new HistoryComparison(states, 2).isDecided()).isEqualTo(isDecided);
   }
 
+  /** Replica 2 accepts {@code acceptedId} as replica 1, whose own id is 11. */
+  @ParameterizedTest
+  @CsvSource({"11, true", "21, false"})
+  void witnessesMustAcceptEachOther(long acceptedId, boolean isSufficient) {
+    List<Long> ids = List.of(10L, 11L, 12L, 13L, 14L);
+    List<ProbeReply> states =
+        Stream.of(
+                new IncarnationVector(1, ids),
+                new IncarnationVector(2, List.of(10L, acceptedId, 12L, 13L, 14L)),
+                new IncarnationVector(3, ids))
+            .map(sender -> createState(sender, true, List.of(), LogPosition.EMPTY, 0))
+            .toList();
+    HistoryComparison comparison = new HistoryComparison(states, 3);
+    assertThat(comparison.hasRecoveredMajority()).isEqualTo(isSufficient);
+    assertThat(comparison.hasAgreeingMembers()).isEqualTo(isSufficient);
+  }
+
   private static ProbeReply createState(
       List<TermStart> starts, LogPosition position, int coldStartTerm) {
+    return createState(
+        new IncarnationVector(0, List.of(1L)), false, starts, position, coldStartTerm);
+  }
+
+  private static ProbeReply createState(
+      IncarnationVector sender,
+      boolean isRecovered,
+      List<TermStart> starts,
+      LogPosition position,
+      int coldStartTerm) {
     History history = new History(starts, position, new LogPosition(1, 1), 1, false, Map.of());
     return new ProbeReply(
-        1,
+        sender,
         position.term(),
         history,
-        false,
+        isRecovered,
         position.term(),
         coldStartTerm,
         0,

@@ -26,14 +26,14 @@ class ReplicationCodecTest {
   void rejectsArbitraryBytesOrRoundTripsThem(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     // Mostly zeros and ones, which are valid lengths and booleans, so decoding gets past them.
-    byte[] bytes = new byte[random.nextInt(28, 200)];
+    byte[] bytes = new byte[random.nextInt(30, 200)];
     for (int offset = 0; offset < bytes.length; offset++) {
       bytes[offset] = (byte) (random.nextInt(30) == 0 ? random.nextInt() : random.nextInt(3) / 2);
     }
     bytes[0] = (byte) random.nextInt(10);
     // The tags of a result and of the Raft message in it.
-    bytes[21] = (byte) random.nextInt(5);
-    bytes[27] = (byte) random.nextInt(5);
+    bytes[23] = (byte) random.nextInt(5);
+    bytes[29] = (byte) random.nextInt(5);
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
     Message message;
     try {

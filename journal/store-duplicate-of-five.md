@@ -1,0 +1,29 @@
+# A replaced machine completed a majority of five
+
+Found by the `DUPLICATE` schedule: seeds 12101336 and 12101635 with five replicas failed with "a leader lacks a committed entry".
+
+**Cause.** A new machine's gate needs three of the four other replicas, so the leader may be the one that never hears of it. That leader, the
+old machine and one witness were a majority, because acceptance was checked only between the leader and each follower. The witness accepted the new
+machine, but nothing asked it. The new machine and the two other witnesses were a second majority. One duplicated member is enough, although both
+seeds had two. With three replicas a majority is a pair, so that check was complete.
+
+**Fix.** All replicas of a majority must accept each other. Each response, probe reply and ReadIndex message carries the incarnations that its sender accepts.
+`Quorum` applies the rule to votes, reads and the witnesses of a gate. MicroRaft commits with any followers, so an acknowledgement discards those of
+the followers that disagree with its sender. The leader then probes both, which ends the disagreement.
+
+| option | result |
+|---|---|
+| Pass on only the superseded incarnations | Rejected from the second seed's trace, in which the witness had never accepted the old machine |
+| Every gate waits for all four others | Rejected on paper. With one replica down, each restart would take another away |
+| Count only responses whose vector equals the leader's | Rejected on paper. Each restart would stop commits until all followers had accepted it |
+
+**Tests.** Both tests of `DuplicateOfFiveTest` fail without the fix: one seat is sold on both sides, and a read is confirmed. The rule for votes and gates has only
+`QuorumTest` and `HistoryComparisonTest`. The Spin model has one process per member, so it does not cover this.
+
+A first denser schedule moved members between the sides of a partition, and found nothing in 300 seeds: a replica that changes sides has no leader, so it probes.
+`SPLIT_ADDRESS` lets the senders reach different machines first, and then partitions. Without the fix it fails 2 of the first 300 seeds.
+
+`PlantedBugsTest.commitWithAcknowledgementOfWipedReplica` now removes this rule too, since it also stops that schedule.
+
+**Cost.** Each of those messages has 17 or 18 more bytes with three replicas, and 33 or 34 with five. With two of five down, a shard does not serve while one follower
+has yet to accept the other's restart, which needs a link between the two.
