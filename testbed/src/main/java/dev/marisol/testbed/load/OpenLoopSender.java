@@ -9,13 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Releases each arrival at its scheduled time, whatever became of earlier ones. After a stall it
- * sends every overdue arrival, so the lag shows in the history and no request is skipped.
+ * sends every overdue arrival, so the lag shows in the history and no request is skipped, except
+ * for a long backlog at the end.
  */
 final class OpenLoopSender {
   private static final long LOOKAHEAD_NANOS = MILLISECONDS.toNanos(100);
 
   /** Overdue arrivals sent before the loop gets a turn to read replies. */
   private static final int MAX_BATCH_SIZE = 256;
+
+  /**
+   * At the end, a longer backlog is dropped, since an overloaded host could need minutes for it.
+   * The lag of the last arrival that was sent already makes the run invalid.
+   */
+  private static final long MAX_FINAL_BACKLOG_NANOS = MILLISECONDS.toNanos(1000);
 
   private final EventLoop loop;
   private final ArrivalStream stream;
@@ -67,7 +74,8 @@ final class OpenLoopSender {
     }
     next = arrival;
     long dueNanos = arrival == null ? horizonNanos : arrival.timeNanos();
-    if (dueNanos >= endNanos && elapsedNanos >= endNanos) {
+    if (elapsedNanos >= endNanos
+        && (dueNanos >= endNanos || elapsedNanos - dueNanos > MAX_FINAL_BACKLOG_NANOS)) {
       onEnded.run();
     } else {
       long wakeNanos = originNanos + Math.min(dueNanos, endNanos);
