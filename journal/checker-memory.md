@@ -36,7 +36,13 @@ A booking must be kept until its read-back, after the run, so the heap still gre
 would take a third of the heap, and reads the history again for each of several sets of keys. `CheckerMemoryIT` checks 400,000 bookings in 40 MiB, which
 ran out of memory before, and `SafetyPassesTest` compares the results with those of one pass.
 
-A history that fits is read once, as before. With several passes the five examples of a violation can be others. All bookings of one key are in one
-pass, and the least possible loss keeps about 20 bytes for each booking.
-A model tester found that 290,000 bookings of one key do not fit 48 MiB. Dividing a key by seat was not tried, since
-`staleness` compares a read with every seat of its key. `CheckerMemoryIT.checksBookingsOfOneKeyInABoundedHeap` is expected to fail.
+A history that fits is read once, as before. With several passes the five examples of a violation can be others. The least possible loss keeps about 20 bytes for each booking.
+
+## Passes within one key
+
+A model tester found that 290,000 bookings of one key did not fit 48 MiB, since a key was never divided. Only the bookings that hold a seat change what reads and other bookings are
+compared with, and a key has few seats. So if a set of keys has too many bookings, one pass lists the holders, one checks them with the reads, and further passes check the other bookings
+by request id. A 409 that no sale explains is judged last, because a later pass may find a booking that was not read back.
+
+`CheckerMemoryIT.checksBookingsOfOneKeyInABoundedHeap` had been expected to fail, and now checks 400,000 in 40 MiB. It takes 14 s, against 16 s for many keys, each with its simulation.
+`SafetyPassesTest.dividesTheBookingsOfOneKeyWithoutChangingAResult` compares 40 random records with one pass. The ids of all sold seats and the unexplained 409s are still kept.

@@ -72,10 +72,13 @@ final class DoubleSaleCheck {
     }
   }
 
-  /** Checks the 409 of {@code booking}, if it got one. All seats must have been assigned. */
-  void checkConflict(Booking booking) {
+  /**
+   * Returns false if {@code booking} got a 409 that no sale explains. All seats must have been
+   * assigned.
+   */
+  boolean checkConflict(Booking booking) {
     if (booking.answer == null || booking.isAcknowledged()) {
-      return;
+      return true;
     }
     conflictCount++;
     SeatLedger ledger = booking.ledger;
@@ -84,9 +87,13 @@ final class DoubleSaleCheck {
         seatTaken
             ? ledger.getSeat(booking.requestedSeat).getEarliestSaleNanos()
             : ledger.getEarliestSellOutNanos(seatCount);
-    if (soldNanos <= booking.answerNanos) {
-      return;
-    }
+    return soldNanos <= booking.answerNanos;
+  }
+
+  /** Records a 409 that no sale explains. Every booking of its key must have been checked. */
+  void addUnexplainedConflict(Booking booking) {
+    SeatLedger ledger = booking.ledger;
+    boolean seatTaken = booking.answer == Outcome.SEAT_TAKEN;
     if (ledger.hasUnresolvedBooking) {
       findings.markUndecided("A 409 on " + ledger + " may be due to a booking not read back.");
     } else {

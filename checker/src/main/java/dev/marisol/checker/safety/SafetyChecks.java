@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +34,8 @@ public final class SafetyChecks {
   private final Long2ObjectOpenHashMap<SeatLedger> ledgers = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Booking> bookings =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  private final List<Booking> unexplainedConflicts = new ArrayList<>();
 
   /** By train, the days whose latest bitmap omits a sold seat. Other reads touch no ledger. */
   private final Int2ObjectOpenHashMap<BitSet> daysWithOmission = new Int2ObjectOpenHashMap<>();
@@ -102,22 +105,36 @@ public final class SafetyChecks {
   }
 
   /**
+   * Checks and frees the bookings so far, whose attempts and read-backs must all have been added.
+   * Bookings that are added later must hold no seat.
+   */
+  public void finishBookings() {
+    for (Booking booking : bookings.values()) {
+      booking.ledger.hasUnresolvedBooking |= booking.isUnresolved();
+      durability.checkBooking(booking);
+      doubleSale.assignSeat(booking);
+    }
+    for (Booking booking : bookings.values()) {
+      if (!doubleSale.checkConflict(booking)) {
+        unexplainedConflicts.add(booking);
+      }
+    }
+    bookings.clear();
+  }
+
+  /**
    * Runs the checks that need the whole history, and frees its state.
    *
    * @param complete false if attempts may be missing; a seat with no booking is then no violation
    */
   public void finishHistory(boolean complete) {
-    for (Booking booking : bookings.values()) {
-      booking.ledger.hasUnresolvedBooking |= !complete || booking.isUnresolved();
-      durability.checkBooking(booking);
-      doubleSale.assignSeat(booking);
-    }
-    bookings.values().forEach(doubleSale::checkConflict);
+    finishBookings();
     for (SeatLedger ledger : ledgers.values()) {
       ledger.hasUnresolvedBooking |= !complete;
       staleness.checkShownSeats(ledger);
     }
-    bookings.clear();
+    unexplainedConflicts.forEach(doubleSale::addUnexplainedConflict);
+    unexplainedConflicts.clear();
     bookings.trim();
     ledgers.clear();
     ledgers.trim();

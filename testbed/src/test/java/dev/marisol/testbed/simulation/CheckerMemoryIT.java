@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks a record of 400,000 requests in a process with 40 MiB of heap. */
 class CheckerMemoryIT {
@@ -37,11 +36,9 @@ class CheckerMemoryIT {
     assertThat(simulateAndCheck(1, MANY_KEYS)).contains("RECOVERED");
   }
 
-  /** The checker divides the bookings by key. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void checksBookingsOfOneKeyInABoundedHeap() throws Exception {
-    assertThat(simulateAndCheck(1, "{trains: 1, days: 1}")).doesNotContain("OutOfMemoryError");
+    assertThat(simulateAndCheck(1, "{trains: 1, days: 1}")).contains("RECOVERED");
   }
 
   private String simulateAndCheck(int bookingShare, String inventory) throws Exception {
