@@ -7,12 +7,17 @@ even if that node got no request.
 
 A refusal that is prompt only through a node other than its key's home, because the home was busy, now makes the promise `unknown` and counts as a late failure.
 
-**Not fixable from the record.** A gateway may also bypass a delayed home node. Take two runs in which that node serves some requests. In one, an
+**The home node.** A gateway may also bypass a delayed home node. Take two runs in which that node serves some requests. In one, an
 attempt passes it and is refused at once. In the other it goes elsewhere and is refused 200 ms late, while another attempt passes the node.
 Riders record the same. A checker that passes the first passes the second, and failing both fails a correct chain. Only the gateway knows, and
 the checker trusts no node to excuse itself. exemptions.md has the alternatives that were tried.
 
-**Test.** `ExemptionTest.addsNoUndetectedDelayOfBookingNodeThatGotNoRequest`, `addsNoDelayOfBookingNodeThatOnlyOtherAttemptsUsed`, and as an expected
-failure `addsNoDelayOfHomeNodeThatTheAttemptBypassed`.
+The checker passed both, which was a false pass of the second. It now says `unknown` for both: a refusal is prompt only if delays explain it through every booking node.
 
-**Cost.** Not measured.
+**Not fixed.** In a fault's first second, the keys of a faulted booking node are still exempt for up to 250 ms, whichever node they used. The same two runs show that
+the record cannot narrow this. `unknown` there would leave no pass for any kill or pause of a booking node that fails an attempt in flight, which no chain can avoid.
+
+**Test.** `ExemptionTest.addsNoUndetectedDelayOfBookingNodeThatGotNoRequest`, `addsNoDelayOfBookingNodeThatOnlyOtherAttemptsUsed` and `addsNoDelayOfHomeNodeThatTheAttemptBypassed`.
+`exemptsNoAttemptThatBypassedItsHomeNode` is expected to fail.
+
+**Cost.** A correct chain that refuses through one delayed booking node exits 3. No shipped scenario delays one booking node.

@@ -347,7 +347,7 @@ class ExemptionTest extends RunTest {
   @CsvSource({
     "store-0-0, 18000, 250, PASS", "store-0-0, 18000, 251, FAIL", "store-0-0, 21000, 51, FAIL",
     "store-1-0, 18000, 51, FAIL", "store-0-1, 18000, 51, FAIL", "cache-1, 18000, 51, FAIL",
-    "booking-0, 18000, 300, PASS", "booking-0, 18000, 301, FAIL",
+    "booking-0, 18000, 300, UNKNOWN", "booking-0, 18000, 301, FAIL",
         "booking-0 booking-1, 18000, 350, PASS"
   })
   void addsDelayOnThePathToTheBound(
@@ -380,13 +380,16 @@ class ExemptionTest extends RunTest {
   @ParameterizedTest
   @CsvSource({"0, 3", "2, 1", "3, 0"})
   void addsDelayOfBookingNodeToNoMoreRefusalsThanItHadRequests(
-      long requestCount, long expectedLateCount) {
+      long requestCount, long expectedViolationCount) {
     run.metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER", "REQUESTS");
     addSamples("booking-0", time -> new long[] {0, 0, 0, time < 18_000 ? 0 : requestCount});
     addFault(FaultType.DELAY, "booking-0", null, 15_000, 5000, 1, 100);
     List.of(18_000L, 18_100L, 18_200L).forEach(time -> run.addFailedRead(time, 200, Outcome.SHED));
 
-    assertThat(run.checkRun().refusals().lateFailures()).isEqualTo(expectedLateCount);
+    RunResult result = run.checkRun();
+    assertThat(result.refusals().lateFailures()).isEqualTo(3);
+    assertThat(result.promises().get(SHED_LATENCY).violationCount())
+        .isEqualTo(expectedViolationCount);
   }
 
   @ParameterizedTest
@@ -483,7 +486,6 @@ class ExemptionTest extends RunTest {
 
   /** This attempt bypassed its home node, but the record is that of one that did not. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void addsNoDelayOfHomeNodeThatTheAttemptBypassed() {
     run.metricNames = List.of("STORE_ARRIVALS", "BUSY_NANOS", "STORE_LEADER", "REQUESTS");
     addSamples("booking-0", time -> new long[] {0, 0, 0, time});
@@ -491,6 +493,25 @@ class ExemptionTest extends RunTest {
     run.addFailedRead(18_000, 200, Outcome.SHED);
 
     assertCounts(0, 1);
+  }
+
+  /** As above, before the delay can have been detected. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void exemptsNoAttemptThatBypassedItsHomeNode() {
+    addFault(FaultType.DELAY, "booking-0", null, 15_000, 5000, 1, 100);
+    run.addFailedRead(15_500, 200, Outcome.SHED);
+
+    assertCounts(0, 1);
+  }
+
+  @Test
+  void addsSeparateDelaysThatCoverEveryBookingNode() {
+    addFault(FaultType.DELAY, "booking-0", null, 15_000, 5000, 1, 100);
+    addFault(FaultType.DELAY, "booking-1", null, 14_000, 7000, 1, 120);
+    run.addFailedRead(18_000, 200, Outcome.SHED);
+
+    assertStatus(SHED_LATENCY, PromiseStatus.PASS);
   }
 
   /** Failures are sent every 10 ms, so one fault exempts at most 201 of them. */

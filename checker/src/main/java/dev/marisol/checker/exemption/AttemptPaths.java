@@ -61,7 +61,8 @@ final class AttemptPaths {
 
   /**
    * Judges the refusal apart from injected delays. If it is prompt only on some paths, counts it
-   * against the requests of one.
+   * against the requests of one, and leaves it undecided: a gateway can bypass any booking node,
+   * and the record does not show which one an attempt used.
    */
   Timeliness attributeToDelays() {
     List<PathFault> delays =
@@ -82,7 +83,12 @@ final class AttemptPaths {
       if (sumAddedNanos(passed, path, MAX_REROUTE_NANOS) >= excessNanos
           && (isExpectedPath(path) || mayHaveBypassedHome())) {
         passed.forEach(delay -> delay.effect().countDelayedRefusal(path, attempt));
-        return isExpectedPath(path) ? Timeliness.PROMPT : Timeliness.UNDECIDED;
+        boolean isPromptOnEveryPath =
+            streamPaths()
+                .allMatch(other -> sumAddedNanos(delays, other, MAX_REROUTE_NANOS) >= excessNanos);
+        return isPromptOnEveryPath && isExpectedPath(path)
+            ? Timeliness.PROMPT
+            : Timeliness.UNDECIDED;
       }
     }
     return Timeliness.LATE;

@@ -120,8 +120,8 @@ public final class ShedLatencyCheck {
     if (undecidedCount > 0) {
       findings.markUndecided(
           undecidedCount
-              + " refusals are late unless they passed a delayed booking node other than their"
-              + " key's home, which the record does not show.");
+              + " refusals are late unless they passed a delayed booking node, which the record"
+              + " does not show.");
     }
     if (stalledCount > 0) {
       findings.markUndecided("Each of " + stalledCount + " late failures overlaps a host stall.");
