@@ -28,3 +28,18 @@ the lag, or at 4 MiB. Reads are not held: they change nothing, and a gateway tha
 **Test.** `ConnectionLimitsTest.dropsBookingThatWasResetLaterInALargeBacklog`.
 
 **Cost.** Such a booking waits up to one more lag. Not measured.
+
+## A reset that was still in the client's buffer
+
+Found by a model tester. With 1,500 requests/s on one connection and a pause of 3 s, the socket held 228 KB and the client another 60 KB. About 80 of 360 bookings that had been
+reset were saved.
+
+**Cause.** The hold above ended when the socket was empty, before TCP had delivered the rest.
+
+**Fix.** A read after a lag that is full, or has 32 KiB, sends a `PING`, and bookings wait for its acknowledgement. That follows everything that the client had written before. A booking that
+has waited for 1 s, or exceeds 4 MiB of held requests, is refused and never executed. This replaces the rule above. The tester's script saved 0 of 1,111 reset bookings in its three large
+backlogs, against 238 of 1,067. Its client had to learn to acknowledge a `PING`, as RFC 9113 requires.
+
+**Tests.** `ConnectionLimitsTest.dropsBookingWhoseResetWasStillInTheClientsBuffer` and `refusesBookingsOfABacklogUntilItsPingIsAcknowledged`.
+
+**Cost.** Such a booking waits for one round trip through the backlog. A client that ignores `PING` gets 503 for its later bookings on that connection.

@@ -134,8 +134,8 @@ final class Http2FrameWriter {
     beginFrame(0, Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0);
   }
 
-  void writePing() {
-    beginFrame(Long.BYTES, Http2FrameTypes.PING, 0, 0).writeLong(0);
+  void writePing(long payload) {
+    beginFrame(Long.BYTES, Http2FrameTypes.PING, 0, 0).writeLong(payload);
   }
 
   void writePingAck(long payload) {

@@ -116,7 +116,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     this.loop = loop;
     this.connection = connection;
     this.dispatcher = dispatcher;
-    hold = new BacklogHold(loop, connection);
+    hold = new BacklogHold(loop, connection, writer);
     this.requestTimeoutNanos = requestTimeoutNanos;
   }
 
@@ -155,13 +155,14 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   @Override
   public void onOverflowDrained(long ageNanos) {
     if (ageNanos > PING_TIMEOUT_NANOS && pingTimer == null && channel.isOpen()) {
-      writer.writePing();
+      writer.writePing(/* payload= */ 0);
       schedulePingCheck();
     }
   }
 
   @Override
-  void onPingAck() {
+  void onPingAck(long payload) {
+    hold.recordPingAck(payload);
     cancelPingTimer();
   }
 
@@ -443,7 +444,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
           }
         };
     if (isHeld) {
-      hold.addRequest(request, dispatch);
+      hold.addRequest(request, dispatch, exchange);
     } else {
       loop.execute(dispatch);
     }

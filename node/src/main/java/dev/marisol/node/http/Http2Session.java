@@ -68,7 +68,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   /** Called after either end has reset {@code stream}. */
   abstract void onReset(S stream, long errorCode);
 
-  void onPingAck() {}
+  void onPingAck(long payload) {}
 
   /** Writes the frames with which each end begins. */
   final void writeInitialFrames(Http2Settings settings) {
@@ -229,7 +229,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
 
     @Override
     public void onPingAckRead(ChannelHandlerContext context, long payload) {
-      onPingAck();
+      onPingAck(payload);
     }
 
     @Override

@@ -37,8 +37,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private long resumedNanos = Long.MIN_VALUE;
 
   private long inputLagNanos;
-  private long readNanos;
-  private boolean wasReadFull;
+  private boolean mayBacklogContinue;
   private int executingCount;
   private long bufferedBytes;
 
@@ -96,13 +95,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     return inputLagNanos > ArrivalEstimator.MAX_NORMAL_LAG_NANOS ? inputLagNanos : 0;
   }
 
-  /**
-   * Returns whether the latest read has left input in the socket, which a poll is about to read.
-   */
-  boolean hasUnreadInput() {
-    return wasReadFull
-        && channel.isOpen()
-        && (readNanos >= loop.getPreviousPollNanos() || wasSuspended());
+  /** Returns whether the socket or the client's buffers may hold the rest of the current read. */
+  boolean mayBacklogContinue() {
+    return mayBacklogContinue;
   }
 
   /** Sets whether the session has room for more input. */
@@ -183,8 +178,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
       lagNanos = Math.max(lagNanos, acceptLagNanos);
     }
     inputLagNanos = wasSuspended ? loop.getLagNanos() : lagNanos;
-    readNanos = nowNanos;
-    wasReadFull = !input.isWritable();
+    mayBacklogContinue =
+        !input.isWritable() || input.readableBytes() >= ArrivalEstimator.MIN_OVERFLOW_BYTES;
     InputState state =
         arrivals.mayInputBeOld(nowNanos, lagNanos, previousPollNanos)
             ? InputState.readFrom(channel)

@@ -161,8 +161,58 @@ class ConnectionLimitsTest {
         unknownFrame.repeat(leadingFrameCount) + put + post + unknownFrame.repeat(4) + resetOfPut);
     Thread.sleep(1000);
     resumed.complete(true);
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    write(socket, createPing(1, /* isAck= */ true));
 
     assertThat(methods.take()).isEqualTo("POST");
+  }
+
+  /** The late write stands for the part of a backlog that did not fit the server's socket. */
+  @Test
+  void dropsBookingWhoseResetWasStillInTheClientsBuffer() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = sendBookingsInLargeBacklog(methods);
+    Thread.sleep(300);
+    write(socket, decodeHex("00000403000000000300000008") + createPing(1, /* isAck= */ true));
+
+    assertThat(methods.take()).isEqualTo("POST");
+  }
+
+  @Test
+  void refusesBookingsOfABacklogUntilItsPingIsAcknowledged() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = sendBookingsInLargeBacklog(methods);
+    write(socket, createPing(1000, /* isAck= */ true));
+    readUntil(socket, "has not acknowledged the PING");
+    write(socket, createPing(1, /* isAck= */ true));
+    write(socket, decodeHex("00000a010500000007" + "020644454c455445" + "8684"));
+
+    assertThat(methods.take()).isEqualTo("DELETE");
+  }
+
+  /** Sends PUT on stream 3 and POST on stream 5 during a pause of 200 ms. */
+  private Socket sendBookingsInLargeBacklog(BlockingQueue<String> methods) throws Exception {
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> methods.add(request.method()),
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
+    socket.setTcpNoDelay(true);
+    methods.take();
+    pauseLoop();
+    write(
+        socket,
+        decodeHex("000006040000000000" + "00040000ffff")
+            + decodeHex("000007010500000003" + "0203505554" + "8684")
+            + decodeHex("000003010500000005" + "838684")
+            + (decodeHex("004000ff0000000000") + "a".repeat(16_384)).repeat(2));
+    Thread.sleep(200);
+    resumed.complete(true);
+    return socket;
+  }
+
+  private static String createPing(long payload, boolean isAck) {
+    return decodeHex("00000806%02x00000000%016x".formatted(isAck ? 1 : 0, payload));
   }
 
   @Test
