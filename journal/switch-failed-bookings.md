@@ -20,8 +20,13 @@ With both, the same script had no failure in its 16 switches to `on` or `off`. S
 
 On four cores, 14 switches among `on`, `off`, `industry` and `netflix` failed none of 10,941 bookings. With seven processes, the riders and the command on two cores,
 2 of 12 switches gave 18 of 20,675 bookings a 504, one of them a switch to `on`. Those that were printed came after 23 to 57 ms. That fits `failover`, which gives up on a silent
-node in time for the 50 ms of a refusal, but it was not traced further. No fix was tried.
+node in time for the 50 ms of a refusal, but it was not traced further.
 
 A simulation shows one such case. A gateway stalls for 400 ms across a switch, and the booking node for 80 ms longer: 146 of 4,384 bookings fail, and none without the switch.
-The gateway's own stall makes the node's last reply too old for `RecentReplies`, so the node gets no hold time. With 780 ms in place of its 330 ms, none fails, but that only moves
-the limit. Whether the real 504s have this cause is unknown. `ControlSwitchesTest.switchOnBusyHostLosesNoBooking` is expected to fail.
+The gateway's own stall made the node's last reply too old for `RecentReplies`, so the node got no hold time. So did an idle period without `failover`, which sends no probes. A longer limit only moves the problem.
+
+**Fix.** `RecentReplies` measures for how long a node has been called without a reply. A gap between two calls counts as at most 50 ms, so the caller's own stall or idleness is no evidence.
+
+**Test.** `ControlSwitchesTest.switchOnBusyHostLosesNoBooking`, which was expected to fail.
+
+**Cost.** A node that went silent and has since had fewer than seven calls gets one hold time after a switch. The clock is read for each call instead of each reply.

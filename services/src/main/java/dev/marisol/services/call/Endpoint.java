@@ -85,6 +85,7 @@ public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Lis
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
+    replies.recordCall(nodeIndex);
     client.call(request, context, timeoutNanos, handler);
   }
 

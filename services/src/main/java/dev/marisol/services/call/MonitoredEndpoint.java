@@ -93,7 +93,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   @Override
   public void sendProbe(long timeoutNanos, Runnable onReply) {
     openProbeCount++;
-    client.call(new Ping(), RequestContext.DEFAULT, timeoutNanos, new Probe(onReply));
+    super.call(new Ping(), RequestContext.DEFAULT, timeoutNanos, new Probe(onReply));
   }
 
   @Override

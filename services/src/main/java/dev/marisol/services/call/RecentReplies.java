@@ -1,29 +1,47 @@
 package dev.marisol.services.call;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.controls.NanoClock;
-import dev.marisol.controls.routing.FailureDetector;
 import java.util.Arrays;
 
-/** When each other node last replied. It outlasts a switch of controls. Confined to one loop. */
+/**
+ * For how long each other node has been called without a reply. Time in which this node was idle or
+ * stalled says nothing about the other, and does not count. It outlasts a switch of controls.
+ * Confined to one loop.
+ */
 public final class RecentReplies {
-  /** An idle endpoint is probed once in each keep-alive interval. */
-  private static final long MAX_AGE_NANOS =
-      FailureDetector.KEEP_ALIVE_INTERVAL.plusMillis(50).toNanos();
+  /** Half of the longest hold time. */
+  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(330);
+
+  /** The interval between the probes of a node that is down. A longer gap counts as this. */
+  private static final long MAX_CALL_GAP_NANOS = MILLISECONDS.toNanos(50);
 
   private final NanoClock clock;
-  private final long[] expiryNanosByNode;
+  private final long[] silenceNanosByNode;
+  private final long[] lastCallNanosByNode;
 
   public RecentReplies(NanoClock clock, int nodeCount) {
     this.clock = clock;
-    expiryNanosByNode = new long[nodeCount];
-    Arrays.fill(expiryNanosByNode, clock.nanoTime());
+    silenceNanosByNode = new long[nodeCount];
+    lastCallNanosByNode = new long[nodeCount];
+    Arrays.fill(silenceNanosByNode, MAX_SILENCE_NANOS);
+    Arrays.fill(lastCallNanosByNode, clock.nanoTime());
+  }
+
+  void recordCall(int nodeIndex) {
+    long nowNanos = clock.nanoTime();
+    silenceNanosByNode[nodeIndex] +=
+        Math.min(nowNanos - lastCallNanosByNode[nodeIndex], MAX_CALL_GAP_NANOS);
+    lastCallNanosByNode[nodeIndex] = nowNanos;
   }
 
   void recordReply(int nodeIndex) {
-    expiryNanosByNode[nodeIndex] = clock.nanoTime() + MAX_AGE_NANOS;
+    silenceNanosByNode[nodeIndex] = 0;
   }
 
+  /** Returns false for a node that has never replied. */
   boolean hasRecentReply(int nodeIndex) {
-    return expiryNanosByNode[nodeIndex] - clock.nanoTime() > 0;
+    return silenceNanosByNode[nodeIndex] < MAX_SILENCE_NANOS;
   }
 }

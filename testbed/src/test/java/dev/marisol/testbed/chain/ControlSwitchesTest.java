@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A simulation is deterministic, so a switch that had no effect would give an identical run. */
 class ControlSwitchesTest {
@@ -56,9 +55,6 @@ class ControlSwitchesTest {
 
   /** Without the switches, these pauses lose no booking. */
   @Test
-  @ExpectedToFail(
-      value = "After its own stall, the gateway's new service gives a silent node no hold time",
-      withExceptions = AssertionError.class)
   void switchOnBusyHostLosesNoBooking() throws Exception {
     assertSwitchesLoseNoBooking(
         """
