@@ -41,5 +41,5 @@ partitions of 15 s and 73 s. `PartitionIT` covers it in two network namespaces.
 A pause could outlive itself too. In one of two `machine-loss` runs with uncooperative riders, the resumed gateway got nothing for 5.5 s, and 86,037 requests were lost instead of 51,845. Its kernel had dropped a
 segment for lack of buffer space, and the generator's connection was backing off. Such a connection is now reset once the other end sends data again.
 With one of two gateways paused for 10 s, two of four runs had lost over 61,000 requests and were judged `degraded`. Four of four then recovered, with 35,617 to 35,910.
-The reset still fails the attempts since the resumption: 224 and 435 late failures in two runs. Checking every millisecond gave 158 to 288, and was not kept.
+The reset [failed the attempts since the resumption](reset-after-a-long-pause.md): 224 and 435 late failures in two runs. Checking every millisecond gave 158 to 288, and was not kept.
 `SocketsTest` covers the reset.

@@ -49,6 +49,7 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
   private long maxStreamCount = Long.MAX_VALUE;
   private int nextStreamId = 1;
   private boolean resetScheduled;
+  private boolean wasResetAtResume;
 
   /** A stream, with its call and the part of the response that has arrived. */
   static final class Exchange extends Http2Stream {
@@ -90,6 +91,21 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     writeInitialFrames(new Http2Settings().pushEnabled(false));
   }
 
+  /** Input on a connection in backoff means that a paused server has resumed. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    super.channelRead(context, message);
+    if (batcher.isInBackoff() && channel.isOpen()) {
+      batcher.closeIfStalledNow();
+      wasResetAtResume = !channel.isOpen();
+    }
+  }
+
+  @Override
+  public List<Frame.Request> listRequestsToResend() {
+    return wasResetAtResume ? List.copyOf(unsentCalls) : List.of();
+  }
+
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     Sockets.closeOnException(loop, channel, cause);
@@ -102,12 +118,15 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     scheduleResets();
   }
 
-  /** A call waits here while the socket is full, and is never written if it ends meanwhile. */
+  /**
+   * A call waits here while the socket is full or in backoff, and is never written if it ends
+   * meanwhile. See journal/reset-after-a-long-pause.md.
+   */
   private void writeUnsentCalls() {
     while (!unsentCalls.isEmpty()) {
       if (!isCallPending.test(unsentCalls.element().callId())) {
         unsentCalls.remove();
-      } else if (batcher.countUnsentBytes() < 2 * REQUEST_BUFFER_BYTES) {
+      } else if (!batcher.isInBackoff() && batcher.countUnsentBytes() < 2 * REQUEST_BUFFER_BYTES) {
         writeCall(unsentCalls.remove());
       } else {
         return;

@@ -1,6 +1,7 @@
 package dev.marisol.node.http;
 
 import static dev.marisol.node.http.TestGateway.INVENTORY;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -25,13 +26,20 @@ import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.protocol.StatusMessage.ReadCapacity;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.HexFormat;
+import java.util.Scanner;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -181,6 +189,37 @@ class RiderHttpClientTest implements ReplyHandler {
     sendCalls(READ, callCount, TIMEOUT_NANOS);
     for (int index = 0; index < callCount; index++) {
       assertThat(gateway.calls.take().request()).isEqualTo(READ);
+    }
+  }
+
+  /** A plain socket stands for the gateway, since only a shrunk buffer always drops a segment. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void resendsUnwrittenCallsWhenAResumedGatewaysConnectionIsReset() throws Exception {
+    byte[] settings = HexFormat.of().parseHex("000000040000000000");
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var address = (InetSocketAddress) listener.getLocalSocketAddress();
+      client = new RiderHttpClient(gateway.loop, address, INVENTORY, TestGateway.SHADOW_TRAINS);
+      sendCalls(READ, 1, TIMEOUT_NANOS);
+      try (Socket paused = listener.accept()) {
+        paused.setReceiveBufferSize(1);
+        paused.getOutputStream().write(settings);
+        // Three retransmissions take 1.4 s, and the client checks for them twice a second.
+        for (int index = 0; index < 300; index++) {
+          sendCalls(READ, 100, MILLISECONDS.toNanos(1));
+          Thread.sleep(10);
+        }
+        sendCalls(BOOKING, 1, TIMEOUT_NANOS);
+        paused.getOutputStream().write(settings);
+
+        try (Socket replacement = listener.accept()) {
+          replacement.getOutputStream().write(settings);
+          replacement.setSoTimeout(5000);
+          var input = new Scanner(replacement.getInputStream(), ISO_8859_1);
+          assertThat(input.findWithinHorizon("rider", 0)).as("the booking's body").isNotNull();
+          assertThat(outcomes).containsOnlyOnce(CallFailure.CONNECTION_LOST);
+        }
+      }
     }
   }
 

@@ -201,22 +201,24 @@ public final class Sockets {
    * host of a paused process still acknowledges, but may drop a segment once its buffer is full.
    * That connection is reset when the process sends again, instead of waiting for the next
    * retransmission. Costs a system call; no effect without epoll.
+   *
+   * @return whether TCP is in retransmission backoff, so that no further output would be delivered
    */
-  static void closeIfStalled(Channel channel) {
+  static boolean closeIfStalled(Channel channel) {
     if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
       EpollTcpInfo info = socket.tcpInfo();
       boolean isUnreachable =
           Math.max(info.retransmits(), info.probes()) >= MAX_RETRANSMISSIONS
               && info.lastAckRecv() > MAX_SILENCE_MILLIS;
-      boolean hasResumed =
-          info.unacked() > 0
-              && info.backoff() >= MAX_RETRANSMISSIONS
-              && info.lastDataRecv() < info.lastDataSent();
+      boolean isInBackoff = info.unacked() > 0 && info.backoff() >= MAX_RETRANSMISSIONS;
+      boolean hasResumed = isInBackoff && info.lastDataRecv() < info.lastDataSent();
       if (isUnreachable || hasResumed) {
         socket.config().setSoLinger(0);
         close(socket);
       }
+      return isInBackoff;
     }
+    return false;
   }
 
   public static boolean supportsUnixSockets() {

@@ -32,6 +32,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   private @Nullable ChannelFuture lastQueuedWrite;
   private boolean flushRequested;
   private long lastCheckNanos;
+  private boolean isInBackoff;
 
   private WriteBatcher(NettyEventLoop loop, Channel channel, long maxUnsentBytes) {
     this.loop = loop;
@@ -70,11 +71,20 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
 
   /** Closes the connection if it is stalled by retransmission timeouts. Each flush calls this. */
   public void closeIfStalled() {
-    long nowNanos = loop.nanoTime();
-    if (nowNanos - lastCheckNanos > CHECK_INTERVAL_NANOS) {
-      lastCheckNanos = nowNanos;
-      Sockets.closeIfStalled(channel);
+    if (loop.nanoTime() - lastCheckNanos > CHECK_INTERVAL_NANOS) {
+      closeIfStalledNow();
     }
+  }
+
+  /** Does the same however recent the last check is, at the cost of a system call. */
+  public void closeIfStalledNow() {
+    lastCheckNanos = loop.nanoTime();
+    isInBackoff = Sockets.closeIfStalled(channel);
+  }
+
+  /** Returns whether the last check found TCP in retransmission backoff. */
+  public boolean isInBackoff() {
+    return isInBackoff;
   }
 
   /** Closes the output of a TCP connection once the socket has taken all of it. */

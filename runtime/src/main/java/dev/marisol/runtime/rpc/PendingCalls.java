@@ -90,9 +90,18 @@ public final class PendingCalls {
    * order.
    */
   public void failMatching(Predicate<ReplyHandler> filter, CallFailure failure) {
+    failCalls(call -> filter.test(call.handler), failure);
+  }
+
+  /** Fails the calls that are pending now and whose id is below {@code callId}. */
+  void failEarlierCalls(long callId, CallFailure failure) {
+    failCalls(call -> call.callId < callId, failure);
+  }
+
+  private void failCalls(Predicate<PendingCall> filter, CallFailure failure) {
     List<PendingCall> matches = new ArrayList<>();
     for (PendingCall call = head; call != null; call = call.next) {
-      if (filter.test(call.handler)) {
+      if (filter.test(call)) {
         matches.add(call);
       }
     }

@@ -182,9 +182,23 @@ public final class RpcClient implements Caller {
 
       @Override
       public void onClose() {
-        onDisconnect(CallFailure.CONNECTION_LOST);
+        List<Frame.Request> requests = opened.listRequestsToResend();
+        if (requests.isEmpty()) {
+          onDisconnect(CallFailure.CONNECTION_LOST);
+        } else {
+          replaceConnection(requests);
+        }
       }
     };
+  }
+
+  /** {@code requests} are the latest calls, in order. Only the earlier ones were written. */
+  private void replaceConnection(List<Frame.Request> requests) {
+    state = State.CONNECTING;
+    connection = null;
+    unsentRequests.addAll(requests);
+    openConnection();
+    pendingCalls.failEarlierCalls(requests.get(0).callId(), CallFailure.CONNECTION_LOST);
   }
 
   private void completeCall(Frame.Reply reply) {
