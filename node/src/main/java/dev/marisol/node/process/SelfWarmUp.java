@@ -1,5 +1,7 @@
 package dev.marisol.node.process;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.node.assembly.NodeAssembly;
 import dev.marisol.node.assembly.RunningNode;
 import dev.marisol.node.http.HttpServer;
@@ -10,6 +12,7 @@ import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.Transport;
+import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.NettyTransport;
@@ -39,13 +42,18 @@ final class SelfWarmUp {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
+  /** Long enough that the node takes its remote end for silent, and then for slow. */
+  private static final LinkConditions SLOW_LINKS = LinkConditions.ofDelay(MILLISECONDS.toNanos(50));
+
   private final NettyEventLoop loop;
+  private final NetworkFaults nodeFaults;
   private final ChainSettings settings;
   private final String token = UUID.randomUUID().toString();
 
   private SelfWarmUp(NettyEventLoop loop, ChainSettings settings) {
     this.loop = loop;
     this.settings = settings;
+    nodeFaults = new NetworkFaults(loop);
   }
 
   /** Returns the number of synthetic requests that got a result. */
@@ -61,9 +69,9 @@ final class SelfWarmUp {
   }
 
   /**
-   * Runs the code that the chain's warm-up traffic does not reach: every control, and the backlog
-   * after a stall. Its first use in an overload would discard the compiled request path, and slow
-   * the node for a second; see journal/rescue.md.
+   * Runs the code that the chain's warm-up traffic does not reach: every control, delayed links,
+   * and the backlog after a stall. Its first use in an overload would discard the compiled request
+   * path, and slow the node for a second; see journal/rescue.md.
    *
    * @return the number of synthetic requests that got a result
    */
@@ -76,10 +84,10 @@ final class SelfWarmUp {
 
   private int runTraffic(Tier tier, long maxTrafficNanos, boolean hasBacklog) {
     SyntheticRemote remote = new SyntheticRemote(loop, settings.inventory());
-    NettyTransport remoteTransport = createTransport(ANY_PORT);
+    NettyTransport remoteTransport = createTransport(ANY_PORT, new NetworkFaults(loop));
     loop.runAndWait(
         () -> new RpcServer(loop, remote, remote::getBacklogNanos).listen(remoteTransport));
-    NettyTransport transport = createTransport(remoteTransport.waitUntilListening());
+    NettyTransport transport = createTransport(remoteTransport.waitUntilListening(), nodeFaults);
     Environment environment = createEnvironment(transport);
     RunningNode node =
         loop.callAndWait(
@@ -87,27 +95,30 @@ final class SelfWarmUp {
     Caller caller =
         tier == Tier.GATEWAY
             ? createRiderClient(node)
-            : new RpcClient(createEnvironment(createTransport(transport.waitUntilListening())), 0);
+            : new RpcClient(
+                createEnvironment(
+                    createTransport(transport.waitUntilListening(), new NetworkFaults(loop))),
+                0);
     int resultCount =
         loop.callAndWait(() -> remote.sendRequests(caller, tier, maxTrafficNanos)).join();
-    return hasBacklog
-        ? loop.callAndWait(() -> remote.sendBacklog(caller, tier)).join()
-        : resultCount;
+    if (!hasBacklog) {
+      return resultCount;
+    }
+    loop.runAndWait(() -> nodeFaults.setConditions(SLOW_LINKS));
+    return loop.callAndWait(() -> remote.sendBacklog(caller, tier)).join();
   }
 
   private Caller createRiderClient(RunningNode node) {
     ShadowTrains shadowTrains = ShadowTrains.deriveFrom(token);
     RiderApi api = new RiderApi(settings.inventory(), shadowTrains, node);
-    InetSocketAddress address =
-        new HttpServer(loop, new NetworkFaults(loop), api).listen(ANY_PORT).join();
+    InetSocketAddress address = new HttpServer(loop, nodeFaults, api).listen(ANY_PORT).join();
     return new RiderHttpClient(loop, address, settings.inventory(), shadowTrains);
   }
 
-  private NettyTransport createTransport(SocketAddress remoteAddress) {
+  private NettyTransport createTransport(SocketAddress remoteAddress, NetworkFaults faults) {
     var transportSettings =
         new NettyTransport.Settings(0, 1, ANY_PORT, remote -> remoteAddress, token);
-    return new NettyTransport(
-        loop, new ProtocolCodec(), new NetworkFaults(loop), transportSettings);
+    return new NettyTransport(loop, new ProtocolCodec(), faults, transportSettings);
   }
 
   /** Returns an environment in which every node index names the transport's one remote end. */
