@@ -33,7 +33,7 @@ No latency. A probe reply has four more bytes. In two correct states the shard n
 - A replica is restored from a backup with uncommitted entries that every disk had lost before a cold start, while another has lagged ever since.
 - Directories of an earlier release hold a deposed leader, and only a minority has the later term. The `FOREIGN` schedule, which stops a third of
   its seeds amid faults and migrates them, got there in 15 of 1,000 seeds with three replicas and 8 of 600 with five, always with a damaged disk.
-  It now applies the repair that the message names, after the migration only, and still checks every acknowledged booking. A shard with an empty disk [no longer waits](store-upgrade-waits.md).
+  It now applies the repair that the message names, after the migration only, and still checks every acknowledged booking. An exception for empty disks [lost bookings](store-upgrade-waits.md).
 
 ## What cannot be detected
 

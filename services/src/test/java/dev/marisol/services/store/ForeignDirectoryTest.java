@@ -175,6 +175,24 @@ class ForeignDirectoryTest {
     assertOnlyOwnBookings(shard);
   }
 
+  /** The disks are copied at the acknowledgement, and only the leader's own is left. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 120})
+  void stopsIfVersion1CopyBesideEmptyReplicaSkipsBooking(int foreignBookingCount) {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    assertThat(shard.waitForLeader()).isZero();
+    List<Map<String, byte[]>> foreign = runChain(createCopy(shard), foreignBookingCount, true);
+    assertThat(shard.call(0, ALICE)).isEqualTo(new BookingResult(Status.CREATED, 12, 1));
+    List<Map<String, byte[]>> disks =
+        List.of(copyDisks(shard, true).get(0), foreign.get(1), Map.of());
+    shard.restartAll(disks);
+    assertNoLeader(shard);
+    assertRefused(shard, 0, disks, DirectoryConflict.SKIPPED_ENTRIES);
+    assertRefused(shard, 1, disks, DirectoryConflict.UNDECIDED);
+    shard.restart(1, files -> Map.of());
+    assertOnlyOwnBookings(shard);
+  }
+
   @Test
   void stopsIfTwoCopiesOfFiveSkipBookingOfOneReplica() {
     SimulatedShard shard = new SimulatedShard(1, 5);

@@ -88,18 +88,42 @@ class MigrationTest {
     assertAllBookingsExist(shard);
   }
 
-  @Test
-  void opensVersion1ShardWithDeposedLeaderAndLostDisk() {
+  /** Replica 2 lags in the released directories, so its disk alone would lack bookings. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.1.0, 0",
+    "0.1.0, 1",
+    "0.1.0, 2",
+    "0.2.0, 0",
+    "0.2.0, 1",
+    "0.2.0, 2",
+    "0.3.0, 0",
+    "0.3.0, 1",
+    "0.3.0, 2"
+  })
+  void opensReleasedShardWithLostDisk(String release, int lostReplica) throws IOException {
+    List<Map<String, byte[]>> disks = readDisks(release, 3);
+    disks.set(lostReplica, Map.of());
     SimulatedShard shard = new SimulatedShard(1, 3);
-    shard.bookSeats(shard.waitForLeader(), 0, 30);
-    deposeLeader(shard);
-    int successor = shard.waitForLeader();
-    shard.bookSeats(successor, 30, BOOKING_COUNT - 30);
-    List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
-    disks.replaceAll(Version1Files::convertFiles);
-    disks.set(successor, Map.of());
+    shard.restartAll(disks);
+    assertAllBookingsExist(shard);
+  }
+
+  @Test
+  @ExpectedToFail(value = FORK_AMBIGUITY, withExceptions = AssertionError.class)
+  void opensVersion1ShardWithDeposedLeaderAndLostDisk() {
+    assertOpensAsVersion1(createDisksWithDeposedLeaderAndLostDisk());
+  }
+
+  @Test
+  void repairOpensVersion1ShardWithDeposedLeaderAndLostDisk() {
     SimulatedShard upgraded = new SimulatedShard(2, 3);
-    upgraded.restartAll(disks);
+    upgraded.restartAll(
+        createDisksWithDeposedLeaderAndLostDisk().stream()
+            .map(Version1Files::convertFiles)
+            .toList());
+    upgraded.runForMillis(2000);
+    upgraded.restart(0, RandomShardFaults::discardLog);
     assertAllBookingsExist(upgraded);
   }
 
@@ -181,6 +205,17 @@ class MigrationTest {
     // The term record, which ends at byte 62, differs, and the new term has added records.
     assertThat(ByteBuffer.wrap(converted, 62, released.length - 62))
         .isEqualTo(ByteBuffer.wrap(released, 62, released.length - 62));
+  }
+
+  private static List<Map<String, byte[]>> createDisksWithDeposedLeaderAndLostDisk() {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.bookSeats(shard.waitForLeader(), 0, 30);
+    deposeLeader(shard);
+    int successor = shard.waitForLeader();
+    shard.bookSeats(successor, 30, BOOKING_COUNT - 30);
+    List<Map<String, byte[]>> disks = new ArrayList<>(shard.copyDisks());
+    disks.set(successor, Map.of());
+    return disks;
   }
 
   /** Kills replica 0, the leader, with an entry that no other replica has. */

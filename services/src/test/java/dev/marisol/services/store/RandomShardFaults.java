@@ -78,7 +78,7 @@ final class RandomShardFaults {
   }
 
   /**
-   * In format version 1, a deposed leader beside an old disk looks like a shard beside a foreign
+   * In format version 1, a deposed leader beside a damaged disk looks like a shard beside a foreign
    * directory. This applies the repair that the replica's message names, which must lose nothing.
    */
   private void resolveSkippedEntries() {
@@ -114,8 +114,8 @@ final class RandomShardFaults {
 
   /**
    * Returns whether a term of version 1 skipped, or hid in a snapshot, the last entry of {@code
-   * replica}, and only a minority has a later term or an empty directory, as after an unfinished
-   * election or with an old disk.
+   * replica}, and only a minority has a later term, as after an unfinished election or with a
+   * damaged disk.
    */
   private boolean hasAmbiguousLog(int replica) {
     LogPosition position = shard.readHistory(replica).position();
@@ -124,8 +124,7 @@ final class RandomShardFaults {
             .mapToObj(shard::readHistory)
             .filter(history -> history.position().term() > position.term())
             .toList();
-    return laterHistories.size() + shard.copyDisks().stream().filter(Map::isEmpty).count()
-            <= shard.replicaCount / 2
+    return laterHistories.size() <= shard.replicaCount / 2
         && laterHistories.stream()
             .filter(
                 history ->

@@ -68,25 +68,21 @@ public record History(
   /**
    * Returns whether this log, which ends in a later term, may have left entries of {@code other}
    * behind at a cold start. A shard resumes from its longest log, so that is the sign of a copy,
-   * whose original went on and may have acknowledged the entries.
-   *
-   * @param needsMark whether the terms of earlier releases, which have no mark, count as following
-   *     no cold start
+   * whose original went on and may have acknowledged the entries. The terms of earlier releases
+   * have no mark, so each counts as following a cold start.
    */
-  public boolean mayHaveForkedFrom(History other, boolean needsMark) {
+  public boolean mayHaveForkedFrom(History other) {
     if (hasAllBookingsOf(other)) {
       return false;
     }
     for (int offset = 1; offset < termStarts.size(); offset++) {
       TermStart start = termStarts.get(offset);
-      if ((start.hasMark() ? start.followsColdStart() : !needsMark)
+      if ((!start.hasMark() || start.followsColdStart())
           && other.findEndIndex(termStarts.get(offset - 1).term()) >= start.index()) {
         return true;
       }
     }
-    return isUnlisted(other.position.term())
-        && (getOrigin().hasMark() || !needsMark)
-        && other.position.index() > other.appliedIndex;
+    return isUnlisted(other.position.term()) && other.position.index() > other.appliedIndex;
   }
 
   /** Returns the last index of the latest term that {@code other} has too, or 0. */

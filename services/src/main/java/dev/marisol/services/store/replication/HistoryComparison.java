@@ -105,11 +105,8 @@ record HistoryComparison(List<ProbeReply> states, int majority) {
         || laterStates.stream().anyMatch(state -> !state.isInGate())) {
       return List.of();
     }
-    // Together with the lost disks, such forks would be a majority of damaged disks.
-    boolean needsMark =
-        laterStates.size() + states.stream().filter(ProbeReply::hasLostDisk).count() >= majority;
     return laterStates.stream()
-        .filter(state -> state.history().mayHaveForkedFrom(history, needsMark))
+        .filter(state -> state.history().mayHaveForkedFrom(history))
         .toList();
   }
 

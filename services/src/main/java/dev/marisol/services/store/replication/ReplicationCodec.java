@@ -100,7 +100,6 @@ public final class ReplicationCodec implements MessageCodec {
           .writeInt(reply.coldStartTerm())
           .writeByte(reply.stoppedReplicaMask())
           .writeBoolean(reply.isSoleWitness())
-          .writeBoolean(reply.hasLostDisk())
           .writeLong(reply.discardedIndex());
       reply.view().writeTo(output);
     } else {
@@ -155,7 +154,6 @@ public final class ReplicationCodec implements MessageCodec {
               input.readInt(),
               input.readInt(),
               input.readByte(),
-              input.readBoolean(),
               input.readBoolean(),
               input.readLong(),
               MembershipView.readFrom(input));

@@ -87,7 +87,6 @@ sealed interface ReplicationMessage extends Message {
    * @param coldStartTerm see {@link StartupGate.Bounds}. Negative until its gate opens
    * @param stoppedReplicaMask see {@link Members#getStoppedReplicaMask}
    * @param isSoleWitness whether its reply alone may open a gate. See {@link Exclusion}
-   * @param hasLostDisk whether it started on an empty directory, and has no entry yet
    * @param discardedIndex the last index of a snapshot whose bookings its ledger lacked, or 0
    */
   record ProbeReply(
@@ -99,7 +98,6 @@ sealed interface ReplicationMessage extends Message {
       int coldStartTerm,
       int stoppedReplicaMask,
       boolean isSoleWitness,
-      boolean hasLostDisk,
       long discardedIndex,
       MembershipView view)
       implements ReplicationMessage {

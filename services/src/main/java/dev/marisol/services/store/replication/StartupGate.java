@@ -130,7 +130,6 @@ final class StartupGate {
         coldStartTerm,
         context.members().getStoppedReplicaMask(),
         isRecovered && exclusion.isSoleWitness(term, history.position()),
-        initialDirectory.isEmpty() && history.position().index() == 0,
         directory.getDiscardedIndex(),
         membership.createView());
   }

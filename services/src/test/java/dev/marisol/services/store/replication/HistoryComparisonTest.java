@@ -69,7 +69,6 @@ class HistoryComparisonTest {
         coldStartTerm,
         0,
         false,
-        false,
         0,
         new MembershipView(List.of(), List.of(), List.of(), List.of()));
   }
