@@ -15,3 +15,14 @@ exhaust the machine, it exits 2 and names the key. A sweep over the trains or th
 
 **Cost.** Up to 26 more predictions before a run; not timed. `no-change-feed` exits 2 on two to four cores, and runs at full scale on eight. No other shipped scenario
 changes its size on 1, 2, 3, 4, 8 or 16 cores.
+
+## A ramp
+
+A model tester found that the TTL was fitted at the trigger's start, which for a rate profile is the foot of its ramp. From 500 requests/s that gave 42 s for 30 s, so at the peak
+the store was 66% busy instead of 81%, and a chain that collapses passed.
+
+**Fix.** The TTL is fitted at the profile's peak. The store's utilization must also match at the trigger's rate and halfway to the peak, or the reduction is not used.
+
+**Test.** `MachineSizingTest.keepsTheStoresLoadAtThePeakOfARamp`.
+
+**Cost.** At the foot of a ramp a reduced store is up to 3 points busier than the full one.

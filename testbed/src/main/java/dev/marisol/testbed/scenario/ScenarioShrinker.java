@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.DoubleFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
@@ -151,12 +152,13 @@ public final class ScenarioShrinker {
   }
 
   /**
-   * Adjusts {@code shrunk} to the original's hit ratio, which depends on the number of trains. That
-   * changes the TTL by at most a factor of two, or the cache's size if misses come from eviction.
+   * Adjusts {@code shrunk} to the original's hit ratio at its peak rate, which depends on the
+   * number of trains. That changes the TTL by at most a factor of two, or the cache's size if
+   * misses come from eviction.
    */
   public ScenarioDocument restoreHitRatio(ScenarioDocument shrunk) {
     Scenario.Cache cache = original.cache();
-    if (Prediction.of(original).hitRatio() == 0) {
+    if (predictPeakHitRatio(original) == 0) {
       return shrunk;
     }
     ScenarioDocument byTtl =
@@ -235,12 +237,27 @@ public final class ScenarioShrinker {
    * full}, also when every request reaches the store, as after the loss of the caches.
    */
   public static boolean keepsUtilization(Scenario full, Scenario reduced) {
-    Prediction expected = Prediction.of(full);
-    Prediction actual = Prediction.of(reduced);
-    return isSameUtilization(expected.storeUtilization(), actual.storeUtilization())
-        && isSameUtilization(expected.maxShardUtilization(), actual.maxShardUtilization())
+    RateProfile profile = full.workload().rateProfile();
+    double triggerRate = profile.getRate(full.getTriggerStart().toNanos());
+    double peakRate = profile.getMaxRate();
+    return DoubleStream.of(triggerRate, (triggerRate + peakRate) / 2, peakRate)
+            .distinct()
+            .allMatch(rate -> keepsUtilizationAt(rate, full, reduced))
         && keepsImbalance(full, reduced, Tier.STORE)
         && (full.getCapacity(Tier.CACHE) == 0 || keepsImbalance(full, reduced, Tier.CACHE));
+  }
+
+  /** {@code rate} is in the units of {@code full}. */
+  private static boolean keepsUtilizationAt(double rate, Scenario full, Scenario reduced) {
+    Prediction expected = Prediction.of(full, rate);
+    Prediction actual = Prediction.of(reduced, rate * reduced.scale() / full.scale());
+    return isSameUtilization(expected.storeUtilization(), actual.storeUtilization())
+        && isSameUtilization(expected.maxShardUtilization(), actual.maxShardUtilization());
+  }
+
+  /** One TTL fits one rate exactly, and an error matters most where the store is busiest. */
+  private static double predictPeakHitRatio(Scenario scenario) {
+    return Prediction.of(scenario, scenario.workload().rateProfile().getMaxRate()).hitRatio();
   }
 
   private static boolean isSameUtilization(double expected, double actual) {
@@ -273,8 +290,8 @@ public final class ScenarioShrinker {
   }
 
   private static boolean keepsHitRatio(Scenario full, Scenario reduced, double missRatioTolerance) {
-    double expectedHitRatio = Prediction.of(full).hitRatio();
-    return Math.abs(Prediction.of(reduced).hitRatio() - expectedHitRatio)
+    double expectedHitRatio = predictPeakHitRatio(full);
+    return Math.abs(predictPeakHitRatio(reduced) - expectedHitRatio)
         <= missRatioTolerance * (1 - expectedHitRatio);
   }
 
@@ -283,13 +300,13 @@ public final class ScenarioShrinker {
       DoubleFunction<Reduction> reductionOfFactor,
       double maxFactor,
       int stepCount) {
-    double expectedHitRatio = Prediction.of(original).hitRatio();
+    double expectedHitRatio = predictPeakHitRatio(original);
     double lowFactor = 1 / maxFactor;
     double highFactor = maxFactor;
     for (int step = 0; step < stepCount; step++) {
       double middleFactor = (lowFactor + highFactor) / 2;
       Scenario candidate = shrunk.withReduction(reductionOfFactor.apply(middleFactor)).resolve();
-      if (Prediction.of(candidate).hitRatio() < expectedHitRatio) {
+      if (predictPeakHitRatio(candidate) < expectedHitRatio) {
         lowFactor = middleFactor;
       } else {
         highFactor = middleFactor;

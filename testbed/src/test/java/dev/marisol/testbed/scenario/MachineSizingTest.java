@@ -85,6 +85,20 @@ class MachineSizingTest {
         .isCloseTo(Prediction.of(document.resolve()).hitRatio(), within(0.001));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {500, 4500, 30_000})
+  void keepsTheStoresLoadAtThePeakOfARamp(int firstRate) {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            "workload: {rate_profile: [{at: 0s, rate: %d}, {at: 20s, rate: %<d}, {at: 40s, rate: 45000}]}"
+                .formatted(firstRate),
+            "test.yaml");
+    Scenario shrunk = shrinkToCores(document, 3).resolve();
+
+    assertThat(Prediction.of(shrunk, 45_000 * shrunk.scale()).storeUtilization())
+        .isCloseTo(Prediction.of(document.resolve(), 45_000).storeUtilization(), within(0.005));
+  }
+
   @Test
   void reducesAnyInventoryForAChainThatGetsNoVerdict() {
     ScenarioDocument document = ScenarioDocument.parse("inventory: {trains: 1}", "test.yaml");
