@@ -71,3 +71,22 @@ that recovered only in the simulation.
 
 With the controls of 0.2.0, `gateway-cpu` (30 s window) lost 1,077,495 requests simulated and stayed collapsed. Real processes lost 923,952 and
 ended degraded. With controls off both collapsed, and lost 986,925 and 1,013,656.
+
+## How close a simulation can come
+
+`TippingPointTest` has a small chain whose gateway meets a surge with controls off. Each cell is one run for each seed, the real ones on two cores of a shared host.
+
+| gateway's cores | simulated | real |
+|--:|---|---|
+| 0.14, 0.17 | collapsed (seed 1) | collapsed (seed 1) |
+| 0.19 | collapsed (seeds 1 to 3) | not run |
+| 0.2 | recovered (seeds 1 to 3) | collapsed (seed 1), recovered (seeds 2 and 3) |
+| 0.25 | recovered (seed 1) | recovered (seed 1) |
+
+So the miss reproduces, within 5% of the simulation's own tipping point. The costs are not too low: with a limit of 0.4, the surge took 0.28 to 0.30 cores simulated and 0.27 to 0.28 real.
+The real cost is not constant. Before the surge the same load took about 0.20 cores in three runs and 0.16 in a fourth.
+
+**Tried.** A margin of 5% on the limit, which is the row for 0.19. It corrects seed 1, and makes seeds 2 and 3 wrong.
+
+**Not fixed.** No deterministic model can match a verdict that depends on the host's speed in that minute. That probably also explains the real `gateway-cpu` that did not collapse, which
+was not rerun. `collapsesWithTheCpuAtWhichRealProcessesCollapsed` is expected to fail.

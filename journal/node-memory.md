@@ -40,3 +40,19 @@ The 20-minute run was valid, kept every promise, and lost 42 of 10.8 million req
 resident memory rose by at most 0.1 MiB in a cache, 0.2 in the gateway and 0.5 in booking-1. booking-0 took one step of 2.8 MiB, nearly all outside
 the old generation; it was not traced. The runner rose by 12 MiB to 632, and the generator by 6. Replicas grow by 0.7 MiB a minute at 90 bookings/s, and
 their old generation is still not collected.
+
+## With restarts and surges
+
+Another 20 minutes, at 2,700 requests/s on 8 nodes and two cores, had a fault every 20 s: restarts of a cache, a booking node and a replica, pauses of the leader, and surges of 2 and 3 times.
+It lost none of 3.5 million requests. The JVMs' native memory tracking was on.
+
+| process | resident MiB at about minute 5, 10, 15, 20 | committed memory that grew by over 0.3 MiB |
+|---|---|---|
+| gateway-0 | 74.7, 75.4, 75.7, 76.0 | Compiled code, 0.6 |
+| booking-0 | 72.7, 73.5, 74.1, 74.7 | Compiled code, 0.5 |
+| cache-0 | 68.5, 69.0, 69.3, 69.7 | Compiled code, 0.4 |
+| store-0-1 | 93.1, 94.6, 96.6, 97.5 | Compiled code, 0.6; direct buffers and other, 0.8 |
+| generator | 766.0, 766.7, 767.0, 767.2 | The collector's tables, 0.8 |
+| runner | 413, 589, 615, 623 | Compiled code, 0.7 |
+
+The step in booking-0 did not recur. The runner's committed heap stayed at 2,016 MiB, so its growth is the first use of those pages, and it slows. Its live set was not measured.
