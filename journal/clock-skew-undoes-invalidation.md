@@ -22,11 +22,25 @@ Skew added to the bound, since an old entry from a fast clock has the same text 
 **Cost.** Such an entry is usable for 1 s less, so processes share nothing under a bound of 1 s. `withMaxClockSkew` lowers the margin. Under a bound of 4 s, `ReloadKeepingStore` keeps
 every own load, or processes would overwrite each other at every read.
 
-## Still open
+## Order
 
-**Order.** Two entries that are dated within the skew cannot be ordered (`lateWriteOfAFastClockDoesNotReplaceALaterValue`). A failed attempt rejected an entry that was less than the skew later than the
-last one returned. Each reload then made the other processes reload. With eight processes, correct clocks and a 30 s TTL, 60,000 reads of one key made 31,375 loads instead of 38.
-Two variants were not built. Serving the earlier value instead would hide another process's committed change for a whole TTL. Not writing such a reload would leave an outdated entry on the server.
+Two entries that are dated within the skew cannot be ordered, so a late write of a fast clock replaced a later value. A model tester also found that a process's own copy hid another's
+change for a whole TTL: A and B invalidated one key 0.3 s apart, and A served its own value for 20 of 20 keys. Release 0.3.0 did not do that.
+
+A failed attempt rejected an entry that was less than the skew later than the last one returned. Each reload then made the other processes reload. With eight processes, correct clocks and a 30 s TTL,
+60,000 reads of one key made 31,375 loads instead of 38.
+
+**Fix.** `ValueOrder` treats another process's date as an interval. It accepts the same value again, by a 64-bit hash of its text, and another value only if its interval starts after the last one's end.
+Otherwise the process loads the key and keeps the result without writing it, which ends the chain of reloads. That copy is served only while the server's entry is known to hold no later change.
+A load that ends after another process's value was accepted rules that value out, since either may be the later one. The property test found that case in the first version.
+
+**Tests.** `ValueOrderTest.noProcessGoesBackToAnEarlierValue`, `ClockSkewTest.lateWriteOfAFastClockDoesNotReplaceALaterValue` and `ownCopyDoesNotHideTheInvalidationOfAnotherProcess`.
+The second had demanded the earlier answer, which would hide a change. It now demands a reload.
+
+**Cost.** A process loads a key itself if its value changed twice within up to 2 s, and has no answer if that load is shed. In `processesShareTheirLoads`, eight processes make 46 loads in 20 TTLs, or 158 if
+every load gives another value, against 131 before. About 70 more bytes for each tracked key, by estimate. An entry that a caller gets from another process has its earliest possible date.
+
+## Still open
 
 **Other processes.** `invalidate` cannot reach them (`invalidationReachesTheLoadOfAnotherProcess`). A near-cache hit sends no message, so nothing can tell it of a change.
 A load's write can land just after the invalidation, whatever it read before, unless the write is conditional. The store's two functions offer neither a channel nor that. `maxStaleness` bounds both.

@@ -8,4 +8,7 @@ Found by a model tester. A reply from an expired entry cancelled its refresh, wh
 
 **Test.** `InterceptorsTest.endOfOneCallerDoesNotCancelASharedLoad`.
 
-**Cost.** A loader's channel without `PropagationInterceptor` no longer inherits the first caller's deadline.
+**The fork had no deadline.** A model tester noticed in the code that a loader's call without `PropagationInterceptor` could hang forever. The fork of a load now has the load's deadline, and the callers'
+continuations leave it again (`sharedLoadHasItsOwnDeadline`). `expiredEntryOutlastsOnlyATransientStatus` covers `CANCELLED`.
+
+**Cost.** With the gRPC module, each load holds a timer until its deadline. A store's lookup has no gRPC deadline, since each hit would hold one too.

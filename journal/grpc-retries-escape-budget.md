@@ -17,3 +17,11 @@ An interceptor that runs later and replaces the credentials removes the barrier.
 
 **A regression.** A model tester saw 150 of 5,000 calls fail as a server rotated its connections. Beside a denied hedge, the call was cancelled before gRPC could resend a stream that had never left.
 An attempt that closes without trailers now leaves gRPC 100 ms for that, and no such call fails (`BudgetedAttemptsTest`). If gRPC does not resend, the failure can arrive that much later.
+
+## A channel without stream tracers hung
+
+Found by a model tester. On Armeria's channel, no call with `PropagationInterceptor` was ever sent. Release 0.3.0 worked.
+
+**Cause.** `AttemptBarrier` withheld even the first attempt until a tracer allowed it, and that channel creates none.
+
+**Fix.** It withholds nothing before the first tracer (`BudgetedAttemptsTest.channelWithoutTracersSendsItsCall`). Such a channel's own retries are not paid from the budget.

@@ -18,12 +18,16 @@ final class AttemptBarrier extends CallCredentials {
   private int allowedCount;
   private boolean isFinished;
 
+  /** Stays false on a channel that creates no stream tracers, such as Armeria's. */
+  private boolean isTraced;
+
   /** Allowed attempts get the metadata of {@code credentials}. */
   AttemptBarrier(@Nullable CallCredentials credentials) {
     this.credentials = credentials;
   }
 
   synchronized void allowAttempt() {
+    isTraced = true;
     allowedCount++;
   }
 
@@ -47,6 +51,9 @@ final class AttemptBarrier extends CallCredentials {
   }
 
   private synchronized boolean tryStartAttempt(MetadataApplier applier) {
+    if (!isTraced) {
+      return true;
+    }
     if (allowedCount == 0) {
       withheldAttempts.add(applier);
       return false;

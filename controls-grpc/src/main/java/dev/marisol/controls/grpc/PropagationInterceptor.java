@@ -113,7 +113,7 @@ public final class PropagationInterceptor implements ClientInterceptor {
     long callNanos =
         callDeadline == null ? Long.MAX_VALUE : callDeadline.timeRemaining(TimeUnit.NANOSECONDS);
     long remainingNanos = deadline.getRemainingNanos();
-    return remainingNanos < callNanos
+    return deadline.getTimeoutNanos() != Deadline.NEVER && remainingNanos < callNanos
         ? options.withDeadlineAfter(remainingNanos, TimeUnit.NANOSECONDS)
         : options;
   }

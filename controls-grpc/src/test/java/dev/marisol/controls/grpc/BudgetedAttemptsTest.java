@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
 import dev.marisol.controls.retry.RetryBudget;
+import io.grpc.CallCredentials;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +54,29 @@ class BudgetedAttemptsTest {
     timerTasks.forEach(Runnable::run);
 
     assertThat(callContext.isCancelled()).isEqualTo(!isResent);
+  }
+
+  @Test
+  void channelWithoutTracersSendsItsCall() {
+    List<Metadata> appliedHeaders = new ArrayList<>();
+
+    new AttemptBarrier(null)
+        .applyRequestMetadata(
+            null,
+            Runnable::run,
+            new CallCredentials.MetadataApplier() {
+              @Override
+              public void apply(Metadata headers) {
+                appliedHeaders.add(headers);
+              }
+
+              @Override
+              public void fail(Status status) {
+                throw status.asRuntimeException();
+              }
+            });
+
+    assertThat(appliedHeaders).hasSize(1);
   }
 
   private ClientStreamTracer startAttempt(int previousCount, boolean isTransparentRetry) {

@@ -15,12 +15,15 @@ import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
+import dev.marisol.controls.cache.CacheLoader;
 import dev.marisol.controls.cache.KeyValueCacheStore;
 import dev.marisol.controls.cache.LookAsideCache;
 import dev.marisol.controls.retry.RetryBudget;
 import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -468,22 +471,96 @@ class InterceptorsTest {
   }
 
   @Test
+  void requestWithoutADeadlineGivesItsCallsNone() {
+    List<CallOptions> sentOptions = new ArrayList<>();
+    ClientInterceptor recorder =
+        new ClientInterceptor() {
+          @Override
+          public <RequestT, ReplyT> ClientCall<RequestT, ReplyT> interceptCall(
+              MethodDescriptor<RequestT, ReplyT> method, CallOptions options, Channel next) {
+            sentOptions.add(options);
+            return next.newCall(method, options);
+          }
+        };
+    Deadline started = Deadline.of(() -> 1, 0, Deadline.NEVER);
+
+    try (RequestContext.Scope unused = RequestContext.DEFAULT.withDeadline(started).attach()) {
+      new PropagationInterceptor(new RetryBudget(0.1))
+          .interceptCall(
+              UNARY, CallOptions.DEFAULT, ClientInterceptors.intercept(channel, recorder));
+    }
+
+    assertThat(sentOptions.get(0).getDeadline()).isNull();
+  }
+
+  @Test
+  void sharedLoadHasItsOwnDeadline() {
+    List<Context> contexts = new ArrayList<>();
+    CompletableFuture<String> load = new CompletableFuture<>();
+    LookAsideCache<String, String> cache =
+        createCache(
+            (key, context) -> {
+              contexts.add(Context.current());
+              return load;
+            });
+    var unused =
+        cache.getAsync("a", RequestContext.DEFAULT).thenRun(() -> contexts.add(Context.current()));
+
+    contexts.get(0).run(() -> load.complete("value"));
+
+    assertThat(contexts.get(0).getDeadline())
+        .isNotNull()
+        .matches(deadline -> deadline.timeRemaining(TimeUnit.MINUTES) == 1);
+    assertThat(contexts.get(1).getDeadline()).as("the continuation's deadline").isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CANCELLED,true",
+    "DEADLINE_EXCEEDED,true",
+    "RESOURCE_EXHAUSTED,true",
+    "UNAVAILABLE,true",
+    "NOT_FOUND,false"
+  })
+  void expiredEntryOutlastsOnlyATransientStatus(Status.Code code, boolean isTransient) {
+    AtomicLong loadCount = new AtomicLong();
+    LookAsideCache<String, String> cache =
+        createCache(
+            (key, context) ->
+                loadCount.getAndIncrement() == 0
+                    ? CompletableFuture.completedFuture("value")
+                    : CompletableFuture.failedFuture(code.toStatus().asRuntimeException()));
+    cache.get("a");
+
+    assertThat(catchThrowable(() -> cache.get("a")) == null).isEqualTo(isTransient);
+    assertThat(loadCount).hasValue(2);
+  }
+
+  /** Returns a cache whose entries expire at once, and whose loads have 2 minutes. */
+  private static LookAsideCache<String, String> createCache(CacheLoader<String, String> loader) {
+    Map<String, String> texts = new HashMap<>();
+    return LookAsideCache.builder(
+            new KeyValueCacheStore<String, String>(
+                key -> CompletableFuture.completedFuture(texts.get(key)),
+                texts::put,
+                value -> value,
+                text -> text),
+            loader)
+        .ttl(Duration.ofNanos(1))
+        .maxStaleness(Duration.ofMinutes(1))
+        .loadTimeout(Duration.ofMinutes(2))
+        .build();
+  }
+
+  @Test
   void endOfOneCallerDoesNotCancelASharedLoad() {
     List<Context> loadContexts = new ArrayList<>();
     LookAsideCache<String, String> cache =
-        LookAsideCache.<String, String>builder(
-                new KeyValueCacheStore<>(
-                    key -> CompletableFuture.completedFuture(null),
-                    (key, text) -> {},
-                    value -> value,
-                    text -> text),
-                (key, context) -> {
-                  loadContexts.add(Context.current());
-                  return CompletableFuture.completedFuture("value");
-                })
-            .ttl(Duration.ofMinutes(1))
-            .maxStaleness(Duration.ofMinutes(1))
-            .build();
+        createCache(
+            (key, context) -> {
+              loadContexts.add(Context.current());
+              return CompletableFuture.completedFuture("value");
+            });
 
     try (Context.CancellableContext caller = Context.current().withCancellation()) {
       caller.run(() -> cache.get("a"));

@@ -36,6 +36,27 @@ public record CacheEntry<V>(
     return expiresAtNanos - clock.nanoTime();
   }
 
+  /** Returns a time at which, or after which, the value was current, whatever the skew. */
+  long getEarliestNanos() {
+    return currentAtNanos - maxClockSkewNanos;
+  }
+
+  /** Returns a time by which the value's load had started, whatever the skew. */
+  long getLatestNanos() {
+    return currentAtNanos + Math.min(maxClockSkewNanos, clock.nanoTime() - currentAtNanos);
+  }
+
+  /** Returns an entry of the same age with {@code dateNanos}, not before the earliest time. */
+  CacheEntry<V> withDate(long dateNanos) {
+    return new CacheEntry<>(
+        value, clock, dateNanos, expiresAtNanos, dateNanos - getEarliestNanos());
+  }
+
+  /** Returns an entry of the same age whose {@code currentAtNanos} is never too late. */
+  CacheEntry<V> withoutSkew() {
+    return maxClockSkewNanos == 0 ? this : withDate(getEarliestNanos());
+  }
+
   /** Returns this entry as one that is due to be loaded again. */
   CacheEntry<V> asExpired() {
     return new CacheEntry<>(value, clock, currentAtNanos, currentAtNanos - 1, maxClockSkewNanos);

@@ -132,18 +132,20 @@ final class CacheFiller<K, V> {
     CompletableFuture<CacheEntry<V>> loaded = new CompletableFuture<>();
     BacklogSource.Call call =
         failsAtDeadline || !isPaced ? backlog.recordStart() : recordBoundedCall(backlog, context);
-    CompletionStage<V> load = Stages.startIsolated(() -> startLoad(key, context));
+    CompletionStage<V> load =
+        Stages.startIsolated(context.deadline(), () -> startLoad(key, context));
     if (load instanceof QueuedLoad<V> queued) {
       queued.setStartListener(() -> startNanos.set(floors.dateLoad(key)));
     }
     Stages.subscribe(
         load,
-        value -> loaded.complete(storeValue(key, value, startNanos.get())),
+        value ->
+            Stages.runIsolated(() -> loaded.complete(storeValue(key, value, startNanos.get()))),
         failure -> {
           if (mayMeanAbsence(failure)) {
-            floors.recordValue(key, startNanos.get());
+            floors.recordLoad(key, startNanos.get());
           }
-          loaded.completeExceptionally(failure);
+          Stages.runIsolated(() -> loaded.completeExceptionally(failure));
         });
     if (failsAtDeadline) {
       Stages.runIfIncomplete(

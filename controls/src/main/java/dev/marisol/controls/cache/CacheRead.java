@@ -2,6 +2,7 @@ package dev.marisol.controls.cache;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
@@ -48,6 +49,9 @@ final class CacheRead<K, V> {
   /** The key's last invalidation before the start. A lagging replica can give an earlier value. */
   private long invalidationNanos;
 
+  /** The same for the key's latest value. */
+  private long minOrderedNanos;
+
   CacheRead(
       Shared<K, V> shared,
       K key,
@@ -72,8 +76,10 @@ final class CacheRead<K, V> {
       Function<RequestContext, CompletionStage<CacheLookup<V>>> lookup) {
     isStarted = true;
     invalidationNanos = shared.bound().floors().getInvalidationNanos(key);
+    minOrderedNanos = shared.bound().floors().getMinOrderedNanos(key);
     Stages.subscribe(
-        Stages.startIsolated(() -> lookup.apply(context)),
+        // A deadline would cost a timer that outlasts each hit.
+        Stages.startIsolated(Deadline.NONE, () -> lookup.apply(context)),
         this::onLookup,
         result::completeExceptionally);
     return result;
@@ -189,7 +195,9 @@ final class CacheRead<K, V> {
     }
     Stages.subscribe(
         refresh,
-        entry -> choice.complete(new Result<>(entry, false)),
+        entry ->
+            choice.complete(
+                isOrdered(entry) ? new Result<>(entry, false) : new Result<>(expired, true)),
         failure -> {
           if (shared.filler().mayMeanAbsence(failure)) {
             choice.completeExceptionally(failure);
@@ -214,10 +222,19 @@ final class CacheRead<K, V> {
     completeIfFresh(outcome);
   }
 
+  private boolean isOrdered(CacheEntry<V> entry) {
+    return entry.currentAtNanos() - minOrderedNanos >= 0;
+  }
+
   private void completeIfFresh(Result<V> outcome) {
     if (outcome.entry().ageNanos() <= shared.bound().maxNanos()
-        && outcome.entry().currentAtNanos() - invalidationNanos >= 0) {
-      shared.bound().floors().recordValue(key, outcome.entry().currentAtNanos());
+        && outcome.entry().currentAtNanos() - invalidationNanos >= 0
+        && isOrdered(outcome.entry())) {
+      if (outcome.isHit()) {
+        shared.bound().floors().recordValue(key, outcome.entry().currentAtNanos());
+      } else {
+        shared.bound().floors().recordLoad(key, outcome.entry().currentAtNanos());
+      }
       result.complete(outcome);
     } else {
       result.completeExceptionally(new StaleValueException());

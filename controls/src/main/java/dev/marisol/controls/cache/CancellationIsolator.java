@@ -1,5 +1,6 @@
 package dev.marisol.controls.cache;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext.Scope;
 
 /**
@@ -8,6 +9,9 @@ import dev.marisol.controls.RequestContext.Scope;
  * the implementations.
  */
 public interface CancellationIsolator {
-  /** Work that this thread starts until the scope is closed is not cancelled with its request. */
-  Scope isolateThread();
+  /**
+   * Work that this thread starts until the scope is closed is cancelled at {@code deadline}, and
+   * not with its request.
+   */
+  Scope isolateThread(Deadline deadline);
 }

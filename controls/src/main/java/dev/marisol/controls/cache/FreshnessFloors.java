@@ -25,6 +25,9 @@ final class FreshnessFloors<K> {
   private final FloorTable<K> invalidations;
   private final FloorTable<K> latestValues;
 
+  /** The latest values whose dates are only upper bounds, because of clock skew. */
+  private final FloorTable<K> skewedValues;
+
   /** With {@code ordersValues} false, only invalidations raise a floor. */
   FreshnessFloors(NanoClock clock, long maxAgeNanos, int maxKeyCount, boolean ordersValues) {
     this.clock = clock;
@@ -32,6 +35,7 @@ final class FreshnessFloors<K> {
     this.ordersValues = ordersValues;
     this.invalidations = new FloorTable<>(clock, noFloorNanos, maxAgeNanos, maxKeyCount);
     this.latestValues = new FloorTable<>(clock, noFloorNanos, maxAgeNanos, maxKeyCount);
+    this.skewedValues = new FloorTable<>(clock, noFloorNanos, maxAgeNanos, maxKeyCount);
   }
 
   /** Rules out every entry of {@code key} that was current only until now. */
@@ -47,9 +51,29 @@ final class FreshnessFloors<K> {
     }
   }
 
+  /** Notes a value of another process, which was loaded at or before {@code latestNanos}. */
+  void recordSkewedValue(K key, long latestNanos) {
+    skewedValues.raiseFloor(key, latestNanos);
+    recordValue(key, latestNanos);
+  }
+
+  /**
+   * Notes that a caller gets the outcome of a load. That rules out a value of another process with
+   * a later date, which may be the earlier one.
+   */
+  void recordLoad(K key, long currentAtNanos) {
+    long skewedNanos = skewedValues.getFloorNanos(key);
+    recordValue(
+        key,
+        currentAtNanos - skewedNanos < 0
+            ? skewedNanos + STORE_RESOLUTION_NANOS + 1
+            : currentAtNanos);
+  }
+
   /** Returns the time by which to date a load of {@code key} that starts now. */
   long dateLoad(K key) {
-    return chooseLater(clock.nanoTime(), invalidations.getFloorNanos(key));
+    return chooseLater(
+        clock.nanoTime(), chooseLater(invalidations.getFloorNanos(key), getMinOrderedNanos(key)));
   }
 
   /** Returns whether a value that was loaded at {@code currentAtNanos} may be stored. */
@@ -59,9 +83,13 @@ final class FreshnessFloors<K> {
 
   /** Returns whether {@code entry}, which comes from a store, may be served. */
   boolean mayServe(K key, CacheEntry<?> entry) {
-    return entry.currentAtNanos() - entry.maxClockSkewNanos() - invalidations.getFloorNanos(key)
-            >= 0
-        && entry.currentAtNanos() + STORE_RESOLUTION_NANOS - latestValues.getFloorNanos(key) >= 0;
+    return entry.getEarliestNanos() - invalidations.getFloorNanos(key) >= 0
+        && entry.currentAtNanos() - getMinOrderedNanos(key) >= 0;
+  }
+
+  /** Returns the earliest date of an entry that does not go back behind the latest value. */
+  long getMinOrderedNanos(K key) {
+    return latestValues.getFloorNanos(key) - STORE_RESOLUTION_NANOS;
   }
 
   long getInvalidationNanos(K key) {

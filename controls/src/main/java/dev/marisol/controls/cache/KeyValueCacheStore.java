@@ -36,6 +36,9 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
 
   private record Write(int keyHash, long currentAtMillis, int textHash) {}
 
+  /** An entry of the server, with hashes of its encoded value, and of that and its date. */
+  record StoredEntry<V>(CacheEntry<V> entry, long valueHash, long textHash) {}
+
   /** Its own latest writes, whose times have no skew. Guarded by itself. */
   private final Set<Write> ownWrites = new LinkedHashSet<>();
 
@@ -111,19 +114,39 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
 
   @Override
   public CompletionStage<CacheLookup<V>> get(K key, RequestContext context) {
-    return reader
-        .apply(key)
-        .thenApply(text -> CacheLookup.of(text == null ? null : parseEntry(key, text)));
+    return readEntry(key)
+        .thenApply(stored -> CacheLookup.of(stored == null ? null : stored.entry()));
+  }
+
+  CompletionStage<@Nullable StoredEntry<V>> readEntry(K key) {
+    return reader.apply(key).thenApply(text -> text == null ? null : parseEntry(key, text));
   }
 
   @Override
   public void put(K key, CacheEntry<V> entry) {
+    writeEntry(key, entry, encodeValue(entry.value()));
+  }
+
+  String encodeValue(V value) {
+    return String.valueOf(encoder.apply(value));
+  }
+
+  /** Returns the 64-bit FNV-1a hash. Similar strings share a {@code hashCode} too often. */
+  static long hashText(String text) {
+    long hash = 0xcbf29ce484222325L;
+    for (int index = 0; index < text.length(); index++) {
+      hash = (hash ^ text.charAt(index)) * 0x100000001b3L;
+    }
+    return hash;
+  }
+
+  void writeEntry(K key, CacheEntry<V> entry, String valueText) {
     // Read before the age, so that a pause between the two dates the entry earlier.
     long nowMillis = wallClock.millis();
     // The 2 ms cover the truncation of the age here, and of the reader's clock.
     long currentAtMillis = nowMillis - NANOSECONDS.toMillis(entry.ageNanos()) - 2;
     long expiresAtMillis = nowMillis + NANOSECONDS.toMillis(entry.ttlNanos());
-    String text = currentAtMillis + ":" + expiresAtMillis + ":" + encoder.apply(entry.value());
+    String text = currentAtMillis + ":" + expiresAtMillis + ":" + valueText;
     synchronized (ownWrites) {
       ownWrites.add(new Write(key.hashCode(), currentAtMillis, text.hashCode()));
       if (ownWrites.size() > MAX_TRACKED_WRITE_COUNT) {
@@ -145,14 +168,15 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
     writer.accept(key, "invalidated");
   }
 
-  private @Nullable CacheEntry<V> parseEntry(K key, String text) {
+  private @Nullable StoredEntry<V> parseEntry(K key, String text) {
     Matcher header = HEADER.matcher(text);
     if (!header.lookingAt()) {
       return null;
     }
+    String valueText = text.substring(header.end());
     V value;
     try {
-      value = decoder.apply(text.substring(header.end()));
+      value = decoder.apply(valueText);
     } catch (RuntimeException writtenInAnotherFormat) {
       return null;
     }
@@ -163,15 +187,19 @@ public final class KeyValueCacheStore<K, V> implements CacheStore<K, V> {
     boolean isOwn = isOwnWrite(new Write(key.hashCode(), currentAtMillis, text.hashCode()));
     long ageMillis = nowMillis - currentAtMillis;
     long ttlMillis = Long.parseLong(header.group(2)) - nowMillis;
-    return value == null
-            || -ageMillis
-                > Math.max(DEFAULT_CLOCK_SKEW_MILLIS, NANOSECONDS.toMillis(maxClockSkewNanos))
-        ? null
-        : new CacheEntry<>(
+    if (value == null
+        || -ageMillis
+            > Math.max(DEFAULT_CLOCK_SKEW_MILLIS, NANOSECONDS.toMillis(maxClockSkewNanos))) {
+      return null;
+    }
+    CacheEntry<V> entry =
+        new CacheEntry<>(
             value,
             clock,
             nowNanos - MILLISECONDS.toNanos(Math.max(0, ageMillis)),
             nowNanos + MILLISECONDS.toNanos(ttlMillis),
             isOwn ? 0 : maxClockSkewNanos);
+    long valueHash = hashText(valueText);
+    return new StoredEntry<>(entry, valueHash, valueHash ^ hashText(header.group()));
   }
 }

@@ -113,7 +113,7 @@ public final class LookAsideCache<K, V> {
     if (hit != null) {
       shared.bound().floors().recordValue(key, hit.currentAtNanos());
       shared.listener().accept(CacheEvent.HIT);
-      return completedFuture(hit);
+      return completedFuture(hit.withoutSkew());
     }
     return startRead(
         key,
@@ -150,7 +150,7 @@ public final class LookAsideCache<K, V> {
           if (hasJoined) {
             reportJoinedRead(outcome.toEvent());
           }
-          entry.complete(outcome.entry());
+          entry.complete(outcome.entry().withoutSkew());
         },
         failure -> {
           entry.completeExceptionally(failure);

@@ -92,7 +92,8 @@ public final class LookAsideCacheBuilder<K, V> {
   /**
    * Takes from each loaded value the time, on the cache's clock, at which it was current, for a
    * source that reports it, such as a lagging replica. The default is the start of its load. A read
-   * fails with {@link StaleValueException} if its value predates an earlier invalidation.
+   * fails with {@link StaleValueException} if its value predates an earlier invalidation or value,
+   * unless an expired entry may be served.
    */
   public LookAsideCacheBuilder<K, V> currentAtNanos(ToLongFunction<? super V> currentAtNanos) {
     this.currentAtNanos = requireNonNull(currentAtNanos, "currentAtNanos");
@@ -218,9 +219,10 @@ public final class LookAsideCacheBuilder<K, V> {
 
   /**
    * Sets for how many keys the cache remembers the date of the latest value, and for how many that
-   * of an invalidation. Each takes about 70 bytes and the key. If over half as many are read within
-   * {@code maxStaleness}, the least recently read are loaded again, since an older entry could not
-   * be told from a newer one. The default is one key for each 2 KiB of the maximum heap size.
+   * of an invalidation. Each takes about 70 bytes and the key, and a value of a {@link
+   * KeyValueCacheStore} twice that. If over half as many are read within {@code maxStaleness}, the
+   * least recently read are loaded again, since an older entry could not be told from a newer one.
+   * The default is one key for each 2 KiB of the maximum heap size.
    */
   public LookAsideCacheBuilder<K, V> maxTrackedKeyCount(int maxTrackedKeyCount) {
     if (maxTrackedKeyCount < 2) {
@@ -248,7 +250,7 @@ public final class LookAsideCacheBuilder<K, V> {
     // From the innermost store outward.
     CacheStore<K, V> stores =
         store instanceof KeyValueCacheStore<K, V> shared
-            ? new ReloadKeepingStore<>(shared, bound)
+            ? new ReloadKeepingStore<>(shared, bound, maxTrackedKeyCount)
             : store;
     if (storeTimeoutNanos.isPresent()) {
       stores = new TimeoutCacheStore<>(stores, storeTimeoutNanos.getAsLong(), scheduler, listener);

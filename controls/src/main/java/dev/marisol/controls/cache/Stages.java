@@ -2,6 +2,7 @@ package dev.marisol.controls.cache;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
@@ -56,17 +57,22 @@ final class Stages {
   }
 
   /** As {@link #start}, for work that the cancellation of the current request must not end. */
-  static <T> CompletionStage<T> startIsolated(Supplier<? extends CompletionStage<T>> action) {
-    return startIsolated(action, 0);
+  static <T> CompletionStage<T> startIsolated(
+      Deadline deadline, Supplier<? extends CompletionStage<T>> action) {
+    return callIsolated(deadline, () -> start(action), 0);
   }
 
-  private static <T> CompletionStage<T> startIsolated(
-      Supplier<? extends CompletionStage<T>> action, int isolatorIndex) {
+  /** Runs {@code action} outside the framework's deadline of the work that has just ended. */
+  static <T> void runIsolated(Supplier<T> action) {
+    var unused = callIsolated(Deadline.NONE, action, 0);
+  }
+
+  private static <T> T callIsolated(Deadline deadline, Supplier<T> action, int isolatorIndex) {
     if (isolatorIndex == ISOLATORS.size()) {
-      return start(action);
+      return action.get();
     }
-    try (Scope unused = ISOLATORS.get(isolatorIndex).isolateThread()) {
-      return startIsolated(action, isolatorIndex + 1);
+    try (Scope unused = ISOLATORS.get(isolatorIndex).isolateThread(deadline)) {
+      return callIsolated(deadline, action, isolatorIndex + 1);
     }
   }
 

@@ -73,16 +73,26 @@ class ClockSkewTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A reader cannot order two entries that are dated within the skew",
-      withExceptions = AssertionError.class)
   void lateWriteOfAFastClockDoesNotReplaceALaterValue() {
     clock.advance(Duration.ofMillis(100));
-    String later = cache.get("a");
+    cache.get("a");
     clock.advance(Duration.ofMillis(500));
     createStore(500).put("a", oldEntry);
 
-    assertThat(cache.get("a")).isEqualTo(later);
+    assertThat(cache.get("a")).isEqualTo("load 2");
+    assertThat(cache.get("a")).as("a hit on its own reload").isEqualTo("load 2");
+  }
+
+  @Test
+  void ownCopyDoesNotHideTheInvalidationOfAnotherProcess() {
+    cache.get("a");
+    clock.advance(Duration.ofMillis(100));
+    LookAsideCache<String, String> other = createCache(createStore(0), MAX_STALENESS);
+    other.invalidate("a");
+    other.get("a");
+    clock.advance(Duration.ofMillis(1200));
+
+    assertThat(cache.get("a")).isEqualTo("load 3");
   }
 
   @Test

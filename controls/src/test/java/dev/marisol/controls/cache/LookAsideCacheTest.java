@@ -477,6 +477,31 @@ class LookAsideCacheTest {
   }
 
   @Test
+  void laggingReplicaDoesNotReplaceALaterValueOfAnExpiredEntry() {
+    String laterValue = readFromReplica(0).join();
+    clock.advance(TTL);
+
+    assertThat(readFromReplica(TTL.toSeconds() + 1)).isCompletedWithValue(laterValue);
+  }
+
+  @Test
+  void laggingReplicaFailsAMissInsteadOfGoingBack() {
+    readFromReplica(0).join();
+    store.invalidate("a");
+
+    assertThatThrownBy(readFromReplica(1)::join).hasCauseInstanceOf(StaleValueException.class);
+    assertThat(readFromReplica(0)).isCompleted();
+  }
+
+  private CompletableFuture<String> readFromReplica(long lagSeconds) {
+    builder.currentAtNanos(Long::parseLong);
+    CompletableFuture<String> read = readKey("a");
+    String value = Long.toString(clock.nanoTime() - SECONDS.toNanos(lagSeconds));
+    loads.get(loads.size() - 1).value().complete(value);
+    return read;
+  }
+
+  @Test
   void invalidationThatTheStoreMissedOutlastsAnyNumberOfOthers() {
     store.put("a", createEntry("old", 5, TTL.toNanos()));
     store.override = CompletableFuture::new;
