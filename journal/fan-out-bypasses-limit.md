@@ -45,3 +45,21 @@ It then lends to its later tasks at once. The mean service time is no measure fo
 **Tests.** `TaskTreeTest.holdersWhoseWaitLooksLikeWorkDoNotDeadlockAFixedGate` timed out in all five forms before. `WorkerGateTest.workingHolder*` pin the times. The tester's requests now take 1.06 s (0.07 s before the lending rule).
 
 **Cost.** That second on a full gate. If every holder works for over a second, each can run beside one task, above the limit.
+That stays open, since such a holder looks like one that polls for its task (`holderThatWorksForSecondsStaysWithinAFixedLimit`, expected to fail).
+
+## An expired task borrowed a worker
+
+A model tester sent requests with a 40 ms timeout whose holder submitted a task after 50 ms. 106 tasks started after their deadline, and 8 ran in a gate of 4.
+
+**Cause.** Half of no remaining time is a stall at once, and lending never checked the deadline.
+
+**Fix.** An expired task is shed before it can borrow (`WorkerGateTest.expiredTaskIsShedAndBorrowsNoWorker`). The script now has a peak of 4, and no late start.
+
+**Cost.** The task of a transaction whose deadline has passed is shed, although its holder waits.
+
+## Open: `acquire` does not enter the gate
+
+A model tester's two requests each held a permit of `WorkerGate(2)` from `acquire`, and called `runCall`. Both hung for 30 s.
+
+A failed attempt recorded that permit as the thread's. But a thread may hand its permits to other work, and it then passed the gate without any limit: 12 tests of `WorkerGateTest` failed.
+The gate cannot see a handoff, so the caller must say which it is, with `CurrentPermit.attach` (`threadThatCalledAcquireNeedsNoSecondPermit`, expected to fail).

@@ -32,3 +32,9 @@ Until a request ends, the gate sees only arrivals and ages. Each of these has a 
 
 Verification delays requests past their deadlines (`LimitVerifierTest.shedsNothingInARampThatLeavesLittleSpareTime`). A failed attempt started each waiter just before its spare time ran out.
 The loss in a ramp from 20 to 400 ms with a 450 ms timeout fell only from 118 to 86 requests, since the mean service time lags. And real overloads lost their evidence: the two slowdowns above fell to 0.50 and 0.25.
+
+## A stall that takes every thread
+
+At 1,000 requests/s, a stalled route takes 200 threads in 200 ms, and another route then gets 35% of its answers (`SharedThreadsTest.stallAtAHighRateSparesARouteThatNeedsNoConnection`).
+A failed attempt kept the last tenth of the threads from a route as soon as it was twice as slow as its peak. That gave all answers. But a pause of 250 ms looks the same until it ends, and lost 62 requests
+that are otherwise answered in time.

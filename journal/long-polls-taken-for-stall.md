@@ -18,4 +18,18 @@ The starter also recognizes `Flux` and emitter streams by their element or media
 An attempt did not mark a servlet request whose `Request-Timeout-Ms` was under 9 s. The route then answered 84 to 98 requests/s from 5 s on.
 But another model tester found that healthy 5 s polls with a stated timeout of 8 s were shed without end, since their abandoned permits looked like a stall. It was undone (`AdmissionFilterTest.openPollsAreNoStallWhateverTheirTimeout`).
 
-So the collapse stays open, at 0 against 96 requests/s in simulation (`LongWaitRoutesTest.routeThatMayBeALongPollRecoversFromAPauseInAnOverload`). During the pause, that route looks like polls for which no event comes.
+**Fix.** During the pause, that route looks like polls for which no event comes. Afterwards it does not: its requests end late, in their start order and without a gap, and the shortest latency drifts.
+After three steps of 3% in one direction, `LateQueueDetector` proposes the concurrency from before the pause as a limit, which is verified like any other. Until then the backlog cannot become a baseline of polls.
+
+| pause, and requests/s for a capacity of 100 | goodput before | now | a blocking route |
+|---|--:|--:|--:|
+| 3 s, 120 | 28 | 94 | 94 |
+| 6 s, 90 | 14 | 86 | 89 |
+| 6 s, 150 | 26 | 90 | 95 |
+
+Those are means of ten seeds, from 14 to 44 s after the pause. In 672 runs of healthy polls that outlast their timeout, with seven distributions of the wait, the number of sheds did not change.
+The tester's route recovers 14 s after a pause of 6 s, and the polls with a stated timeout of 8 s are not shed.
+
+**Tests.** `LongWaitRoutesTest.routeThatMayBeALongPollRecoversFromAPauseInAnOverload`, `backlogOfAPauseDrainsBelowTheCapacity` and `pollsThatOutlastTheirTimeoutAreNoBacklog`.
+
+**Cost.** The backlog must drain first: after a pause of 20 s that takes about 50 s. It needs deadlines. Polls of a fixed duration that begin to outlast their timeout keep all baselines from changing for 60 s.

@@ -13,7 +13,8 @@ Found by a model in simulation. At twice a pool's capacity it counted 4% sheds, 
 
 **A backlog in the server's queue.** A model tester saw 71% counted against 23%, since every request had waited too long for a thread. Enforcement would have prevented that wait.
 A shadow now waits only for the growth of the real wait, less one arrival interval for each shed (`SharedThreadsTest.observeOnlyCountsTheExcessOnceTheBacklogFillsTheThreads`).
-The cost is that a backlog which has stopped growing, as at a connection limit, counts no sheds.
+The cost is that a backlog which has stopped growing, as at a connection limit, counts no sheds (`observeOnlyCountsTheExcessAtAConnectionLimit`, expected to fail).
+The refused requests never reach the gate. So it sees the same as at full load after a pause, where enforcement sheds nothing once the backlog is gone.
 
 **Mixed routes cannot be repaired from observations of the overload.** Two simulated services at twice their capacity look the same, but enforcement differs:
 

@@ -32,12 +32,45 @@ Those are 12 seeds for each of eight steps and ramps, from between 1 and 7 repor
 
 **Cost.** Polls need about 10 s to move. Those above the baseline can be shed in another route's overload: of 4,000 that arrived at random, up to 174 were, against up to 1,545 without a second queue. The baseline of a background route is not shed for a critical one.
 
-## Open: polls that connect after an overload
+## Polls that connect in or after an overload
 
-A model tester connected 500 pollers just after a 5 s overload of another route. They were shed for 50 to over 90 s, with or without the second queue. They keep the limit in use, and it grows only as they complete.
-Moving them under a limit would also free the slow work above. No other fix was tried. `LongWaitRoutesTest.pollsThatConnectAfterAnOverloadAreNotShed` is expected to fail, with 20,637 sheds in 60 s.
+A model tester connected 500 pollers just after a 5 s overload of another route. They were shed for 50 to over 90 s.
 
-## Open: a route of variable latency
+**Cause.** They kept the limit in use, so it did not expire, and it grew only as they completed.
 
-A model tester ran 500 polls beside a healthy route whose first requests were fast, or whose latency is exponential. In a third route's overload, 3,648 to 11,430 polls were shed, and in two of three cases thousands of requests timed out.
-`Partition` keeps the lowest mean latency that it has ever seen, so the healthy route always counts as delayed, and no poll moves to its own queue. That rule keeps slow work from starving a critical route, which was worse. No fix was tried.
+**Fix.** The gate lifts a limit that holds back asynchronous requests over 250 ms old, once no other route has been shed for 250 ms. Their route must have had no part in the limit:
+when that was found, it held at most a tenth of the workers or had completed nothing. The limit returns as soon as another route is delayed.
+
+| rule | polls shed, of 20 seeds | critical checkouts answered beside slow work, mean of 288 runs | runs below half |
+|---|--:|--:|--:|
+| Before | 6,151 to 26,205 | 90% | 4 |
+| Lift for good, after 1 s | 2 to 38 | 77% | 54 |
+| Return on a delay, and 250 ms (kept) | 2 in one seed | 90% | 9 |
+
+**Tests.** `LongWaitRoutesTest.pollsThatConnectAfterAnOverloadAreNotShed` and `pollsThatConnectDuringAnOverloadAreNotShedAfterIt`. The tester's script sheds none.
+
+**Cost.** The table's last column. Polls that have not moved to the second queue still share the limit while the overload lasts
+(`pollsThatHaveJustConnectedDoNotDefeatTheLimitOfAnotherRoute`, expected to fail). Their growing number looks like the backlog of slow work, and moving that starved a critical route, as above.
+
+## Three kinds of polls never moved
+
+A model tester ran 500 polls beside a healthy route whose first requests were fast, or whose latency is exponential. In a third route's overload, 3,648 to 11,430 polls were shed, and thousands of requests timed out.
+The tester suspected the other two cases from the code.
+
+| case | cause | fix | seeds that fail, of 20 |
+|---|---|---|--:|
+| A route of variable latency | It counted as delayed against its lowest mean ever | `DelayDetector` averages 16 requests, and its baseline rises within about 30 s | 19 or 20, now 0 |
+| Broadcasts | The count dips, so it was never steady | A dip of over five standard deviations inside the window is ignored | 20, now 0 |
+| Exponential waits | The shortest end first, so the route looked fast and lost its baseline | It must look fast for 8 s | 15, now 0 |
+
+Ignoring every dip let slow work pass for steady: 19 of 60 such overloads got no limit, against 6 before and now.
+
+**Tests.** `LongWaitRoutesTest.routeOfVariableLatencyDoesNotKeepPollsInTheMainQueue`, `broadcastPollsDoNotDefeatTheLimitOfAnotherRoute` and `pollsOfWhichSomeEndAtOnceDoNotDefeatTheLimitOfAnotherRoute`.
+
+**Cost.** A route that has become fast stays in the second queue for 8 s longer.
+
+## Open: a slight overload of slow work
+
+Found by a model in simulation. When the reports above rise from 7 to 9 requests/s for a capacity of 8, under half of the checkouts are answered in 29 of 36 seeds.
+The second queue was suspected, but without it that happens in 29 as well. The backlog grows by one request a second, so the checkouts time out before a detector has evidence.
+The repair would be a limit without evidence, which [harmed healthy services](late-detection.md#slowdowns). `slightOverloadOfASlowRouteDoesNotStarveACriticalRouteOfItsPool` is expected to fail.

@@ -49,11 +49,18 @@ final class AdaptiveLimit {
   private final List<LatencySample> baseline = new ArrayList<>();
   private final List<LatencySample> trial = new ArrayList<>();
   private final SlowStart slowStart;
+  private final Runnable searchListener;
   private int limit;
   private int baselineLimit;
 
   /** The limit that returns if the verifier refutes a provisional one, or else 0. */
   private int fallbackLimit;
+
+  /** The limit that {@link #suspendLimit} has lifted, until it would have expired, or else 0. */
+  private int suspendedLimit;
+
+  /** Its fallback, so that it returns as provisional if it was. */
+  private int suspendedFallbackLimit;
 
   /** The route whose use of the server's threads caused the provisional limit, if one did. */
   private @Nullable Partition blockingPartition;
@@ -67,7 +74,9 @@ final class AdaptiveLimit {
   private long roundStartNanos;
   private long roundNanos;
 
-  AdaptiveLimit(ConcurrencyLimit bounds, long nowNanos) {
+  /** {@code searchListener} runs whenever a detector sets a limit. */
+  AdaptiveLimit(ConcurrencyLimit bounds, Runnable searchListener, long nowNanos) {
+    this.searchListener = searchListener;
     this.bounds = bounds;
     this.limit = bounds.initial();
     this.baselineLimit = limit;
@@ -113,6 +122,12 @@ final class AdaptiveLimit {
     verifier.recordCompletion(nowNanos);
     slowStart.recordCompletion(nowNanos);
     verifyLimit(nowNanos);
+    if (suspendedLimit > 0
+        && !(sample.isAsynchronous && sample.partition.wasAbsentFromOverload)
+        && sample.partition.delayDetector.isDelayed()) {
+      fallbackLimit = suspendedFallbackLimit;
+      startSearch(suspendedLimit, nowNanos);
+    }
     recordContention(detector.findContention(runningCount, nowNanos), nowNanos);
     startVerificationIfDue(sample.partition, runningCount, nowNanos);
   }
@@ -135,10 +150,28 @@ final class AdaptiveLimit {
     if (sample.concurrency >= Math.min(limit, (limit + baselineLimit + 1L) / 2)) {
       reachedNanos = sample.startNanos;
       extendRound(sample);
-    } else if (sample.startNanos - reachedNanos > EXPIRY_NANOS && limit < bounds.initial()) {
+    } else if (sample.startNanos - reachedNanos > EXPIRY_NANOS && isLowered()) {
       endVerification();
       restartBaseline(bounds.initial(), 1);
     }
+    if (suspendedLimit > 0 && sample.concurrency >= suspendedLimit) {
+      reachedNanos = nowNanos;
+    } else if (nowNanos - reachedNanos > EXPIRY_NANOS) {
+      suspendedLimit = 0;
+    }
+  }
+
+  /** Returns whether a detector has set a limit that is in force. */
+  boolean isLowered() {
+    return limit < bounds.initial();
+  }
+
+  /** Lifts the limit until a route is delayed, other than one of possible long polls. */
+  void suspendLimit() {
+    suspendedLimit = baselineLimit;
+    suspendedFallbackLimit = fallbackLimit;
+    endVerification();
+    restartBaseline(bounds.initial(), 1);
   }
 
   /** A provisional limit is verified as soon as it can hold a request back. */
@@ -179,7 +212,8 @@ final class AdaptiveLimit {
     verifier.endExperiment();
   }
 
-  private void recordContention(int concurrency, long nowNanos) {
+  /** Sets a provisional limit, unless {@code concurrency} is 0 or near the present limit. */
+  void recordContention(int concurrency, long nowNanos) {
     if (concurrency > 0 && MAX_STEP * concurrency < limit) {
       fallbackLimit = Math.max(fallbackLimit, limit);
       // The first limit errs on the high side, where it costs only latency.
@@ -201,6 +235,8 @@ final class AdaptiveLimit {
 
   private void startSearch(double firstLimit, long nowNanos) {
     restartBaseline(clampLimit(firstLimit), 1);
+    suspendedLimit = 0;
+    searchListener.run();
     step = Math.sqrt(MAX_STEP);
     isRising = false;
     reachedNanos = nowNanos;

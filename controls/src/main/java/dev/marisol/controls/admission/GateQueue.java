@@ -37,6 +37,9 @@ final class GateQueue {
 
   private static final int MEAN_WINDOW_SIZE = 8;
 
+  /** An overload has ended once its routes have not been shed for this long. */
+  private static final long OVERLOAD_END_NANOS = 250_000_000;
+
   /** Bounds every wait, in case running requests never end. */
   static final long MAX_WAIT_NANOS = 30_000_000_000L;
 
@@ -76,13 +79,33 @@ final class GateQueue {
             () ->
                 new Partition(
                     new AdmissionController(delayLimit, scheduler), scheduler.nanoTime()));
-    this.limit = new AdaptiveLimit(bounds, scheduler.nanoTime());
+    this.limit = new AdaptiveLimit(bounds, partitions::recordOverload, scheduler.nanoTime());
     this.serverQueuePolicy = new ShedPolicy(delayLimit, scheduler);
     this.callbacks = new CallbackRunner(scheduler);
   }
 
   CompletableFuture<Permit> submitRequest(AdmissionRequest request) {
     return lock.callLocked(() -> decideRequest(request));
+  }
+
+  /**
+   * Lifts a limit that holds back what may be long polls, if it was found without them and no other
+   * route needs it any more. They would keep it in use, and so from expiring.
+   */
+  private void suspendUnrelatedLimit(Partition partition) {
+    updateState(
+        () -> {
+          if (isLimitUnrelated(partition, scheduler.nanoTime())) {
+            limit.suspendLimit();
+          }
+        });
+  }
+
+  private boolean isLimitUnrelated(Partition partition, long nowNanos) {
+    return limit.isLowered()
+        && partition.wasAbsentFromOverload
+        && partition.startsLongWaits(nowNanos)
+        && !partitions.hasShedOtherRoute(partition, nowNanos - OVERLOAD_END_NANOS);
   }
 
   /** Like {@link #submitRequest}, but refuses the request only once its wait has expired. */
@@ -135,6 +158,10 @@ final class GateQueue {
     boolean canStart = canStart(partition);
     if (!canStart) {
       partition.limitedNanos = nowNanos;
+      if (isLimitUnrelated(partition, nowNanos)) {
+        // The waiters that this starts must be told outside the lock.
+        scheduler.schedule(0, () -> suspendUnrelatedLimit(partition));
+      }
       if (!bounds.isFixed()
           && partitions.isBelowMaximum()
           && partition.isProbeDue(nowNanos)
@@ -181,6 +208,7 @@ final class GateQueue {
 
   private CompletableFuture<Permit> deferOrRefuse(
       AdmissionRequest request, Partition partition, ShedReason reason) {
+    partition.shedNanos = scheduler.nanoTime();
     int requestCount =
         partitions.getWorkerCount() + partitions.getWaitingCount() + deferredPermits.size();
     if (!limit.isProvisional()
@@ -216,16 +244,17 @@ final class GateQueue {
           permit.partition.openCount--;
           LatencySample sample = Objects.requireNonNull(permit.sample);
           sample.isIgnored |= !isMeasured;
+          boolean wasPending = sample.isPending;
           permit.partition.slowdownDetector.recordEnd(sample);
           if (isMeasured) {
-            recordCompletion(permit, sample);
+            recordCompletion(permit, sample, wasPending);
           } else {
             permit.controllerPermit.discard();
           }
         });
   }
 
-  private void recordCompletion(GatePermit permit, LatencySample sample) {
+  private void recordCompletion(GatePermit permit, LatencySample sample, boolean wasPending) {
     Partition partition = permit.partition;
     long nowNanos = scheduler.nanoTime();
     long elapsedNanos = nowNanos - sample.startNanos;
@@ -243,6 +272,12 @@ final class GateQueue {
           (sample.latencyNanos - partition.unsuspendedNanos) / MEAN_WINDOW_SIZE;
     }
     releaseHungWorkers(sample, nowNanos);
+    if (wasPending && !sample.isIgnored && !bounds.isFixed()) {
+      double pendingShare =
+          (double) partition.slowdownDetector.getPendingCount() / Math.max(1, partition.openCount);
+      limit.recordContention(
+          partition.lateQueueDetector.recordCompletion(sample, pendingShare, nowNanos), nowNanos);
+    }
     limit.recordCompletion(sample, partitions.getWorkerCount(), nowNanos);
   }
 
@@ -276,7 +311,9 @@ final class GateQueue {
   /** Returns whether a limit is known, or a route not in {@code excludedRoutes} is delayed. */
   boolean mayBeOverloaded(Set<String> excludedRoutes) {
     return lock.callLocked(
-        () -> limit.getLimit() < bounds.initial() || partitions.hasDelayedRoute(excludedRoutes));
+        () ->
+            limit.getLimit() < bounds.initial()
+                || partitions.hasDelayedRoute(excludedRoutes, scheduler.nanoTime()));
   }
 
   /** Frees the workers of up to {@code maxCount} of the oldest requests of {@code route}. */

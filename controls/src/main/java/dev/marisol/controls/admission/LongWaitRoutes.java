@@ -22,6 +22,9 @@ final class LongWaitRoutes {
 
   private static final double MAX_STEADY_RATIO = 1.25;
 
+  /** In standard deviations. A deeper dip between the first and last count is a broadcast. */
+  private static final int MAX_RANDOM_DIP = 5;
+
   private final GateQueue mainQueue;
   private final GateQueue longWaitQueue;
   private final NanoClock clock;
@@ -31,7 +34,17 @@ final class LongWaitRoutes {
   /** How many requests of a route were open when it was last steady and no route was overloaded. */
   private static final class Baseline {
     private final Deque<Integer> recentCounts = new ArrayDeque<>();
+    private int fastUpdateCount;
     volatile int count;
+
+    /**
+     * Returns whether the route has stopped waiting long. Polls look fast for a few seconds after
+     * they have moved, or after a broadcast, since the shortest end first.
+     */
+    synchronized boolean recordSpeed(boolean isFast) {
+      fastUpdateCount = isFast ? fastUpdateCount + 1 : 0;
+      return fastUpdateCount >= (count == 0 ? 1 : WINDOW_SIZE);
+    }
 
     synchronized void recordCount(int openCount, boolean mayBeOverloaded) {
       if (mayBeOverloaded) {
@@ -41,7 +54,11 @@ final class LongWaitRoutes {
       recentCounts.add(openCount);
       if (recentCounts.size() == WINDOW_SIZE) {
         int maxCount = Collections.max(recentCounts);
-        if (maxCount <= MAX_STEADY_RATIO * Collections.min(recentCounts)) {
+        int minCount = Collections.min(recentCounts);
+        if (maxCount - minCount > MAX_RANDOM_DIP * Math.sqrt(maxCount)) {
+          minCount = Math.min(recentCounts.getFirst(), openCount);
+        }
+        if (maxCount <= MAX_STEADY_RATIO * minCount) {
           count = maxCount;
         }
         recentCounts.remove();
@@ -75,7 +92,8 @@ final class LongWaitRoutes {
   private void updateBaselines() {
     baselines.forEach(
         (route, baseline) -> {
-          if ((baseline.count == 0 ? mainQueue : longWaitQueue).isFastRoute(route)) {
+          if (baseline.recordSpeed(
+              (baseline.count == 0 ? mainQueue : longWaitQueue).isFastRoute(route))) {
             baselines.remove(route);
           }
         });

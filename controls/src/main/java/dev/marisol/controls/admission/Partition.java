@@ -38,16 +38,18 @@ final class Partition {
   /** Above this share, the fast requests are the low end of one distribution. */
   private static final double MAX_MIXED_SHARE = 0.75;
 
-  /** A route is delayed if its mean service time exceeds twice its lowest by this much. */
-  private static final long MIN_DELAY_NANOS = 100_000_000;
-
   /** An asynchronous request that is this old may be a long poll. */
   static final long LONG_WAIT_NANOS = 2_000_000_000;
+
+  /** So may one that is this old, unless its route is known to be faster. */
+  private static final long MIN_POLL_AGE_NANOS = 250_000_000;
 
   final AdmissionController controller;
   final PeakLatency peakLatency = new PeakLatency();
   final KneeEstimator kneeEstimator = new KneeEstimator();
   final SlowdownDetector slowdownDetector = new SlowdownDetector();
+  final DelayDetector delayDetector = new DelayDetector();
+  final LateQueueDetector lateQueueDetector = new LateQueueDetector();
 
   /** In arrival order. A set, so that a cancellation takes constant time. */
   final Set<GatePermit> waiters = new LinkedHashSet<>();
@@ -74,7 +76,11 @@ final class Partition {
   /** The mean service time before the latest completion, or 0. */
   long previousServiceNanos;
 
-  private long minServiceNanos = Long.MAX_VALUE;
+  /**
+   * Whether it held few of the workers, or had completed no request, when the gate found its
+   * present limit.
+   */
+  boolean wasAbsentFromOverload = true;
 
   /** The mean latency of its requests that were suspended, without their suspensions. */
   long unsuspendedNanos;
@@ -85,11 +91,15 @@ final class Partition {
   /** When the limit last kept one of its requests from starting. */
   long limitedNanos;
 
+  /** When one of its requests was last not admitted to the queue. */
+  long shedNanos;
+
   /** Its share of the workers is proportional to this. */
   long weight = RANKED_WEIGHT;
 
   Partition(AdmissionController controller, long nowNanos) {
     this.limitedNanos = nowNanos;
+    this.shedNanos = nowNanos;
     this.lastStartNanos = nowNanos;
     this.controller = controller;
   }
@@ -142,9 +152,7 @@ final class Partition {
    * @param isVerifying whether a new limit is on trial. It can make every new request far faster
    */
   boolean recordCompletion(long latencyNanos, boolean isVerifying, long nowNanos) {
-    if (previousServiceNanos > 0) {
-      minServiceNanos = Math.min(minServiceNanos, previousServiceNanos);
-    }
+    delayDetector.addSample(latencyNanos, nowNanos);
     if (++completionCount > runningPermits.size() / MEDIAN_PERIOD_DIVISOR) {
       completionCount = 0;
       medianAgeNanos = findMedianAgeNanos(nowNanos);
@@ -187,10 +195,16 @@ final class Partition {
     return 2 * longWaitCount > runningPermits.size();
   }
 
-  /** Returns whether it is far slower than it has been, as in a queue for a shared resource. */
-  boolean isDelayed() {
-    return (controller.getServiceTimeNanos() - MIN_DELAY_NANOS) / CONTENDED_FACTOR
-        > minServiceNanos;
+  /** Returns whether it is not known to be fast, and its oldest request may be a long poll. */
+  boolean startsLongWaits(long nowNanos) {
+    if (runningPermits.isEmpty()) {
+      return false;
+    }
+    LatencySample oldest = Objects.requireNonNull(runningPermits.iterator().next().sample);
+    long serviceNanos = controller.getServiceTimeNanos();
+    return oldest.isAsynchronous
+        && nowNanos - oldest.startNanos > MIN_POLL_AGE_NANOS
+        && (serviceNanos == 0 || serviceNanos >= LONG_WAIT_NANOS || hasLongWaits(nowNanos));
   }
 
   void recordServerLoad(double busyThreadShare) {

@@ -27,6 +27,9 @@ final class PartitionTable {
   /** A route that is this many times faster than another is not in its bottleneck's queue. */
   private static final int INDEPENDENT_LATENCY_RATIO = 10;
 
+  /** A route with at most the workers over this had no part in an overload. */
+  private static final int OVERLOAD_SHARE_DIVISOR = 10;
+
   private final ConcurrencyLimit bounds;
   private final Supplier<Partition> partitionFactory;
   private final Map<String, Partition> partitionsByName = new HashMap<>();
@@ -58,11 +61,33 @@ final class PartitionTable {
         .toList();
   }
 
-  /** Returns whether a route that is in use, and not in {@code excludedRoutes}, is delayed. */
-  boolean hasDelayedRoute(Set<String> excludedRoutes) {
+  /**
+   * Returns whether a route that is in use, and not in {@code excludedRoutes}, is delayed, or any
+   * may have a backlog.
+   */
+  boolean hasDelayedRoute(Set<String> excludedRoutes, long nowNanos) {
     return partitionsByName.entrySet().stream()
-        .filter(entry -> !excludedRoutes.contains(entry.getKey()) && !entry.getValue().isIdle())
-        .anyMatch(entry -> entry.getValue().isDelayed());
+        .filter(entry -> !entry.getValue().isIdle())
+        .anyMatch(
+            entry ->
+                entry.getValue().lateQueueDetector.isTesting(nowNanos)
+                    || (!excludedRoutes.contains(entry.getKey())
+                        && entry.getValue().delayDetector.isDelayed()));
+  }
+
+  /** Notes which routes can have caused the limit that the gate has just found. */
+  void recordOverload() {
+    for (Partition partition : partitionsByName.values()) {
+      partition.wasAbsentFromOverload =
+          partition.runningPermits.size() <= workerCount / OVERLOAD_SHARE_DIVISOR
+              || partition.controller.getServiceTimeNanos() == 0;
+    }
+  }
+
+  /** Returns whether a route other than {@code excluded} has been shed after {@code timeNanos}. */
+  boolean hasShedOtherRoute(Partition excluded, long timeNanos) {
+    return partitionsByName.values().stream()
+        .anyMatch(other -> other != excluded && other.shedNanos - timeNanos > 0);
   }
 
   int getWorkerCount() {

@@ -96,6 +96,9 @@ abstract class SharedPermit implements Permit {
       List<PermitHolder> ancestors,
       AdmissionRequest request,
       @Nullable Thread blockingThread) {
+    if (request.context().deadline().isExpired()) {
+      return queue.submitRequest(request);
+    }
     boolean isNextBorrower = false;
     for (SharedPermit lender : findPermits(queue, ancestors)) {
       if (lender.tryReserveWorker(blockingThread)) {

@@ -61,6 +61,10 @@ final class SlowdownDetector {
     }
   }
 
+  int getPendingCount() {
+    return pending.size();
+  }
+
   /**
    * Returns whether a route that used to meet {@code callerTimeoutNanos} has stopped ending
    * requests within it, and no probe is due.

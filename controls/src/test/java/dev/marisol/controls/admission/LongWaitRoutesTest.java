@@ -2,6 +2,7 @@ package dev.marisol.controls.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.SimulatedService.Counts;
@@ -11,8 +12,10 @@ import java.util.Collections;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,6 +37,9 @@ class LongWaitRoutesTest {
   private final SimulatedService service = new SimulatedService(Model.POOL, 1);
   private final Random random = new Random(1);
   private final Queue<Long> connectionFreeNanos = new PriorityQueue<>();
+  private LongSupplier pollNanos = () -> random.nextLong(10 * SECOND, 30 * SECOND);
+  private LongSupplier reconnectNanos = () -> 0;
+  private long pollTimeoutNanos = Deadline.NEVER;
   private int shedPollCount;
 
   @ParameterizedTest
@@ -44,37 +50,140 @@ class LongWaitRoutesTest {
     }
     service.offerLoad(0.5, 20);
 
+    assertOverloadIsLimited();
+    assertThat(service.gate.getRunningCount()).isEqualTo(pollerCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "200, false", "0, true"})
+  void routeOfVariableLatencyDoesNotKeepPollsInTheMainQueue(int fastCount, boolean isExponential) {
+    for (int index = 0; index < 400; index++) {
+      double factor = isExponential ? random.nextExponential() : 1;
+      long latencyNanos = index < fastCount ? 100_000 : (long) (0.3 * SECOND * factor);
+      service.clock.schedule(
+          index < fastCount ? index * SECOND / 1000 : (index - fastCount + 1) * SECOND / 5,
+          () -> sendFare(latencyNanos));
+    }
+    connectPollers();
+    service.offerLoad(0.5, fastCount > 5 ? 35 : 25);
+
+    assertOverloadIsLimited();
+  }
+
+  /** Each broadcast ends all polls, and their clients return within 1.5 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void broadcastPollsDoNotDefeatTheLimitOfAnotherRoute(int intervalSeconds) {
+    long intervalNanos = intervalSeconds * SECOND;
+    pollNanos = () -> intervalNanos - Math.floorMod(service.clock.nanoTime(), intervalNanos);
+    reconnectNanos = () -> random.nextLong(3 * SECOND / 2);
+    connectPollers();
+    service.offerLoad(0.5, 30);
+
+    assertOverloadIsLimited();
+  }
+
+  @Test
+  void pollsOfWhichSomeEndAtOnceDoNotDefeatTheLimitOfAnotherRoute() {
+    pollNanos = () -> (long) (10 * SECOND * random.nextExponential());
+    connectPollers();
+    service.offerLoad(0.5, 30);
+
+    assertOverloadIsLimited();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Until their number has been steady, polls look like a backlog",
+      withExceptions = AssertionError.class)
+  void pollsThatHaveJustConnectedDoNotDefeatTheLimitOfAnotherRoute() {
+    connectPollers();
+    service.offerLoad(0.5, 11);
+
+    assertOverloadIsLimited();
+  }
+
+  private void connectPollers() {
+    for (int index = 0; index < 500; index++) {
+      service.clock.schedule(random.nextLong(10 * SECOND), this::sendPoll);
+    }
+  }
+
+  private void sendFare(long latencyNanos) {
+    var unused =
+        service
+            .gate
+            .acquireAsync(new AdmissionRequest(RequestContext.DEFAULT, "fare", 0))
+            .thenAccept(permit -> service.clock.schedule(latencyNanos, permit::close));
+  }
+
+  private void assertOverloadIsLimited() {
     Counts counts = service.offerLoad(2, 20);
     service.clock.advanceTo(service.clock.nanoTime() + 2 * SECOND);
 
     assertThat(counts.getLateShare()).isLessThan(0.01);
     assertThat(counts.answeredCount / 20.0).isGreaterThan(0.95 * Model.POOL.capacity);
     assertThat(shedPollCount).isZero();
-    assertThat(service.gate.getRunningCount()).isEqualTo(pollerCount);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The polls keep the limit in use, and look like work that it must hold back",
-      withExceptions = AssertionError.class)
   void pollsThatConnectAfterAnOverloadAreNotShed() {
     service.offerLoad(0.5, 3);
     service.offerLoad(2, 5);
-    for (int index = 0; index < 500; index++) {
-      service.clock.schedule(random.nextLong(10 * SECOND), this::sendPoll);
-    }
+    connectPollers();
 
     service.offerLoad(0.5, 60);
 
     assertThat(shedPollCount).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void pollsThatConnectDuringAnOverloadAreNotShedAfterIt(long seed) {
+    random.setSeed(seed);
+    connectPollers();
+    service.offerLoad(0.5, 2);
+    service.offerLoad(2, 5);
+    service.offerLoad(0.5, 5);
+    shedPollCount = 0;
+
+    service.offerLoad(0.5, 40);
+
+    assertThat(shedPollCount).isZero();
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "Requests that may be long polls are no evidence of a stall",
-      withExceptions = AssertionError.class)
   void routeThatMayBeALongPollRecoversFromAPauseInAnOverload() {
     assertThat(measureGoodputAfterPause(/* isAsynchronous= */ true)).isGreaterThan(80);
+  }
+
+  @Test
+  void backlogOfAPauseDrainsBelowTheCapacity() {
+    RouteLoad route = new RouteLoad("query", Priority.NORMAL, 2 * SECOND / 5, 2, true);
+    releaseConnectionsAt(service.clock.nanoTime());
+    offerQueries(route, 70, 10);
+    releaseConnectionsAt(service.clock.nanoTime() + 6 * SECOND);
+    offerQueries(route, 90, 25);
+
+    assertThat(offerQueries(route, 90, 20).answeredCount / 20.0).isGreaterThan(75);
+  }
+
+  /** A server's default timeout applies to the polls, and they meet it for the first 10 s. */
+  @ParameterizedTest
+  @CsvSource({"8000, 8001", "6000, 8000", "10000, 30000"})
+  void pollsThatOutlastTheirTimeoutAreNoBacklog(long minMillis, long maxMillis) {
+    long quietNanos = service.clock.nanoTime() + 10 * SECOND;
+    pollTimeoutNanos = 2 * SECOND;
+    pollNanos =
+        () ->
+            service.clock.nanoTime() < quietNanos
+                ? random.nextLong(SECOND / 2)
+                : 1_000_000 * random.nextLong(minMillis, maxMillis);
+    connectPollers();
+
+    service.clock.advance(Duration.ofSeconds(120));
+
+    assertThat(shedPollCount).isZero();
   }
 
   @Test
@@ -150,6 +259,38 @@ class LongWaitRoutesTest {
     assertThat(checkouts.answeredCount).isGreaterThan((int) (0.7 * checkouts.offeredCount));
   }
 
+  @Test
+  void limitThatWasLiftedForSlowWorkReturnsOnceACriticalRouteIsDelayed() {
+    int answeredCount = 0;
+    int offeredCount = 0;
+    for (int round = 0; round < 4; round++) {
+      releaseConnectionsAt(service.clock.nanoTime());
+      offerQueries(CHECKOUT, 500, 3);
+      offerQueries(CHECKOUT, 2000, 5);
+      offerReportsAndCheckouts(7, 5);
+      Counts checkouts = offerReportsAndCheckouts(30, 40);
+      answeredCount += checkouts.answeredCount;
+      offeredCount += checkouts.offeredCount;
+      service.drainRequests();
+    }
+
+    assertThat(answeredCount).isGreaterThan((int) (0.7 * offeredCount));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backlog that grows this slowly is no evidence of contention",
+      withExceptions = AssertionError.class)
+  void slightOverloadOfASlowRouteDoesNotStarveACriticalRouteOfItsPool() {
+    releaseConnectionsAt(service.clock.nanoTime());
+    offerReportsAndCheckouts(7, 20);
+    offerReportsAndCheckouts(9, 10);
+
+    Counts checkouts = offerReportsAndCheckouts(9, 60);
+
+    assertThat(checkouts.answeredCount).isGreaterThan((int) (0.7 * checkouts.offeredCount));
+  }
+
   /** Reports of 5 s and 30 checkouts a second of 40 ms share a pool. Counts the checkouts. */
   private Counts offerReportsAndCheckouts(double reportRate, int seconds) {
     Counts checkouts = new Counts();
@@ -196,19 +337,21 @@ class LongWaitRoutesTest {
   }
 
   private void sendPoll() {
+    Deadline deadline = Deadline.of(service.clock, service.clock.nanoTime(), pollTimeoutNanos);
     var unused =
         service
             .gate
-            .acquireAsync(new AdmissionRequest(RequestContext.DEFAULT, "poll", 0))
+            .acquireAsync(
+                new AdmissionRequest(RequestContext.DEFAULT.withDeadline(deadline), "poll", 0))
             .thenAccept(
                 permit -> {
                   shedPollCount += permit.isGranted() ? 0 : 1;
                   service.gate.markAsynchronous(permit);
                   service.clock.schedule(
-                      permit.isGranted() ? random.nextLong(10 * SECOND, 30 * SECOND) : SECOND,
+                      permit.isGranted() ? pollNanos.getAsLong() : SECOND,
                       () -> {
                         permit.close();
-                        sendPoll();
+                        service.clock.schedule(reconnectNanos.getAsLong(), this::sendPoll);
                       });
                 });
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two routes share a server's threads, and one of them queries a pool of connections. */
 class SharedThreadsTest {
@@ -54,6 +55,7 @@ class SharedThreadsTest {
   private Pool connections = new Pool(10);
   private double queryNanos = 25e6;
   private double routeRate = 280;
+  private int maxQueuedCount = Integer.MAX_VALUE;
   private int pageCount;
   private int answeredPageCount;
 
@@ -67,6 +69,21 @@ class SharedThreadsTest {
 
     assertThat(gate.getShedCount(ShedReason.QUEUE_DELAY) + gate.getShedCount(ShedReason.QUEUE_FULL))
         .isGreaterThan(2000);
+    assertThat(answeredPageCount).isGreaterThan((int) (0.997 * pageCount));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Every thread is taken before a request is old enough to show a stall",
+      withExceptions = AssertionError.class)
+  void stallAtAHighRateSparesARouteThatNeedsNoConnection() {
+    routeRate = 1000;
+    connections = new Pool(THREAD_COUNT);
+    offerLoad(5 * SECOND);
+    queryNanos = 30.0 * SECOND;
+    offerLoad(10 * SECOND);
+    clock.advanceTo(clock.nanoTime() + SECOND);
+
     assertThat(answeredPageCount).isGreaterThan((int) (0.997 * pageCount));
   }
 
@@ -107,6 +124,23 @@ class SharedThreadsTest {
     assertThat((double) countSheds() / pageCount).isCloseTo(1 - 1 / loadFactor, within(0.05));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The requests that the server refuses never reach the gate",
+      withExceptions = AssertionError.class)
+  void observeOnlyCountsTheExcessAtAConnectionLimit() {
+    gate.setMode(Mode.OBSERVE_ONLY);
+    maxQueuedCount = 2000;
+    offerLoad(5 * SECOND);
+    routeRate = 800;
+    offerLoad(10 * SECOND);
+    long earlierShedCount = countSheds();
+    pageCount = 0;
+    offerLoad(20 * SECOND);
+
+    assertThat((double) (countSheds() - earlierShedCount) / pageCount).isCloseTo(0.5, within(0.05));
+  }
+
   private long countSheds() {
     return Stream.of(ShedReason.values()).mapToLong(gate::getShedCount).sum();
   }
@@ -129,7 +163,9 @@ class SharedThreadsTest {
       boolean isPage = random.nextBoolean();
       long arrivalNanos = clock.nanoTime();
       pageCount += isPage ? 1 : 0;
-      threads.submitTask(() -> handleRequest(isPage, arrivalNanos));
+      if (threads.tasks.size() < maxQueuedCount) {
+        threads.submitTask(() -> handleRequest(isPage, arrivalNanos));
+      }
     }
   }
 

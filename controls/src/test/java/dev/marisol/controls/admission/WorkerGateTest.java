@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class WorkerGateTest {
@@ -355,6 +356,44 @@ class WorkerGateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredTaskIsShedAndBorrowsNoWorker(boolean isHolderWorking) throws Exception {
+    RequestContext expired = DEFAULT.withDeadline(clock.createDeadline(Duration.ZERO));
+    Permit holder = gate.acquire(DEFAULT);
+    try (RequestContext.Scope unused =
+            isHolderWorking ? CurrentPermit.attach(holder) : RequestContext.DEFAULT.attach();
+        RequestContext.Scope unusedTask =
+            (isHolderWorking ? RequestContext.captureRequest() : captureIdleHolder(holder)).get()) {
+      assertThat(gate.acquireAsync(expired))
+          .isCompletedWithValueMatching(
+              permit -> permit.getShedReason() == ShedReason.DEADLINE_EXPIRED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A holder that polls for its task looks the same, and would deadlock",
+      withExceptions = AssertionError.class)
+  void holderThatWorksForSecondsStaysWithinAFixedLimit() throws Exception {
+    try (RequestContext.Scope unused = CurrentPermit.attach(gate.acquire(DEFAULT))) {
+      CompletableFuture<Permit> task = acquireInTask(gate);
+      clock.advance(Duration.ofSeconds(2));
+
+      assertThat(task).isNotDone();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The thread may have handed its permit to other work",
+      withExceptions = AssertionError.class)
+  void threadThatCalledAcquireNeedsNoSecondPermit() throws Exception {
+    try (Permit unused = gate.acquire(DEFAULT)) {
+      assertThat(gate.acquireAsync(DEFAULT)).isCompletedWithValueMatching(Permit::isGranted);
+    }
+  }
+
   @Test
   void workingHolderDoesNotLendWhileTheQueueAdvances() throws Exception {
     WorkerGate pair =
@@ -543,12 +582,16 @@ class WorkerGateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 10})
-  void longPollsThatTimeOutDoNotExhaustTheMaximum(int timeoutSeconds) {
-    WorkerGate shared = WorkerGate.builder().scheduler(clock).build();
+  @CsvSource({"10000, 1", "10000, 10", "100, 10"})
+  void longPollsThatTimeOutDoNotExhaustTheMaximum(int maxLimit, int timeoutSeconds) {
+    WorkerGate shared =
+        WorkerGate.builder()
+            .limit(new ConcurrencyLimit(1, maxLimit, maxLimit))
+            .scheduler(clock)
+            .build();
     for (int round = 0; round < 30; round++) {
       List<CompletableFuture<Permit>> polls =
-          Stream.generate(() -> shared.acquireAsync(DEFAULT)).limit(3000).toList();
+          Stream.generate(() -> shared.acquireAsync(DEFAULT)).limit(3L * maxLimit / 10).toList();
       assertThat(polls).allMatch(poll -> poll.isDone() && poll.join().isGranted());
       polls.forEach(poll -> shared.markAsynchronous(poll.join()));
       clock.advance(Duration.ofSeconds(timeoutSeconds));
@@ -559,6 +602,14 @@ class WorkerGateTest {
     clock.advance(Duration.ofSeconds(5));
 
     assertThat(shared.getRunningCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A poll that timed out looks like abandoned work, which the maximum must count",
+      withExceptions = AssertionError.class)
+  void shortPollsThatTimeOutDoNotExhaustALoweredMaximum() {
+    longPollsThatTimeOutDoNotExhaustTheMaximum(100, 1);
   }
 
   @Test
