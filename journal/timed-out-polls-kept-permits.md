@@ -13,3 +13,14 @@ The same server now has 2,766 running, and sheds nothing.
 
 **A regression.** A model tester ran 72 abandoned jobs at once under `limit.max=20`, since every overload reaches half of a lowered maximum. The discard now applies only if the maximum is not lowered, and 20 run
 (`abandonedWorkStaysWithinALoweredMaximum`). So a lowered maximum needs room for the polls that timed out within `abandonedWorkTimeout`.
+
+**That stays open.** 30 polls that time out after 1 s exhaust a maximum of 100 (`shortPollsThatTimeOutDoNotExhaustALoweredMaximum`, expected to fail). Spring drops a late result without a call to the container,
+so the filter sees the same events for a poll and for the jobs above. It must count both or neither, and the regression was the attempt to count neither.
+
+## A `Callable` kept its permit after its end
+
+A model tester aborted two 6 s downloads a second under `limit.max=20`. With no work left, an unrelated route got 429 for 31 of 40 s.
+
+**Cause.** Only a use of the `AsyncContext` ended abandoned work, and Spring makes none after an error or a timeout.
+
+**Fix.** The starter gives the filter a future of the `Callable`'s end (`StarterTest.callableThatTimedOutHoldsItsPermitUntilItEnds`). No cost is known.

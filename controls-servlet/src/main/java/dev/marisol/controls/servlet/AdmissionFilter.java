@@ -35,6 +35,8 @@ public final class AdmissionFilter extends HttpFilter {
 
   /**
    * The request attribute of an asynchronous request that holds a thread, and so is no long poll.
+   * If its value is a {@link java.util.concurrent.CompletionStage} of that work's end, a request
+   * that timed out or lost its client frees its worker then.
    */
   public static final String BLOCKING_WORK_ATTRIBUTE = "dev.marisol.controls.blockingWork";
 

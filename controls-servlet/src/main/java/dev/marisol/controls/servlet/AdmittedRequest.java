@@ -12,11 +12,14 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import java.io.IOException;
 import java.util.IdentityHashMap;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes the permit of an asynchronous request when its work ends. After a timeout or a disconnect
  * the container completes the request while the work still runs. Its end is then the application's
- * next use of the {@link AsyncContext}, or the gate's timeout for abandoned work.
+ * next use of the {@link AsyncContext}, that of {@link AdmissionFilter#BLOCKING_WORK_ATTRIBUTE}, or
+ * the gate's timeout for abandoned work.
  */
 final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncListener {
   private final WorkerGate gate;
@@ -24,6 +27,7 @@ final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncLi
   private final IdentityHashMap<AsyncContext, AsyncContext> proxies = new IdentityHashMap<>(2);
   private volatile boolean isAbandoned;
   private volatile boolean isComplete;
+  private volatile @Nullable CompletionStage<?> workEnd;
 
   AdmittedRequest(HttpServletRequest request, WorkerGate gate, Permit permit) {
     super(request);
@@ -51,6 +55,10 @@ final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncLi
     isComplete = true;
     if (isAbandoned) {
       gate.abandonPermit(permit);
+      CompletionStage<?> end = workEnd;
+      if (end != null) {
+        var unused = end.thenRun(permit::close);
+      }
     } else {
       permit.close();
     }
@@ -58,11 +66,18 @@ final class AdmittedRequest extends HttpServletRequestWrapper implements AsyncLi
 
   @Override
   public void onTimeout(AsyncEvent event) {
-    isAbandoned = true;
+    markAbandoned();
   }
 
   @Override
   public void onError(AsyncEvent event) {
+    markAbandoned();
+  }
+
+  private void markAbandoned() {
+    if (getAttribute(AdmissionFilter.BLOCKING_WORK_ATTRIBUTE) instanceof CompletionStage<?> end) {
+      workEnd = end;
+    }
     isAbandoned = true;
   }
 

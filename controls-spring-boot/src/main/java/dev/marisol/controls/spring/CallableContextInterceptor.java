@@ -3,6 +3,8 @@ package dev.marisol.controls.spring;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.servlet.AdmissionFilter;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.web.context.request.NativeWebRequest;
@@ -12,15 +14,21 @@ import org.springframework.web.servlet.config.annotation.AsyncSupportConfigurer;
 import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
 
 /**
- * Runs a {@link Callable} that a controller returns in the {@link RequestContext} of its request.
+ * Runs a {@link Callable} that a controller returns in the {@link RequestContext} of its request,
+ * and reports its end to the {@link AdmissionFilter}.
  */
 final class CallableContextInterceptor implements CallableProcessingInterceptor, WebMvcConfigurer {
-  private record CapturedRequest(Supplier<RequestContext.Scope> attacher) {}
+  private record CapturedRequest(
+      Supplier<RequestContext.Scope> attacher,
+      AtomicBoolean hasStarted,
+      CompletableFuture<Boolean> end) {}
+
+  private record RunningTask(RequestContext.Scope scope, CompletableFuture<Boolean> end) {}
 
   private static final String CONTEXT_ATTRIBUTE = CallableContextInterceptor.class.getName();
 
   /** Not an attribute, since the request may be recycled before the task ends. */
-  private static final ThreadLocal<RequestContext.Scope> SCOPE = new ThreadLocal<>();
+  private static final ThreadLocal<RunningTask> TASK = new ThreadLocal<>();
 
   @Override
   public void configureAsyncSupport(AsyncSupportConfigurer configurer) {
@@ -29,11 +37,12 @@ final class CallableContextInterceptor implements CallableProcessingInterceptor,
 
   @Override
   public <T> void beforeConcurrentHandling(NativeWebRequest request, Callable<T> task) {
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
     request.setAttribute(
-        AdmissionFilter.BLOCKING_WORK_ATTRIBUTE, true, RequestAttributes.SCOPE_REQUEST);
+        AdmissionFilter.BLOCKING_WORK_ATTRIBUTE, end, RequestAttributes.SCOPE_REQUEST);
     request.setAttribute(
         CONTEXT_ATTRIBUTE,
-        new CapturedRequest(RequestContext.captureRequest()),
+        new CapturedRequest(RequestContext.captureRequest(), new AtomicBoolean(), end),
         RequestAttributes.SCOPE_REQUEST);
   }
 
@@ -41,16 +50,28 @@ final class CallableContextInterceptor implements CallableProcessingInterceptor,
   public <T> void preProcess(NativeWebRequest request, Callable<T> task) {
     if (request.getAttribute(CONTEXT_ATTRIBUTE, RequestAttributes.SCOPE_REQUEST)
         instanceof CapturedRequest captured) {
-      SCOPE.set(captured.attacher().get());
+      captured.hasStarted().set(true);
+      TASK.set(new RunningTask(captured.attacher().get(), captured.end()));
     }
   }
 
   @Override
   public <T> void postProcess(NativeWebRequest request, Callable<T> task, @Nullable Object result) {
-    RequestContext.Scope scope = SCOPE.get();
-    SCOPE.remove();
-    if (scope != null) {
-      scope.close();
+    RunningTask running = TASK.get();
+    TASK.remove();
+    if (running != null) {
+      running.scope().close();
+      running.end().complete(true);
+    }
+  }
+
+  /** Spring cancels a task that has not started by its timeout. */
+  @Override
+  public <T> void afterCompletion(NativeWebRequest request, Callable<T> task) {
+    if (request.getAttribute(CONTEXT_ATTRIBUTE, RequestAttributes.SCOPE_REQUEST)
+            instanceof CapturedRequest captured
+        && !captured.hasStarted().get()) {
+      captured.end().complete(true);
     }
   }
 }

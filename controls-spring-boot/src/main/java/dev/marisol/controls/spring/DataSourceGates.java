@@ -3,6 +3,7 @@ package dev.marisol.controls.spring;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.GatedDataSource;
+import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.micrometer.AdmissionMetrics;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,8 +12,11 @@ import java.lang.reflect.Modifier;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
+import org.jspecify.annotations.Nullable;
 import org.springframework.aop.RawTargetAccess;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.AopUtils;
@@ -21,6 +25,7 @@ import org.springframework.aop.support.DelegatingIntroductionInterceptor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.InfrastructureProxy;
+import org.springframework.util.ClassUtils;
 
 /**
  * Gives each {@link DataSource} bean a gate. Threads without a request context, such as migrations
@@ -33,6 +38,18 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
     @Override
     Object getWrappedObject();
   }
+
+  /**
+   * The classes whose queries go to the pool if they are shed. Spring Security would answer that
+   * with 401, and Spring Session saves after the handler's commit. See
+   * journal/shed-in-authentication.md.
+   */
+  private static final List<String> UNSHED_CALLERS =
+      Stream.of(
+              "org.springframework.security.authentication.ProviderManager",
+              "org.springframework.session.jdbc.JdbcIndexedSessionRepository")
+          .filter(name -> ClassUtils.isPresent(name, DataSourceGates.class.getClassLoader()))
+          .toList();
 
   private final ObjectProvider<AdmissionProperties> properties;
   private final List<AdmissionMetrics> metrics = new CopyOnWriteArrayList<>();
@@ -65,11 +82,7 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
         call ->
             call.getMethod().getName().equals("getConnection")
                     && !RequestContext.getCurrent().equals(RequestContext.DEFAULT)
-                ? AopUtils.invokeJoinpointUsingReflection(
-                    gated,
-                    DataSource.class.getMethod(
-                        "getConnection", call.getMethod().getParameterTypes()),
-                    call.getArguments())
+                ? getConnection(gated, call)
                 : call.proceed();
     ProxyFactory factory = new ProxyFactory(pool);
     factory.setProxyTargetClass(!Modifier.isFinal(pool.getClass().getModifiers()));
@@ -78,6 +91,28 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
         new DefaultIntroductionAdvisor(
             new DelegatingIntroductionInterceptor((GatedPool) () -> pool), GatedPool.class));
     return factory.getProxy();
+  }
+
+  private static @Nullable Object getConnection(DataSource gated, MethodInvocation call)
+      throws Throwable {
+    try {
+      return AopUtils.invokeJoinpointUsingReflection(
+          gated,
+          DataSource.class.getMethod("getConnection", call.getMethod().getParameterTypes()),
+          call.getArguments());
+    } catch (ShedException shed) {
+      if (hasUnshedCaller()) {
+        return call.proceed();
+      }
+      throw shed;
+    }
+  }
+
+  private static boolean hasUnshedCaller() {
+    return !UNSHED_CALLERS.isEmpty()
+        && StackWalker.getInstance()
+            .walk(
+                frames -> frames.anyMatch(frame -> UNSHED_CALLERS.contains(frame.getClassName())));
   }
 
   @Override

@@ -1,13 +1,16 @@
 package dev.marisol.controls.spring;
 
 import jakarta.servlet.http.HttpServletRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.server.PathContainer;
 import org.springframework.http.server.RequestPath;
 import org.springframework.util.AntPathMatcher;
 import org.springframework.web.bind.annotation.RequestMethod;
 import org.springframework.web.util.ServletRequestPathUtils;
+import org.springframework.web.util.UriUtils;
 import org.springframework.web.util.pattern.PathPattern;
 import org.springframework.web.util.pattern.PathPatternParser;
 
@@ -59,16 +62,30 @@ record RoutePattern(@Nullable RequestMethod method, String text, @Nullable PathP
 
   /** Returns the path below the context path, which includes the prefix of its servlet. */
   static PathContainer parseContextPath(HttpServletRequest request) {
-    return RequestPath.parse(request.getRequestURI(), request.getContextPath())
-        .pathWithinApplication();
+    try {
+      return RequestPath.parse(request.getRequestURI(), request.getContextPath())
+          .pathWithinApplication();
+    } catch (IllegalArgumentException notNormalized) {
+      return parseDecodedPath(
+          request.getServletPath() + Objects.toString(request.getPathInfo(), ""));
+    }
   }
 
   /** Returns the path that handler mappings match, and leaves the request's attributes as found. */
   static PathContainer parsePath(HttpServletRequest request) {
     Object previous = request.getAttribute(ServletRequestPathUtils.PATH_ATTRIBUTE);
-    PathContainer path = ServletRequestPathUtils.parseAndCache(request).pathWithinApplication();
-    request.setAttribute(ServletRequestPathUtils.PATH_ATTRIBUTE, previous);
-    return path;
+    try {
+      return ServletRequestPathUtils.parseAndCache(request).pathWithinApplication();
+    } catch (IllegalArgumentException notNormalized) {
+      // Spring needs the raw URI to start with the servlet's prefix, which other servlets do not.
+      return parseDecodedPath(Objects.toString(request.getPathInfo(), request.getServletPath()));
+    } finally {
+      request.setAttribute(ServletRequestPathUtils.PATH_ATTRIBUTE, previous);
+    }
+  }
+
+  private static PathContainer parseDecodedPath(String path) {
+    return PathContainer.parsePath(UriUtils.encodePath(path, StandardCharsets.UTF_8));
   }
 
   boolean matchesRequest(String requestMethod, PathContainer path) {

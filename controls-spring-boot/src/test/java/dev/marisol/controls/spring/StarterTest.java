@@ -10,6 +10,9 @@ import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
 import io.micrometer.core.instrument.MeterRegistry;
+import jakarta.servlet.http.HttpServlet;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.Writer;
 import java.net.URI;
@@ -17,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.web.servlet.ServletRegistrationBean;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.http.ResponseEntity;
@@ -40,6 +45,7 @@ import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.context.request.async.DeferredResult;
+import org.springframework.web.context.request.async.WebAsyncTask;
 import org.springframework.web.servlet.function.RequestPredicates;
 import org.springframework.web.servlet.function.RouterFunction;
 import org.springframework.web.servlet.function.RouterFunctions;
@@ -58,6 +64,7 @@ class StarterTest {
   @RestController
   static class Application {
     final CountDownLatch uploadEnd = new CountDownLatch(1);
+    final CompletableFuture<Boolean> taskEnd = new CompletableFuture<>();
     private final HikariDataSource pool;
 
     Application(HikariDataSource pool) {
@@ -106,6 +113,27 @@ class StarterTest {
                           RequestPredicates.POST("/other").or(RequestPredicates.GET("/priority/*")),
                           request -> ServerResponse.ok().build()))
           .build();
+    }
+
+    /** Outlasts its timeout, and the interrupt that follows, until {@code taskEnd} completes. */
+    @GetMapping("/task")
+    WebAsyncTask<Boolean> startTask() {
+      return new WebAsyncTask<>(1L, () -> taskEnd.join());
+    }
+
+    @Bean
+    ServletRegistrationBean<HttpServlet> createRawServlet() {
+      HttpServlet servlet =
+          new HttpServlet() {
+            private static final long serialVersionUID = 1;
+
+            @Override
+            protected void doGet(HttpServletRequest request, HttpServletResponse response)
+                throws IOException {
+              response.getWriter().print(getPriority());
+            }
+          };
+      return new ServletRegistrationBean<>(servlet, "/raw/*");
     }
 
     @GetMapping("/start")
@@ -201,6 +229,31 @@ class StarterTest {
 
     assertThat(status).isEqualTo(200);
     assertThat(uploads).allMatch(upload -> upload.join().statusCode() == 200);
+  }
+
+  @Test
+  void callableThatTimedOutHoldsItsPermitUntilItEnds() throws Exception {
+    WorkerGate gate = startApplication();
+    sendRequest("/task", 100_000).get();
+    Thread.sleep(200); // The container completes the request after its response.
+    assertThat(gate.getRunningCount()).isEqualTo(1);
+
+    application.getBean(Application.class).taskEnd.complete(true);
+    long endNanos = System.nanoTime();
+    waitUntil(() -> gate.getRunningCount() == 0);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - endNanos))
+        .as("the release, where abandonedWorkTimeout is 5 s")
+        .isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void pathThatDiffersFromItsServletsPrefixIsServedWithItsPriority() throws Exception {
+    startApplication("marisol.admission.critical=/order");
+
+    for (String path : List.of("//raw/order", "/raw;id=1/order", "/./raw/order", "/r%61w/order")) {
+      assertThat(sendRequest(path, 100_000).get().body()).as(path).isEqualTo("254");
+    }
   }
 
   @Test

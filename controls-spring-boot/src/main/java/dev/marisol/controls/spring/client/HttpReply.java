@@ -41,8 +41,16 @@ record HttpReply(
   static HttpReply fromFailure(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     boolean wasNotSent =
-        cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
+        cause instanceof ConnectException
+            || cause instanceof HttpConnectTimeoutException
+            || isFailedTunnel(cause);
     return new HttpReply(wasNotSent ? Outcome.NOT_FORWARDED : Outcome.UNKNOWN, null, cause);
+  }
+
+  /** The JDK has no type for a proxy's reply that it got no connection. */
+  private static boolean isFailedTunnel(@Nullable Throwable failure) {
+    return failure instanceof IOException
+        && String.valueOf(failure.getMessage()).startsWith("Tunnel failed, got: 5");
   }
 
   boolean isRefusal() {
