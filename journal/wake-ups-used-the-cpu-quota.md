@@ -44,8 +44,28 @@ runs no trials. A busy host or a long overload can start the backoff too. Single
   Now only two stalls within 1 s renew it: `LoopPacerTest.isolatedStallsDoNotProlongTheBackoff`. The cut-off shard below then has 478 late failures.
 - A leader that slowed tenfold during its backoff still kept its role for 9 s, and lost 3,302 bookings. It now runs trials if its requests fail or its services take over a tick, and loses 428:
   `CpuShortageTest.faultyLeaderIsReplacedWhileItPollsLessOften`. Running them throughout the backoff lost 51 there, but their CPU took a busy shard from 29 lost to 2,113.
-- A booking tier at 0.02 cores for three times 1 s had no late failure, and has 1,215 to 1,709. Without the backoff it has 0 to 74, but the cut-off shard has 13,989 again. A half-life of 1 s
-  gave 1,288 to 1,983. The backoff stays, since it gains on all three samples: `briefShortageOfCpuInTheBookingTierCausesNoLateFailure` is expected to fail.
+- A booking tier at 0.02 cores for three times 1 s had no late failure, and then 1,215 to 1,709. Without the backoff it had 0 to 74, but the cut-off shard has 13,989 again. A half-life of 1 s
+  gave 1,288 to 1,983. The next section has the fix.
+
+## Sleeping that cannot help
+
+The sleep alone caused that regression. At so low a quota no cycle fits, and a loop that was still sleeping when the limit returned began with a backlog of 220 to 310 requests, against 36 to 134.
+Riders hedged, and the backlog was refused late. Now a stall of over 100 ms within 30 ms of the last suspends the sleep for 3 s. Slices and slots stay paced.
+Tests: `briefShortageOfCpuInTheBookingTierCausesNoLateFailure` and `LoopPacerTest.stopsSleepingIfLongStallsFollowEachOtherAtOnce`.
+
+| variant | late failures in six seeds | elsewhere |
+|---|---|---|
+| Before | 1,215 to 1,779 | |
+| No backoff | 0 to 96 | |
+| Sleeps of all nodes aligned to the wall clock | 757 to 1,745 | |
+| A cycle of 40 ms after a long stall | 407 to 1,855 | |
+| Old retries are exempt from their limit | 1,161 to 1,992 | |
+| Any long stall ends the backoff | 0 to 96 | One incident went from 82 lost to 2,966 |
+| Two close ones suspend all of it | 0 to 28 | Gateways with 60% of their CPU answered 27%, against 50% |
+| **Two close ones suspend the sleep** | 0 to 232 | Those gateways answer 43% |
+
+Two other figures that were taken for its regressions do not depend on the backoff. With and without it, six seeds of the throttled store have the same 62 to 460 late failures,
+and replicas that are all out of CPU lose the same 3,250 to 3,760 requests, within 11.
 
 ## Still open
 

@@ -24,10 +24,21 @@ final class StallBackoff {
   /** Only a shorter cycle shows whether the shortage has ended. */
   private static final double HALF_LIFE_NANOS = (double) SECONDS.toNanos(3);
 
+  /** Every refusal behind such a stall is late, however little of the work it interrupts. */
+  private static final long LONG_STALL_NANOS = MILLISECONDS.toNanos(100);
+
+  /**
+   * A long stall this soon after another shows that sleeping does not fit the loop into its CPU. It
+   * then only delays input, so it is suspended for one half-life.
+   */
+  private static final long MIN_USEFUL_RUN_NANOS = 2 * MAX_CYCLE_NANOS;
+
   private static final long RATE_WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
   private int stallCount;
   private long stallEndNanos;
+  private long suspensionEndNanos;
+  private boolean isSuspended;
   private long decayStartNanos;
   private long initialCycleNanos;
   private long cycleNanos;
@@ -51,27 +62,36 @@ final class StallBackoff {
       eventCount = 0;
       windowStartNanos = nowNanos;
       cycleNanos = computeCycleNanos(nowNanos);
+      isSuspended &= nowNanos - suspensionEndNanos < 0;
     }
     if (delayNanos < MIN_STALL_NANOS) {
       return;
     }
-    boolean isRepeated = nowNanos - delayNanos - stallEndNanos < MAX_STALL_GAP_NANOS;
+    long runNanos = nowNanos - delayNanos - stallEndNanos;
+    stallEndNanos = nowNanos;
+    if (isActive() && delayNanos > LONG_STALL_NANOS && runNanos < MIN_USEFUL_RUN_NANOS) {
+      isSuspended = true;
+      suspensionEndNanos = nowNanos + (long) HALF_LIFE_NANOS;
+    }
+    boolean isRepeated = runNanos < MAX_STALL_GAP_NANOS;
     stallCount = isRepeated ? Math.min(stallCount + 1, MIN_STALL_COUNT) : 1;
     if (stallCount == MIN_STALL_COUNT || (cycleNanos > 0 && isRepeated)) {
       cycleNanos = Math.max(cycleNanos, Math.min(MAX_CYCLE_NANOS, delayNanos / 2));
       initialCycleNanos = cycleNanos;
       decayStartNanos = nowNanos;
     }
-    stallEndNanos = nowNanos;
   }
 
   boolean isActive() {
     return cycleNanos > 0;
   }
 
-  /** Returns 0 if the loop has not stalled, or has so few events that blocking wakes it less. */
+  /**
+   * Returns 0 if the loop has not stalled, stalls despite sleeping, or has so few events that
+   * blocking wakes it less.
+   */
   long getMinCycleNanos() {
-    return eventIntervalNanos < 2 * cycleNanos ? cycleNanos : 0;
+    return !isSuspended && eventIntervalNanos < 2 * cycleNanos ? cycleNanos : 0;
   }
 
   private long computeCycleNanos(long nowNanos) {

@@ -67,6 +67,27 @@ class LoopPacerTest {
     assertThat(pacer.isThrottled()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"150, 0, false", "150, 200, true", "50, 0, true"})
+  void stopsSleepingIfLongStallsFollowEachOtherAtOnce(
+      long stallMillis, long gapMillis, boolean expectedIsSleeping) {
+    LoopPacer pacer = new LoopPacer(new PollSchedule(MILLISECONDS.toNanos(2), List.of(0L)), 0, 0);
+    pacer.setStallBackoff(true);
+    for (int count = 0; count < 8; count++) {
+      if (gapMillis > 0) {
+        runIterations(pacer, MILLISECONDS.toNanos(gapMillis));
+      }
+      pacer.beginWait(
+          pacer.getWakeNanos() + MILLISECONDS.toNanos(stallMillis), true, Long.MAX_VALUE);
+      pacer.endWait(pacer.getPlannedWakeNanos());
+    }
+
+    long earlierBackoffNanos = pacer.getBackoffNanos();
+    runIterations(pacer, MILLISECONDS.toNanos(300));
+
+    assertThat(pacer.getBackoffNanos() > earlierBackoffNanos).isEqualTo(expectedIsSleeping);
+  }
+
   /** Runs at least two iterations, each with ten events and no work. */
   private static void runIterations(LoopPacer pacer, long durationNanos) {
     long endNanos = pacer.getWakeNanos() + durationNanos;
