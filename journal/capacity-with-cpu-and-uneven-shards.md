@@ -27,3 +27,16 @@ Cost: a lower figure where booking nodes differ, although gateways would move ca
 
 Two chains that differ only in a quota which neither has reached give their controls the same inputs, so no estimate can be right for both. A probe would have to
 use up the quota, and the stall that follows makes refusals late.
+
+## A throttled gateway's overload
+
+A survey in which the stalled gateway did not report set the unsaturated capacity to 0. The next reading replaced it and capped all later ones: 796 while 5,700 were answered.
+Such a survey no longer sets it.
+
+The readings were also thought too high, against the goodput of the requests that began in one second. That swings between about 600 and 7,500 with the waves of retries, while the gateway answers
+a steady load of about 5,500 in full. `isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu` now offers the highest reading of eight seeds, divided by 1.1, as such a load. A queue of 100 ms
+damped the waves and lost 9% less there, but 5% more on 40 other overloads, and was not kept.
+
+`eightyPercentOfItIsServedByAGatewayWhoseQuotaWasUnused` is the expected failure for a quota that has not throttled.
+
+The tester's case of uneven shards now keeps 100% goodput 60 s after the cache's restart, on real processes.

@@ -92,7 +92,8 @@ final class CapacityAdvertiser {
     if (utilization > 0) {
       double capacity = survey.getAnswerRate() / Math.min(1, utilization);
       // Recovery is promised from the end of a trigger, so a slowed store must not set the bound.
-      if (utilization < SATURATED_UTILIZATION || unsaturatedCapacity == 0) {
+      // Nor may a survey without answers, in which the gateways were too busy to report.
+      if (capacity > 0 && (utilization < SATURATED_UTILIZATION || unsaturatedCapacity == 0)) {
         unsaturatedCapacity =
             refillBound.limitCapacity(
                 capacity,

@@ -10,11 +10,11 @@ import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdvertisedCapacityTest {
@@ -89,59 +89,75 @@ class AdvertisedCapacityTest {
             during.get(Figure.REQUEST_RATE) * during.get(Figure.GOODPUT), withinPercentage(10));
   }
 
+  /**
+   * The goodput of one second swings with the waves of retries. So the highest reading of any
+   * second is compared with a steady load that the same gateway answers in full.
+   */
   @Test
-  @ExpectedToFail(
-      value = "The answered rate of a throttled gateway swings from second to second",
-      withExceptions = AssertionError.class)
   void isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu() throws Exception {
+    double highestCapacity = 0;
     for (int seed = 1; seed <= 8; seed++) {
-      assertCapacityIsNearAnsweredRate(seed, 9, 10, 0.7);
+      List<Figures> seconds = simulateThrottledGateway(seed, 4);
+      double answeredRate =
+          computeMean(
+              seconds, second -> second.get(Figure.REQUEST_RATE) * second.get(Figure.GOODPUT));
+      // Some seconds have no reading.
+      DoubleSummaryStatistics capacities =
+          seconds.stream()
+              .mapToDouble(second -> second.get(Figure.ADVERTISED_CAPACITY))
+              .filter(Double::isFinite)
+              .summaryStatistics();
+
+      assertThat(computeMean(seconds, second -> second.get(Figure.GOODPUT))).isLessThan(0.9);
+      assertThat(capacities.getAverage()).isBetween(0.1 * answeredRate, 1.1 * answeredRate);
+      assertThat(capacities.getMax()).as("seed %d", seed).isGreaterThan(0.7 * answeredRate);
+      highestCapacity = Math.max(highestCapacity, capacities.getMax());
     }
+
+    assertThat(simulateThrottledGateway(1, highestCapacity / 1.1 / 2000))
+        .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isGreaterThan(0.99));
   }
 
-  /** Some seconds have no reading, so the mean may be far below the answered rate. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-  void meanIsAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu(int seed)
-      throws Exception {
-    assertCapacityIsNearAnsweredRate(seed, 5, 10, 0.1);
+  /** No signal shows a quota before it has throttled a node. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void eightyPercentOfItIsServedByAGatewayWhoseQuotaWasUnused() throws Exception {
+    String keys =
+        """
+        recovery_window: 1s
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 20000}
+        gateway: {capacity: 500000, cpu: 0.22}
+        faults: [{at: 5s, type: surge, factor: %s, duration: 4s}]
+        """;
+    double capacity =
+        simulateChain(keys.formatted(1.01)).periods().preTrigger().get(Figure.ADVERTISED_CAPACITY);
+
+    Figures during = simulateChain(keys.formatted(0.8 * capacity / 2000)).periods().duringTrigger();
+
+    assertThat(during.get(Figure.GOODPUT)).isGreaterThan(0.9);
   }
 
-  private void assertCapacityIsNearAnsweredRate(
-      int seed, int fromSecond, int toSecond, double minShare) throws Exception {
-    List<Figures> seconds =
-        simulateChain(
-                "seed: %d\n".formatted(seed)
-                    + """
+  /** Returns seconds 5 to 9 of a surge from 2,000 requests/s. */
+  private List<Figures> simulateThrottledGateway(int seed, double surgeFactor) throws Exception {
+    return simulateChain(
+            """
+        seed: %d
         recovery_window: 1s
         inventory: {trains: 50, days: 20}
         workload: {rate: 20000}
         gateway: {capacity: 500000}
         faults:
           - {at: 3s, type: cpu_limit, target: gateway, cpu: 0.12, duration: 8s}
-          - {at: 3s, type: surge, factor: 4, duration: 8s}
-        """)
-            .timeline()
-            .subList(fromSecond, toSecond);
+          - {at: 3s, type: surge, factor: %s, duration: 8s}
+        """
+                .formatted(seed, surgeFactor))
+        .timeline()
+        .subList(5, 10);
+  }
 
-    assertThat(
-            seconds.stream()
-                .mapToDouble(second -> second.get(Figure.GOODPUT))
-                .average()
-                .orElseThrow())
-        .isLessThan(0.9);
-    double answeredRate =
-        seconds.stream()
-            .mapToDouble(second -> second.get(Figure.REQUEST_RATE) * second.get(Figure.GOODPUT))
-            .average()
-            .orElseThrow();
-    assertThat(
-            seconds.stream()
-                .mapToDouble(second -> second.get(Figure.ADVERTISED_CAPACITY))
-                .filter(Double::isFinite)
-                .average()
-                .orElse(Double.NaN))
-        .isBetween(minShare * answeredRate, 1.1 * answeredRate);
+  private static double computeMean(List<Figures> seconds, ToDoubleFunction<Figures> measure) {
+    return seconds.stream().mapToDouble(measure).average().orElseThrow();
   }
 
   private double measureUnscaledCapacity(String keys) throws Exception {
