@@ -19,8 +19,7 @@ Only retries were limited. A first attempt that waits ahead of the store lies in
   reach 45% of a window's credit and the wait exceeds 20 ms. Retries are shed first.
 - Both take the rest of a window to have the `BaselineRate`, the lower quartile of the last 120 busy seconds. The first takes the recent rate if that is lower.
 
-No rule can keep the bound for every future: if the requests stop, one query in transit breaks it. So a booking node that has not had 3 s of load limits nothing, which
-`pauseSoonAfterTheBookingTierRestartsKeepsTheBoundOnStoreAttempts` shows with 1.49.
+These rules predict the rate. [repaying-the-bound-with-refusals.md](repaying-the-bound-with-refusals.md) covers a wrong prediction.
 
 ## What failed
 
@@ -48,8 +47,6 @@ Simulated, one run each. All requests are bookings, at 300/s with a timeout of 8
 | 1.5 s of latency at the gateways for 12 s | 1.167 | 1.094 | 437 | 1,911 |
 | The only gateway pauses for 12 s, of a 20 s timeout | 2.2 | 1.091 | 0 | 3,190 |
 
-On real processes, 64 closed-loop clients that follow 20 s of 10 bookings/s have 7% of their requests shed by a booking tier with a `capacity`. If they stopped, their queue would break the bound.
-
 A cache hit earns twelve times the credit of a booking, so chains with mostly reads do not reach these limits.
 
 ## Tests
@@ -57,12 +54,12 @@ A cache hit earns twelve times the credit of a booking, so chains with mostly re
 `BrokenPromisesTest.bookingsThatWaitedInAPausedGatewayKeepTheBoundOnStoreAttempts` and `bookingsThatStayQueuedAfterASurgeKeepEveryOverloadPromise`
 failed before. `AmplificationLimiterTest` has a property over random pauses. On real processes the tester's two cases now give 1.064 and 1.076.
 
-## Left: a short pause at the end of a surge
+## What prediction could not fix: a short pause at the end of a surge
 
-A pause of 0.8 s as a fourfold surge ends gives 1.30 (`shortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts`). Checking such short delays against the baseline is the variant above
+A pause of 0.8 s as a fourfold surge ends gave 1.30 (`shortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts`). Checking such short delays against the baseline is the variant above
 that shed half of a healthy load. When the backlog arrives, a surge that has just ended looks like one that goes on.
 
-## Left: retries at about 50 requests in a window
+## What prediction could not fix: retries at about 50 requests in a window
 
 A retry is granted before the requests that pay for it arrive, so no rule that grants one holds for every future. A rule that grants none would keep a rider from
 learning the outcome of a 504. Two attempts to narrow the gap:

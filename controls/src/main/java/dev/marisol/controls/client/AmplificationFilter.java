@@ -5,7 +5,7 @@ import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.retry.AmplificationLimiter;
 
 /**
- * Passes retries, whichever layer made them, and delayed first attempts only as an {@link
+ * Passes retries, whichever layer made them, and first attempts only as an {@link
  * AmplificationLimiter} allows. A call may serve several requests, so each first attempt is charged
  * to the next request to finish. Not thread-safe.
  *
@@ -17,6 +17,10 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
   private final Protocol<R> protocol;
   private final Scheduler scheduler;
   private long unchargedAttemptCount;
+
+  /** Refused first attempts. The next requests to finish are theirs, and repay a debt at once. */
+  private long pendingRefusalCount;
+
   private long deniedCount;
 
   /** Creates a filter that has {@code limiter} to itself. */
@@ -29,8 +33,12 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
 
   /** Counts an incoming request that has finished, is not a retry, and counts at no other node. */
   public void recordRequest(RequestContext context) {
-    limiter.recordRequest(unchargedAttemptCount > 0, context.deadline().getElapsedNanos());
-    removeUnchargedAttempt();
+    boolean wasAttempted = pendingRefusalCount == 0 && unchargedAttemptCount > 0;
+    limiter.recordRequest(wasAttempted, context.deadline().getElapsedNanos());
+    if (wasAttempted) {
+      removeUnchargedAttempt();
+    }
+    pendingRefusalCount = Math.max(0, pendingRefusalCount - 1);
   }
 
   /** Returns the number of retries refused so far. */
@@ -43,6 +51,7 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
     boolean isRetry = call.context().isRetry();
     if (!isRetry) {
       if (!limiter.tryAcquireFirstAttempt(call.context().deadline().getElapsedNanos())) {
+        pendingRefusalCount++;
         scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.SHED)));
         return;
       }

@@ -11,12 +11,13 @@ import java.util.Arrays;
  *
  * <p>A retry lies in all windows that began less than one length ago, and must fit each. The part
  * of a window that is still to come is taken to have 3% of the recent request rate. So failover can
- * borrow a burst, which later requests repay. No retry takes a window past the bound, unless the
- * rate falls below that share for the rest of it.
+ * borrow a burst, which later requests repay.
  *
  * <p>A delayed first attempt lies in windows that lack its request. It must fit those, with the
- * rest of each at the {@link BaselineRate}, or at the recent rate if that is lower. See
- * journal/amplification-bound.md.
+ * rest of each at the {@link BaselineRate}, or at the recent rate if that is lower.
+ *
+ * <p>Both rules predict the rate. If it turns out lower, the first attempts of later requests are
+ * refused until every window can repay its debt. See journal/amplification-bound.md.
  */
 public final class AmplificationLimiter {
   private static final int BUCKET_COUNT = 100;
@@ -59,8 +60,10 @@ public final class AmplificationLimiter {
   private final NanoClock clock;
   private final Bucket[] buckets = new Bucket[BUCKET_COUNT + 1];
   private final BaselineRate creditRate;
+  private final AttemptLedger ledger;
   private int newestIndex;
   private long newestStartNanos;
+  private long openAttemptCount;
 
   /** All credit that was earned, less all retries. */
   private double balance;
@@ -82,6 +85,7 @@ public final class AmplificationLimiter {
     this.bucketNanos = window.toNanos() / BUCKET_COUNT;
     this.clock = clock;
     this.creditRate = new BaselineRate(clock);
+    this.ledger = new AttemptLedger(retryRatio, window, clock);
     this.newestStartNanos = clock.nanoTime();
     Arrays.setAll(buckets, index -> new Bucket());
   }
@@ -98,6 +102,14 @@ public final class AmplificationLimiter {
     double credit = wasAttempted ? retryRatio : 1 + retryRatio;
     addCredit(credit);
     creditRate.recordRequest(credit);
+    if (!wasAttempted) {
+      ledger.recordUnattemptedRequest(ageNanos);
+    } else if (openAttemptCount > 0) {
+      openAttemptCount--;
+    } else {
+      // The caller does not use tryAcquireFirstAttempt.
+      ledger.recordFirstAttempt(ageNanos);
+    }
     // The backlog of a pause says nothing about the rate of requests to come.
     long borrowedNanos = BORROWED_BUCKET_COUNT * bucketNanos;
     getBucket(0).earnedCredit +=
@@ -114,23 +126,41 @@ public final class AmplificationLimiter {
   }
 
   /**
-   * Counts a first attempt and returns true, unless a window that began after its request could
-   * then exceed the bound. At a constant rate only a delay of over {@code retryRatio} windows can
-   * do that, so a window without one refuses none.
+   * Counts a first attempt and returns true, unless a window that holds its request needs the
+   * refusal to repay a debt, or one that began after its request could then exceed the bound.
    *
    * @param ageNanos the time since its first sender began the request
    */
   public boolean tryAcquireFirstAttempt(long ageNanos) {
+    if (ledger.isRepaymentDue(ageNanos) || !tryChargeLaterWindows(ageNanos)) {
+      // Its request will count as one without an attempt, which says nothing about those to come.
+      creditRate.recordRequest(-1);
+      ledger.recordRefusal(ageNanos);
+      return false;
+    }
+    ledger.recordFirstAttempt(ageNanos);
+    openAttemptCount++;
+    return true;
+  }
+
+  /**
+   * At a constant rate only a delay of over {@code retryRatio} windows can exceed the bound, so a
+   * window without one refuses none.
+   */
+  private boolean tryChargeLaterWindows(long ageNanos) {
     if (ageNanos < bucketNanos) {
       return true;
+    }
+    // At any constant rate, refusals can repay the backlog of half a window.
+    if (creditRate.getRecentRate() == Double.POSITIVE_INFINITY
+        && ageNanos > BUCKET_COUNT / 2 * bucketNanos) {
+      return false;
     }
     long oldestAge = Math.min(BUCKET_COUNT, (ageNanos - rotateBuckets()) / bucketNanos);
     boolean isLongDelay = (double) ageNanos > retryRatio * BUCKET_COUNT * (double) bucketNanos;
     for (int age = 0; age <= oldestAge; age++) {
       getBucket(age).hasLongDelay |= isLongDelay;
       if (getBucket(age).hasLongDelay && !hasRoom(age)) {
-        // Its request will count as one without an attempt, which says nothing about those to come.
-        creditRate.recordRequest(-1);
         return false;
       }
     }
@@ -147,7 +177,7 @@ public final class AmplificationLimiter {
     double futureCredit =
         Math.max(MAX_SPARSE_CREDIT, creditPerSecond * BUCKET_COUNT * bucketNanos / 1e9);
     double delayedCredit = bucket.delayedHitCredit + (1 + retryRatio) * bucket.delayedAttemptCount;
-    double elapsedShare = (double) age / BUCKET_COUNT;
+    double elapsedShare = Math.min(1, (age + 1.0) / BUCKET_COUNT);
     return futureCredit == Double.POSITIVE_INFINITY
         || balance - bucket.startBalance - delayedCredit + (1 - elapsedShare) * futureCredit >= 1;
   }
@@ -160,7 +190,9 @@ public final class AmplificationLimiter {
     for (int age = 1; age < BORROWED_BUCKET_COUNT; age++) {
       recentCredit += getBucket(age).earnedCredit;
     }
-    double savedCredit = balance - getBucket(BUCKET_COUNT / 10).maxBalance;
+    // A loan against what refusals have saved would need further refusals to repay it.
+    double savedCredit =
+        ledger.hasRecentRefusal() ? 0 : balance - getBucket(BUCKET_COUNT / 10).maxBalance;
     double sparseCredit = Math.max(MIN_SPARSE_CREDIT, Math.min(MAX_SPARSE_CREDIT, savedCredit));
 
     double borrowedCredit = Math.max(sparseCredit, recentCredit);
@@ -173,7 +205,11 @@ public final class AmplificationLimiter {
         return false;
       }
     }
+    if (!ledger.canAffordRetry()) {
+      return false;
+    }
     balance--;
+    ledger.recordRetries(1);
     return true;
   }
 
@@ -181,6 +217,7 @@ public final class AmplificationLimiter {
   public void refundRetry() {
     rotateBuckets();
     addCredit(1);
+    ledger.recordRetries(-1);
   }
 
   private void addCredit(double credit) {

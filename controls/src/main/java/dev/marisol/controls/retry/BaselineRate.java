@@ -42,9 +42,8 @@ public final class BaselineRate {
     } else if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
       samples[(int) (sampleCount++ % MAX_SAMPLE_COUNT)] = Math.max(0, sampleSum);
       if (sampleCount >= MIN_SAMPLE_COUNT) {
-        double medianRate = sortLatestSamples(MIN_SAMPLE_COUNT, 0)[MIN_SAMPLE_COUNT / 2];
-        recentRate = Math.min(medianRate, sampleSum);
-        double[] sorted = sortLatestSamples(MAX_SAMPLE_COUNT, medianRate / MAX_SURGE_FACTOR);
+        recentRate = sortLatestSamples(MIN_SAMPLE_COUNT, 0)[MIN_SAMPLE_COUNT / 2];
+        double[] sorted = sortLatestSamples(MAX_SAMPLE_COUNT, recentRate / MAX_SURGE_FACTOR);
         rate = sorted[sorted.length / 4];
       }
       startSample(nowNanos);
@@ -58,8 +57,8 @@ public final class BaselineRate {
   }
 
   /**
-   * Returns the median of the last three busy seconds or the last if that is less, or infinity
-   * before there were any. It outlasts a silence, which may be a pause of the callers.
+   * Returns the median of the last three busy seconds, or infinity before there were any. It
+   * outlasts a silence, which may be a pause of the callers.
    */
   double getRecentRate() {
     return recentRate;

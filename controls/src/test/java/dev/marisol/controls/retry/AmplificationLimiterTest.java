@@ -119,6 +119,72 @@ class AmplificationLimiterTest {
     }
   }
 
+  /** A load of any age falls up to eightfold as a pause of under 0.8 s ends. */
+  @Property(tries = 50, seed = "1")
+  void refusalsRepayTheBacklogOfAPauseAfterTheRateFalls(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    AmplificationLimiter limiter = createLimiter();
+    int laterCount = random.nextInt(1, 4);
+    int earlierCount = laterCount * random.nextInt(1, 9);
+    int pauseStart = random.nextInt(1, 500);
+    int pauseEnd = pauseStart + random.nextInt(10, 80);
+    boolean isFailing = random.nextBoolean();
+    long[] requestTotals = new long[3 * WINDOW_STEP_COUNT];
+    long[] attemptTotals = new long[requestTotals.length];
+    for (int step = 1; step < requestTotals.length; step++) {
+      clock.advance(STEP);
+      int requestCount = step < pauseEnd ? earlierCount : laterCount;
+      int attemptCount = 0;
+      for (int start = pauseStart; step == pauseEnd && start < pauseEnd; start++) {
+        attemptCount += sendRequests(limiter, earlierCount, STEP.multipliedBy(pauseEnd - start));
+      }
+      if (step < pauseStart || step >= pauseEnd) {
+        attemptCount += sendRequests(limiter, requestCount, Duration.ZERO);
+        attemptCount += isFailing ? acquireAllRetries(limiter) : 0;
+      }
+      requestTotals[step] = requestTotals[step - 1] + requestCount;
+      attemptTotals[step] = attemptTotals[step - 1] + attemptCount;
+    }
+
+    for (int end = WINDOW_STEP_COUNT; end < requestTotals.length; end++) {
+      int start = end - WINDOW_STEP_COUNT;
+      assertThat((double) (attemptTotals[end] - attemptTotals[start]))
+          .isLessThanOrEqualTo(
+              (1.01 + RETRY_RATIO) * (double) (requestTotals[end] - requestTotals[start]));
+    }
+  }
+
+  /** Random arrivals on a link of 0 to 500 ms, with or without as many retries as are granted. */
+  @Property(tries = 30, seed = "1")
+  void steadyLoadLosesNoFirstAttempt(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    AmplificationLimiter limiter = createLimiter();
+    int meanCount = random.nextInt(1, 6);
+    Duration age = Duration.ofMillis(random.nextInt(500));
+    boolean isFailing = random.nextBoolean();
+    for (int step = 0; step < 3 * WINDOW_STEP_COUNT; step++) {
+      clock.advance(STEP);
+      int requestCount = random.nextInt(2 * meanCount + 1);
+      assertThat(sendRequests(limiter, requestCount, age)).isEqualTo(requestCount);
+      if (isFailing) {
+        acquireAllRetries(limiter);
+      }
+    }
+  }
+
+  @Test
+  void retriesOfASingleUserCostNoLaterFirstAttempt() {
+    AmplificationLimiter limiter = createLimiter();
+    recordRequests(limiter, 1, false, Duration.ZERO);
+    sendRequests(limiter, 1, Duration.ZERO);
+    assertThat(acquireAllRetries(limiter)).isPositive();
+
+    for (int count = 0; count < 20; count++) {
+      clock.advance(Duration.ofMillis(700));
+      assertThat(sendRequests(limiter, 1, Duration.ofMillis(20))).isEqualTo(1);
+    }
+  }
+
   @Test
   void delayedFirstAttemptsMayUseTheCreditOfTheRestOfAWindow() {
     AmplificationLimiter limiter = createLimiter();
@@ -172,6 +238,17 @@ class AmplificationLimiterTest {
     for (int count = 0; count < requestCount; count++) {
       limiter.recordRequest(wasAttempted, age.toNanos());
     }
+  }
+
+  /** Returns how many of the requests were granted their first attempt. */
+  private static int sendRequests(AmplificationLimiter limiter, int requestCount, Duration age) {
+    int grantedCount = 0;
+    for (int count = 0; count < requestCount; count++) {
+      boolean isGranted = limiter.tryAcquireFirstAttempt(age.toNanos());
+      limiter.recordRequest(isGranted, age.toNanos());
+      grantedCount += isGranted ? 1 : 0;
+    }
+    return grantedCount;
   }
 
   private static int acquireAllRetries(AmplificationLimiter limiter) {

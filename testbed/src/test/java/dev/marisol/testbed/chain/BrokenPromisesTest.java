@@ -327,9 +327,10 @@ class BrokenPromisesTest {
         """);
   }
 
-  /** Retries borrow credit at the earlier rate, and the later requests are too few to repay it. */
+  /**
+   * Retries borrow credit at the earlier rate, and only refusals of later requests can repay it.
+   */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void retriesKeepTheBoundOnStoreAttemptsWhenTheRateFalls() throws Exception {
     assertPromiseHolds(
         Promise.AMPLIFICATION,
@@ -376,7 +377,6 @@ class BrokenPromisesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void briefShortageOfCpuInTheBookingTierCausesNoLateFailure() throws Exception {
     assertPromiseHolds(
         Promise.SHED_LATENCY,
@@ -394,7 +394,6 @@ class BrokenPromisesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void shortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts() throws Exception {
     assertPromiseHolds(
         Promise.AMPLIFICATION,
@@ -404,12 +403,29 @@ class BrokenPromisesTest {
 
   /** A booking node that has just started knows no rate. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void pauseSoonAfterTheBookingTierRestartsKeepsTheBoundOnStoreAttempts() throws Exception {
     assertPromiseHolds(
         Promise.AMPLIFICATION,
         BOOKINGS_ONLY.formatted(
             "{at: 11s, type: restart, target: booking, duration: 500ms}, {at: 13s, type: pause, target: gateway, duration: 5s}"));
+  }
+
+  @Test
+  void pauseOfOverAWindowSoonAfterARestartKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        BOOKINGS_ONLY.formatted(
+            "{at: 11s, type: restart, target: booking, duration: 500ms}, {at: 13s, type: pause, target: gateway, duration: 12s}"));
+  }
+
+  /** The backlog exceeds all requests of the next 10 s, and looks like that of a lasting surge. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void shortPauseAsTheLoadNearlyStopsKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        BOOKINGS_ONLY.formatted(
+            "{at: 12s, type: surge, factor: 0.02, duration: 12s}, {at: 11300ms, type: pause, target: gateway, duration: 800ms}"));
   }
 
   @Test
