@@ -17,3 +17,5 @@ Sizing then takes another factor, the full scale, or exits 2. `sweep` makes the 
 **Tests.** Three cases of `MachineSizingTest.refusesAKeyWhoseEffectTheReductionWouldChange`, and the `cache.max_entries` axis of `SweepTest.keepsTheScaleIfAReductionWouldChangeAPoint`.
 
 **Cost.** Such a scenario needs `--simulate` on a small machine. A sweep makes 50 more predictions. No shipped scenario changes its size on 2, 4 or 8 cores, or in its default sweep.
+
+The same tester suspected a surge's `skew`. It now keeps the node counts that a surge's `train` keeps. A booking node's share is not compared, since gateways bypass a busy one.

@@ -26,3 +26,6 @@ the store was 66% busy instead of 81%, and a chain that collapses passed.
 **Test.** `MachineSizingTest.keepsTheStoresLoadAtThePeakOfARamp`.
 
 **Cost.** At the foot of a ramp a reduced store is up to 3 points busier than the full one.
+
+A surge from a low rate had the same error, found by reading. The utilization must now also match in the largest surge (`usesNoReductionThatLowersTheStoresLoadInASurge`).
+No shipped scenario with a profile, surge or release changes its size on 2, 4 or 8 cores.

@@ -222,6 +222,9 @@ public final class ScenarioShrinker {
     if (Math.abs(reduced.inventory().trains() / exactCount - 1) > TRAIN_COUNT_TOLERANCE) {
       return Optional.of(root.get("inventory").get("trains"));
     }
+    if (hasCostlyPolls(full)) {
+      return Optional.of(root.get("store").get("poll_cost"));
+    }
     Field skew = root.get("workload").get("train_skew");
     if (!keepsHitRatio(full, reduced, missRatioTolerance)) {
       return Optional.of(
@@ -237,14 +240,30 @@ public final class ScenarioShrinker {
    * full}, also when every request reaches the store, as after the loss of the caches.
    */
   public static boolean keepsUtilization(Scenario full, Scenario reduced) {
-    RateProfile profile = full.workload().rateProfile();
-    double triggerRate = profile.getRate(full.getTriggerStart().toNanos());
-    double peakRate = profile.getMaxRate();
-    return DoubleStream.of(triggerRate, (triggerRate + peakRate) / 2, peakRate)
-            .distinct()
-            .allMatch(rate -> keepsUtilizationAt(rate, full, reduced))
+    return !hasCostlyPolls(full)
+        && streamCheckedRates(full).allMatch(rate -> keepsUtilizationAt(rate, full, reduced))
         && keepsImbalance(full, reduced, Tier.STORE)
         && (full.getCapacity(Tier.CACHE) == 0 || keepsImbalance(full, reduced, Tier.CACHE));
+  }
+
+  /** The change feed's polls do not fall with the scale, so they take more of a smaller store. */
+  private static boolean hasCostlyPolls(Scenario scenario) {
+    return scenario.store().costs().pollCost() > 0;
+  }
+
+  /** Returns the rates at the trigger, the peak and halfway between, and in the largest surge. */
+  private static DoubleStream streamCheckedRates(Scenario scenario) {
+    RateProfile profile = scenario.workload().rateProfile();
+    double triggerRate = profile.getRate(scenario.getTriggerStart().toNanos());
+    double peakRate = profile.getMaxRate();
+    double surgeFactor =
+        scenario.faults().stream()
+            .filter(Fault.LoadChange.class::isInstance)
+            .mapToDouble(Fault::factor)
+            .reduce(1, Math::max);
+    return DoubleStream.of(
+            triggerRate, (triggerRate + peakRate) / 2, peakRate, surgeFactor * peakRate)
+        .distinct();
   }
 
   /** {@code rate} is in the units of {@code full}. */

@@ -43,6 +43,9 @@ record ShrinkConstraint(Field key, double minFactor, Set<Tier> fixedTiers) {
     for (Field fault : root.get("faults").readList()) {
       constraints.addAll(constrainCpu(fault.get("cpu")));
       constraints.addAll(constrainHotTrain(fault.get("train"), scenario));
+      if (!fault.get("skew").isAbsent()) {
+        constraints.add(new ShrinkConstraint(fault.get("skew"), 0, findLimitedTiers(scenario)));
+      }
       if (fault.get("type").readEnum(FaultType.class) != FaultType.EXTERNAL) {
         constraints.addAll(constrainTargets(fault.get("target"), scenario));
       }
@@ -76,9 +79,14 @@ record ShrinkConstraint(Field key, double minFactor, Set<Tier> fixedTiers) {
         new ShrinkConstraint(
             train,
             (train.readInt(0, Integer.MAX_VALUE) + 1.0) / scenario.inventory().trains(),
-            Arrays.stream(Tier.values())
-                .filter(tier -> scenario.getCapacity(tier) > 0)
-                .collect(Collectors.toSet())));
+            findLimitedTiers(scenario)));
+  }
+
+  /** Returns the tiers in which a hot key can exhaust the capacity of one node. */
+  private static Set<Tier> findLimitedTiers(Scenario scenario) {
+    return Arrays.stream(Tier.values())
+        .filter(tier -> scenario.getCapacity(tier) > 0)
+        .collect(Collectors.toSet());
   }
 
   /** A node or shard that is named must remain distinct, and keep its share of the tier's load. */

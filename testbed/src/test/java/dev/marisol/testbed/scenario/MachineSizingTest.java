@@ -100,6 +100,18 @@ class MachineSizingTest {
   }
 
   @Test
+  void usesNoReductionThatLowersTheStoresLoadInASurge() {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            "{workload: {rate: 2000}, faults: [{at: 9s, type: surge, factor: 22, duration: 60s}]}",
+            "test.yaml");
+    ScenarioShrinker shrinker = new ScenarioShrinker(document);
+
+    assertThat(shrinker.keepsStoreLoad(shrinker.restoreHitRatio(shrinker.shrinkChain(0.12))))
+        .isFalse();
+  }
+
+  @Test
   void reducesAnyInventoryForAChainThatGetsNoVerdict() {
     ScenarioDocument document = ScenarioDocument.parse("inventory: {trains: 1}", "test.yaml");
 
@@ -163,6 +175,8 @@ class MachineSizingTest {
         "workload.train_skew | {inventory: {days: 1}, workload: {train_skew: 1.25, booking_share: 0.05}}",
         "workload.train_skew | {inventory: {days: 1}, workload: {train_skew: 1.25, booking_share: 0}}",
         "workload.train_skew | {inventory: {days: 1}, workload: {train_skew: 1.25}, cache: {capacity: 300000}, topology: {store_shards: 1}}",
+        "store.poll_cost | store: {poll_cost: 3}",
+        "faults.0.skew | faults: [{at: 9s, type: surge, factor: 2, skew: 2, duration: 1s}]",
         "gateway.cpu | gateway: {cpu: 0.3}",
         "booking.max_concurrency | booking: {max_concurrency: 2}",
         "store.cpu | variants: [{name: small, set: {store.cpu: 0.3}}]",

@@ -335,6 +335,8 @@ class SweepTest {
     "seed=1, workload.train_skew=0.1..1.2",
     "seed=1, inventory.trains=7..1400",
     "seed=1, store.capacity=1000..9000",
+    "store.poll_cost=3, workload.rate=30000..90000",
+    "seed=1, store.poll_cost=0..3",
     "seed=1, cache.max_entries=500..100000"
   })
   void keepsTheScaleIfAReductionWouldChangeAPoint(String assignment, String axis) {
