@@ -27,3 +27,6 @@ A first denser schedule moved members between the sides of a partition, and foun
 
 **Cost.** Each of those messages has 17 or 18 more bytes with three replicas, and 33 or 34 with five. With two of five down, a shard does not serve while one follower
 has yet to accept the other's restart, which needs a link between the two.
+
+**More than 8 restarts.** A probe reply names only 8 predecessors. A replica that has missed more refuses the member, which passes its gate again. No safety rule depends on that list being complete.
+`StoreRecoveryTest.resumedReplicaOfFiveAcceptsMemberThatRestartedTwelveTimes` shows that the two then form a majority with the leader.

@@ -11,3 +11,6 @@ failed sync left in the page cache. A migrated `bookings.log` keeps its version 
 **Test.** `LargeLedgerTest` writes and reopens a ledger in a process whose heap is twice the ledger's size.
 
 **Cost.** One more sync at a start, not measured.
+
+**Past 2 GiB.** A `bookings.log` of 2,163,000,044 bytes and 20.6 million bookings was written with the classes of 0.2.0, for two replicas of three. On real processes and 4 busy cores, `up` migrated it and
+served after 81 s, and the empty third replica had every booking after 210 s. Four sampled bookings were read back, a new one got 503 as the limit says, and a second start worked.

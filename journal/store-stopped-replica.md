@@ -29,3 +29,11 @@ acceptances twice, as those of the code do.
 
 **A flaky test.** `UpCommandIT` restarted a replica right after the kill, and failed when that was within the 0.1 s. Each survivor now logs the exclusion, and the test waits for that line.
 `StoppedReplicaTest.servesAfterRestartJustAfterKill` keeps the immediate restart, and is expected to fail.
+
+## A firewall's refusal
+
+A model tester noted that a firewall's REJECT excludes a running replica. That is safe: an exclusion rests on superseding the incarnation, and not on its process having ended, which is the case
+that the Spin model checks. `StoppedReplicaTest.exclusionBehindFirewallLosesNoBooking` excludes a running leader, and the `FIREWALL` schedule adds such refusals to the random faults.
+
+It costs availability if another replica stops before the excluded one has passed its gate again (`servesAfterFirewallOpensAsAnotherReplicaStops`, expected to fail). No rule avoids that:
+the two survivors see the same refusals as after a kill, and once either has been a sole witness, the returning replica cannot know what the stopped one has promised.

@@ -2,6 +2,7 @@ package dev.marisol.services.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.runtime.EventLoop;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -17,6 +18,8 @@ enum FaultSchedule {
   TRANSFER,
   /** {@code MIXED} or {@code RECOVERY}, with {@link ForeignDirectories} and a migration. */
   FOREIGN,
+  /** {@code MIXED}, while firewalls refuse connections to running replicas. */
+  FIREWALL,
   /** See {@link DuplicateFaults}. */
   DUPLICATE,
   /** See {@link DuplicateFaults#applySplitAddresses}. */
@@ -44,13 +47,16 @@ enum FaultSchedule {
       shard.enableFailover(random.nextInt(100, 1500));
       requestTransfers(shard, random.split(), haveFaultsEnded::get);
     }
+    if (this == FIREWALL) {
+      refuseConnections(shard, random.split(), haveFaultsEnded::get);
+    }
     CheckedWorkload workload = new CheckedWorkload(shard, random.split());
     ForeignDirectories foreign =
         new ForeignDirectories(shard, workload, new SplittableRandom(~seed));
     if (this == FOREIGN && random.nextInt(3) == 0) {
       new RandomShardFaults(shard, workload, foreign, random.split()).migrateAfterFaults(20);
     }
-    if (this == MIXED || (this != RECOVERY && random.nextBoolean())) {
+    if (this == MIXED || this == FIREWALL || (this != RECOVERY && random.nextBoolean())) {
       new RandomShardFaults(shard, workload, foreign, random.split())
           .applyFaults(80, this == FOREIGN);
     } else {
@@ -59,6 +65,20 @@ enum FaultSchedule {
     haveFaultsEnded.set(true);
     workload.verifyFinalState();
     return shard.world.getEventCount();
+  }
+
+  /** Refuses the others' connections to one replica for up to 1.5 s, about half of the time. */
+  private static void refuseConnections(
+      SimulatedShard shard, SplittableRandom random, BooleanSupplier isStopped) {
+    if (isStopped.getAsBoolean()) {
+      return;
+    }
+    int replica = random.nextInt(shard.replicaCount);
+    long durationNanos = random.nextLong(MILLISECONDS.toNanos(1500));
+    shard.setConnectionsRefused(replica, true);
+    EventLoop loop = shard.world.getLoop();
+    loop.schedule(durationNanos, () -> shard.setConnectionsRefused(replica, false));
+    loop.schedule(2 * durationNanos, () -> refuseConnections(shard, random, isStopped));
   }
 
   private static void requestTransfers(

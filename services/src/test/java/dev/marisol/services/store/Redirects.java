@@ -12,6 +12,9 @@ final class Redirects {
   /** As a target, makes attempts fail at once without a refusal, as with no route to the host. */
   static final int UNREACHABLE = -1;
 
+  /** As a target, makes attempts be refused, as by a firewall. Node 0 has no replication port. */
+  static final int REFUSED = 0;
+
   private final Map<Integer, Integer> targetIndexes = new HashMap<>();
   private final Map<Integer, Connection> connections = new HashMap<>();
 
@@ -36,8 +39,8 @@ final class Redirects {
           int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
         int targetIndex = targetIndexes.getOrDefault(nodeIndex, nodeIndex);
         if (targetIndex == UNREACHABLE) {
-          // Node 0 has no replication port. The wrapper is no RefusalHandler.
-          delegate.connect(0, onOpen, () -> onFailure.run());
+          // The wrapper is no RefusalHandler.
+          delegate.connect(REFUSED, onOpen, () -> onFailure.run());
           return;
         }
         delegate.connect(

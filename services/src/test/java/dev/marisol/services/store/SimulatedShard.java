@@ -203,6 +203,13 @@ final class SimulatedShard {
     redirects.get(sender).setTarget(getNodeIndex(receiver), nodeIndex);
   }
 
+  /** Closes the others' replication connections to {@code replica}, and may refuse new ones. */
+  void setConnectionsRefused(int replica, boolean isRefused) {
+    for (int sender = 0; sender < replicaCount; sender++) {
+      redirectLink(sender, replica, isRefused ? Redirects.REFUSED : getNodeIndex(replica));
+    }
+  }
+
   /** See {@link HeldLinks}. */
   void holdLink(int sender, int receiver) {
     heldLinks.holdLink(sender, receiver);

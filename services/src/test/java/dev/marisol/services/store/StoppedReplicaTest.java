@@ -2,6 +2,7 @@ package dev.marisol.services.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import java.util.Map;
@@ -131,6 +132,36 @@ class StoppedReplicaTest {
     shard.getNode(2).kill();
     shard.runForMillis(10);
     shard.restart(1, files -> files);
+    shard.runForMillis(10_000);
+    assertThat(shard.findLeader()).isNotEqualTo(-1);
+  }
+
+  /** The excluded replica led and still runs, and reaches the others. */
+  @Test
+  void exclusionBehindFirewallLosesNoBooking() {
+    assertThat(shard.waitForLeader()).isZero();
+    shard.bookSeats(0, 0, 60);
+    shard.setConnectionsRefused(0, true);
+    shard.runForMillis(2000);
+    shard.bookSeats(shard.waitForLeader(), 60, 1);
+    shard.restart(1, files -> Map.of());
+    shard.waitForBookingCount(1, 61);
+    assertThat(shard.call(0, SimulatedShard.createRequest(61)))
+        .isNotInstanceOf(BookingResult.class);
+    shard.setConnectionsRefused(0, false);
+    shard.waitForBookingCount(0, 61);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A firewall's refusal equals a stopped process's, so its replica must pass its gate",
+      withExceptions = AssertionError.class)
+  void servesAfterFirewallOpensAsAnotherReplicaStops() {
+    assertThat(shard.waitForLeader()).isZero();
+    shard.setConnectionsRefused(2, true);
+    shard.runForMillis(3000);
+    shard.getNode(0).kill();
+    shard.setConnectionsRefused(2, false);
     shard.runForMillis(10_000);
     assertThat(shard.findLeader()).isNotEqualTo(-1);
   }

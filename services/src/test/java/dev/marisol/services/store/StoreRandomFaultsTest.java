@@ -20,6 +20,7 @@ class StoreRandomFaultsTest {
     "TRANSFER, 5",
     "FOREIGN, 3",
     "FOREIGN, 5",
+    "FIREWALL, 3",
     "DUPLICATE, 3",
     "DUPLICATE, 5",
     "SPLIT_ADDRESS, 3",

@@ -327,6 +327,24 @@ class StoreRecoveryTest {
     }
   }
 
+  /** A probe reply names only the latest 8 predecessors of an incarnation. */
+  @Test
+  void resumedReplicaOfFiveAcceptsMemberThatRestartedTwelveTimes() {
+    SimulatedShard shard = new SimulatedShard(1, 5);
+    assertThat(shard.waitForLeader()).isZero();
+    shard.getNode(4).pause();
+    for (int rider = 0; rider < 12; rider++) {
+      shard.restart(1, files -> files);
+      shard.bookSeats(0, rider, 1);
+      shard.waitForBookingCount(1, rider + 1);
+      shard.runForMillis(500);
+    }
+    shard.getNode(4).resume();
+    shard.runForMillis(3000);
+    IntStream.of(2, 3).forEach(replica -> shard.getNode(replica).kill());
+    shard.bookSeats(shard.waitForLeader(), 12, 1);
+  }
+
   @Test
   void slowSnapshotTransferKeepsProgressAcrossNewSnapshots() {
     SimulatedShard shard = new SimulatedShard(1, 3);

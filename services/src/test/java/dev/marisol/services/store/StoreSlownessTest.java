@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
@@ -113,6 +114,32 @@ class StoreSlownessTest {
 
     assertThat(shard.getLedger(0).countBookings()).isGreaterThan(38_800);
     assertThat(shard.getLedger(follower).countBookings()).isGreaterThan(37_000);
+    assertThat(shard.getTerm(shard.findLeader())).isOne();
+  }
+
+  /** The bookings need a third of the leader's link, unless it repeats those in flight. */
+  @ParameterizedTest
+  @CsvSource({"400, false", "400, true", "1000, false", "1000, true"})
+  void distantFollowerDoesNotFillLinkOfLeader(int delayMillis, boolean isEmptied) {
+    SimulatedShard shard = new SimulatedShard(1, new Topology(1, 0, 0, 1, 3), 0, 8192);
+    assertThat(shard.waitForLeader()).isZero();
+    shard.bookSeats(0, 0, 3000);
+    shard.runForMillis(500);
+    shard.setLinkBytesPerSecond(375_000);
+    shard.getNode(1).setDelay(MILLISECONDS.toNanos(delayMillis));
+    if (isEmptied) {
+      shard.restart(1, files -> Map.of());
+    }
+    List<Object> outcomes = new ArrayList<>();
+    for (int rider = 3000; rider < 15_000; rider++) {
+      BookSeat request =
+          new BookSeat(rider / 600, "%064d".formatted(rider), rider, BookSeat.ANY_SEAT, rider);
+      shard.send(0, request, SECONDS.toNanos(1), outcomes::add);
+      shard.runForNanos(SECONDS.toNanos(1) / 600);
+    }
+    shard.runForMillis(1100);
+
+    assertThat(outcomes.stream().filter(BookingResult.class::isInstance).count()).isEqualTo(12_000);
     assertThat(shard.getTerm(shard.findLeader())).isOne();
   }
 

@@ -30,10 +30,10 @@ import org.jspecify.annotations.Nullable;
  * which get their entries in batches with the heartbeats and so rarely wake or sync. While a
  * response is overdue, there are no standbys, and new entries do not wait for it.
  *
- * <p>A heartbeat repeats the entries that are not acknowledged, but not a large batch that may
- * still be on its way: the copies would fill a slow link. Responses arrive in order, so that of any
- * later request shows that the batch has arrived or is lost. A follower that lacks more committed
- * entries than its {@link CatchUpWindow} gets one window at a time.
+ * <p>A heartbeat repeats the entries that are not acknowledged, but not while they may still be on
+ * their way: the copies would fill a slow link. Responses arrive in order, so that of any later
+ * request shows that they have arrived or are lost. A follower that lacks more committed entries
+ * than its {@link CatchUpWindow} gets one window at a time.
  *
  * <p>Requests say whether a majority has responded lately. If not, the followers' timeouts keep
  * running, so a leader that cannot receive is replaced. It is then suspended: it does not serve,
@@ -69,6 +69,12 @@ final class Followers {
 
     /** The number of the latest request with a large batch, or 0 once it has arrived or is lost. */
     long pendingBatchRequest;
+
+    /** As {@code pendingBatchRequest}, for any number of entries. */
+    long pendingEntriesRequest;
+
+    /** The latest request when a rejection last made the leader send its entries again. */
+    long lastRequestBeforeRewind;
 
     @Nullable Timer hedgeTimer;
 
@@ -145,6 +151,7 @@ final class Followers {
   void endTerm() {
     ticksWithoutQuorum = 0;
     hasRecentQuorum = true;
+    followers.values().forEach(follower -> follower.pendingEntriesRequest = 0);
   }
 
   /**
@@ -178,18 +185,24 @@ final class Followers {
     boolean awaited = request.getFlowControlSequenceNumber() != 0;
     if (follower.resending
         || (awaited && !isBatching && (isActive(follower) || entryCount >= CATCH_UP_BATCH_SIZE))) {
-      follower.sentSinceTick = true;
       int windowSize = follower.window.getSize();
       boolean isLagging = node.state().commitIndex() - request.getPreviousLogIndex() > windowSize;
       int sentCount = isLagging ? Math.min(entryCount, windowSize) : entryCount;
-      if (sentCount < CATCH_UP_BATCH_SIZE
-          || follower.pendingBatchRequest == 0
-          || (!isLagging && request.getPreviousLogIndex() >= follower.lastSentIndex)) {
+      // Without a quorum, the follower may have ignored the entries that are on their way.
+      boolean isBlocked =
+          request.getPreviousLogIndex() < follower.lastSentIndex
+              ? follower.pendingEntriesRequest != 0
+                  && (hasRecentQuorum || sentCount >= CATCH_UP_BATCH_SIZE)
+              : isLagging && sentCount >= CATCH_UP_BATCH_SIZE && follower.pendingBatchRequest != 0;
+      if (!isBlocked) {
         follower.lastSentIndex = request.getPreviousLogIndex() + sentCount;
         sendRequest(
             follower,
             new Append(limitEntries(request, sentCount), hasRecentQuorum),
             sentCount < CATCH_UP_BATCH_SIZE ? 0 : sentCount);
+        if (sentCount > 0) {
+          follower.pendingEntriesRequest = follower.requestCount;
+        }
       } else if (follower.resending) {
         sendRequest(follower, new Append(limitEntries(request, 0), hasRecentQuorum), 0);
       }
@@ -198,7 +211,6 @@ final class Followers {
 
   void sendSnapshot(Member member, InstallSnapshotRequest request) {
     Follower follower = getFollower(member);
-    follower.sentSinceTick = true;
     SnapshotOffer offer =
         snapshotTransfer.createOffer(
             member,
@@ -244,6 +256,7 @@ final class Followers {
     if (isLeading()) {
       for (Follower follower : followers.values()) {
         discardAcknowledgement(follower);
+        follower.pendingEntriesRequest = 0;
         resendEntries(follower);
       }
     }
@@ -292,6 +305,7 @@ final class Followers {
   /** {@code batchSize} is 0 unless {@code request} is a large batch. */
   private void sendRequest(Follower follower, ReplicationMessage request, int batchSize) {
     long requestNumber = ++follower.requestCount;
+    follower.sentSinceTick = true;
     if (batchSize > 0) {
       follower.pendingBatchRequest = requestNumber;
     }
@@ -306,9 +320,7 @@ final class Followers {
         follower.member,
         request,
         (result, sender, isCountable) -> {
-          if (requestNumber >= follower.pendingBatchRequest || result instanceof AppendRejection) {
-            follower.pendingBatchRequest = 0;
-          }
+          updatePendingRequests(follower, requestNumber, result instanceof AppendRejection);
           if (result instanceof AppendRejection) {
             follower.window.reset();
           } else {
@@ -326,6 +338,22 @@ final class Followers {
             cancelHedge(follower);
           }
         });
+  }
+
+  /** A gap makes a follower reject every request behind it, and only the first rejection counts. */
+  private static void updatePendingRequests(
+      Follower follower, long answeredRequest, boolean isRejected) {
+    boolean isRewound = isRejected && answeredRequest > follower.lastRequestBeforeRewind;
+    if (isRewound) {
+      follower.lastRequestBeforeRewind = follower.requestCount;
+      follower.lastSentIndex = 0;
+    }
+    if (isRewound || answeredRequest >= follower.pendingBatchRequest) {
+      follower.pendingBatchRequest = 0;
+    }
+    if (answeredRequest >= follower.pendingEntriesRequest) {
+      follower.pendingEntriesRequest = 0;
+    }
   }
 
   private void applyResult(Follower follower, IncarnationVector sender, Result result) {
