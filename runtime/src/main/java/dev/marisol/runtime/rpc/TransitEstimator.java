@@ -4,20 +4,25 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Estimates how long a frame waited in buffers, without synchronized clocks. The smallest recent
- * difference between receive time and send time is taken as the clock offset. Windows advance on
- * the sender's clock, so a paused receiver does not learn its pause as the offset.
+ * difference between receive time and send time is taken as the clock offset. A window ends only
+ * when it has passed on both clocks. So the backlog of a pause, which is read at once, ends at most
+ * one, and the receiver does not learn its pause as the offset.
  */
 public final class TransitEstimator {
   private static final long WINDOW_NANOS = SECONDS.toNanos(30);
 
-  private long windowStartNanos;
+  private long windowSentAtNanos;
+  private long windowReceivedAtNanos;
   private long minOffsetNanos = Long.MAX_VALUE;
   private long previousMinOffsetNanos = Long.MAX_VALUE;
 
   /** Records one frame and returns its transit time beyond that of the fastest recent frame. */
   public long estimateDelayNanos(long sentAtNanos, long receivedAtNanos) {
-    if (minOffsetNanos == Long.MAX_VALUE || sentAtNanos - windowStartNanos > WINDOW_NANOS) {
-      windowStartNanos = sentAtNanos;
+    if (minOffsetNanos == Long.MAX_VALUE
+        || Math.min(sentAtNanos - windowSentAtNanos, receivedAtNanos - windowReceivedAtNanos)
+            > WINDOW_NANOS) {
+      windowSentAtNanos = sentAtNanos;
+      windowReceivedAtNanos = receivedAtNanos;
       previousMinOffsetNanos = minOffsetNanos;
       minOffsetNanos = Long.MAX_VALUE;
     }
