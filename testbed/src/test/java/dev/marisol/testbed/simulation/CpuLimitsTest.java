@@ -7,7 +7,6 @@ import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.OverloadCause;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
-import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -113,18 +112,40 @@ class CpuLimitsTest {
   })
   void shippedScenarioHasItsExpectedVerdict(String name, String controls, Verdict expected)
       throws Exception {
-    Scenario scenario =
-        ScenarioDocument.load(name)
-            .withAssignment("faults.0.at=3s")
-            .withAssignment("duration=1s")
-            .withAssignment("recovery_window=8s")
-            .resolve();
-
-    RunResult result =
-        SmallScenarios.simulateAndCheck(scenario, controls, directory, SimulationHooks.NONE);
+    RunResult result = simulateShipped(name, controls, SimulationHooks.NONE);
 
     assertThat(result.verdict()).isEqualTo(expected);
     assertThat(result.violatesSafety()).isFalse();
+  }
+
+  @Test
+  void gatewayCpuCollapsesOnCoresThatAreThreeTimesAsFast() throws Exception {
+    SimulationHooks fastCores =
+        new SimulationHooks() {
+          @Override
+          public CpuCosts getCpuCosts() {
+            Map<Work, Double> nanos = new EnumMap<>(CpuCosts.SHIPPED.nanos());
+            nanos.replaceAll((work, cost) -> cost / 3);
+            return new CpuCosts(CpuCosts.FORMAT_VERSION, nanos, CpuCosts.SHIPPED.optimizedFactor());
+          }
+        };
+
+    assertThat(simulateShipped("gateway-cpu", "off", fastCores).verdict())
+        .isEqualTo(Verdict.COLLAPSED);
+  }
+
+  /** The faults of each of these scenarios begin together. */
+  private RunResult simulateShipped(String name, String controls, SimulationHooks hooks)
+      throws Exception {
+    ScenarioDocument document =
+        ScenarioDocument.load(name)
+            .withAssignment("duration=1s")
+            .withAssignment("recovery_window=8s");
+    int faultCount = document.resolve().faults().size();
+    for (int index = 0; index < faultCount; index++) {
+      document = document.withAssignment("faults." + index + ".at=3s");
+    }
+    return SmallScenarios.simulateAndCheck(document.resolve(), controls, directory, hooks);
   }
 
   private RunResult simulate(String controls, String... assignments) throws Exception {
