@@ -55,3 +55,27 @@ Two loads begin with the fault. The gateways' CPU rises by about two cores for a
 the optimizing compiler had 37% of the host. And an answer takes longer than the hedge delay, so riders hedge every request. The runs without
 failover had more headroom, so they do not isolate the hedges. The options were `-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=19`; two
 single runs are too few to adopt them.
+
+## The compiler took the event loops' CPU
+
+A quarter of the chain on two cores shows the same: one gateway, two booking nodes, four cache nodes and one shard at `--scale 0.25`, about 67% busy before the fault. `off` and `on-without-failover` lost nothing.
+CPU time by thread, and the JIT's log, gave two causes.
+
+1. The first delayed message loaded classes of `NetworkFaults`, which discarded the gateway's whole compiled request path, with controls off too. `SelfWarmUp` now runs delayed links.
+2. Hedges make the retry paths hot. The optimizing compilers of the gateway, the booking nodes and the generator then took 0.6 to 1 core for six seconds, while all event loops needed about 1.1. Answers passed
+   600 ms, which brings a second hedge. From the end of the warm-up these threads now have `SCHED_IDLE`. A run that switches controls keeps the normal priority, since it must compile in a collapse.
+
+| build | lost with `on` |
+|---|---|
+| Before | 54,454 (invalid); 34,940 (invalid, with the JIT's log) |
+| Cause 1 removed | 10,264; 24,984 (invalid) |
+| Both removed | 0; 0 (invalid); 409 and 1,659 (invalid, with a script that set the priority and sampled threads on the same cores) |
+
+The invalid runs of the last row had a full host, and the others a late generator. The full scale was not repeated.
+
+**Tests.** `SelfWarmUpTest.loadsTheClassesOfDelayedLinks`, `ProcessGroupTest.lowersThePriorityOfOnlyTheOptimizingCompiler`.
+
+**Cost.** On a full host, newly hot code stays in its slower form for longer.
+
+**Still open.** Hedges double the attempts, so a gateway with little spare CPU loses requests that `off` serves: 3,808 in 4 s at 80% of its limit, simulated. A rider sees only its own silence, so it cannot tell
+uniform latency from a stopped gateway, where the same hedges save every request. `AvoidableLossTest.uniformLatencyOnABusyGatewayLosesNoMoreThanWithoutControls` is expected to fail.

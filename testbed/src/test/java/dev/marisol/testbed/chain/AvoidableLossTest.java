@@ -257,6 +257,25 @@ class AvoidableLossTest {
     assertThat(result.loss().lostBookings()).isZero();
   }
 
+  /** The gateway needs 0.1 cores before the fault. */
+  @Test
+  @ExpectedToFail(
+      value = "Riders hedge every request, which doubles the gateway's load",
+      withExceptions = AssertionError.class)
+  void uniformLatencyOnABusyGatewayLosesNoMoreThanWithoutControls() throws Exception {
+    assertLossWithinBaseline(
+        """
+        duration: 1s
+        recovery_window: 10s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 50, days: 20}
+        workload: {rate: 3900}
+        gateway: {cpu: 0.125}
+        faults:
+          - {at: 3s, type: delay, target: gateway, latency: 260ms, duration: 4s}
+        """);
+  }
+
   /** Applies the tolerance of {@code marisol search}. */
   private void assertLossWithinBaseline(String yaml) throws Exception {
     assertThat((double) simulateChain("on", yaml).loss().lostRequests())
