@@ -26,3 +26,7 @@ On 16 other such chains the loss fell from 657,145 to 185,390, and on 30 random 
 `CpuShortageTest.http1GatewaysAcceptNoConnectionUntilTheirHedgesHaveEnded`, which the backoff alone does not pass.
 
 **Cost.** New connections are refused for longer. With a timeout under about 500 ms and marked retries, that can last for some seconds of the backoff.
+
+**On real processes.** Two gateways at 0.17 cores got 2,400 HTTP/1.1 requests/s with a 160 ms timeout, and three times that for 2 s. Goodput was 100% from 1 s after the surge, except for one second at 82%. The run
+was invalid, since a generator fell behind by 219 ms as the surge ended. With both gateways at 0.03 cores for 10 s and 2,100 requests/s, h2c riders got 38% to 67% of their reads and every booking. HTTP/1.1 riders, which need
+0.1 cores for each gateway, got nothing until the limit ended, and everything 1 s later. Those two runs shared one core with their generator, and were invalid too.

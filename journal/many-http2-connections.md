@@ -20,3 +20,7 @@ against 0% to 95% before.
 **Later attempt.** The minimum is now [4 tasks](late-refusals-after-long-slices.md). With short slices and paced slots, a warm gateway then answered 85% to 100% of the bookings
 in three samples, against 35% to 68%. That did not hold in the tester's script, whose gateway still compiles: its median was 1,061 answers a second, and it no longer served the base rate.
 So slots are not paced while a poll reads over 32 sockets. The medians were then 2,989 and 1,721, against 2,496 before, on a busy host. Refusals stay late, and bookings are lost like reads.
+
+**An attempt without refusals.** On loopback a socket's read costs 2 to 3 µs, and its write 10 to 14. So a build that never writes a refusal while connections are read in turns bounds what deferring them could save.
+After 16 s of warm-up under the limit, it answered 86 of 100 bookings in the overload, against 52 (one run each). That still loses bookings, and leaves every refused read to time out. It was not kept.
+`ConnectionLimitsTest.readsABookingWithinItsTimeoutAmongManyBusyConnections` is expected to fail.

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many, idle, abandoned and stalled connections. */
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -315,6 +317,38 @@ class ConnectionLimitsTest {
     }
 
     assertThat(maxReadCount).isLessThan(300);
+  }
+
+  /** Each read's 4 ms stand for the system calls of several sockets under a CPU limit. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @ExpectedToFail(
+      value = "A booking is known only once its socket is read, after those that were ready first",
+      withExceptions = AssertionError.class)
+  void readsABookingWithinItsTimeoutAmongManyBusyConnections() throws Exception {
+    CompletableFuture<Long> bookingReadNanos = new CompletableFuture<>();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> {
+              if (!request.isRead()) {
+                bookingReadNanos.complete(System.nanoTime());
+              } else if (resumed.isDone()) {
+                LockSupport.parkNanos(MILLISECONDS.toNanos(4));
+              }
+            },
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    for (int index = 0; index < 400; index++) {
+      readUntil(connect(address, BLOCKED_HTTP2_REQUEST), PING_PAYLOAD);
+    }
+    pauseLoop();
+    for (Socket socket : sockets) {
+      boolean isLast = socket.equals(sockets.get(sockets.size() - 1));
+      write(socket, decodeHex("000003010500000003" + (isLast ? "83" : "82") + "8684"));
+    }
+    long sentNanos = System.nanoTime();
+    resumed.complete(true);
+
+    assertThat(bookingReadNanos.get() - sentNanos).isLessThan(MILLISECONDS.toNanos(1000));
   }
 
   @Test
