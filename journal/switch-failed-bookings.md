@@ -30,3 +30,14 @@ The gateway's own stall made the node's last reply too old for `RecentReplies`, 
 **Test.** `ControlSwitchesTest.switchOnBusyHostLosesNoBooking`, which was expected to fail.
 
 **Cost.** A node that went silent and has since had fewer than seven calls gets one hold time after a switch. The clock is read for each call instead of each reply.
+
+## One silent booking node of two
+
+That was not the cause of all real 504s. With two booking nodes on two cores, 12 switches still gave 11 of 20,232 and 10 of 17,151 bookings a 504, against 10 of 15,381 before. In the traced run all ten ended together,
+at most 40 ms after they were sent, at a switch from `industry` to `on`.
+
+A simulation shows such a case: one booking node pauses for 80 ms across a switch, and the other stays healthy. Six bookings get a 504, against one without the switch. `RetryFilter` abandons a call to a silent node if its
+hedge is denied or refused while another node is healthy, so that the refusal is in time, and a switch empties every retry budget.
+
+Giving the gateway's new service the credit of one second of its answers left the six unchanged, and was reverted. The other booking node's budget and amplification limiter start empty too, which probably refuses the hedge;
+that was not confirmed. `ControlSwitchesTest.switchWhileOneBookingNodeIsSilentLosesNoBooking` is expected to fail.

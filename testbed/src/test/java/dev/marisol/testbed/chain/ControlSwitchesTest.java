@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A simulation is deterministic, so a switch that had no effect would give an identical run. */
 class ControlSwitchesTest {
@@ -61,6 +62,32 @@ class ControlSwitchesTest {
           - {at: 2990ms, type: pause, target: gateway, duration: 400ms}
           - {at: 2990ms, type: pause, target: booking, duration: 480ms}
         """);
+  }
+
+  /** Without the switch, this pause loses one booking, and with it six. */
+  @Test
+  @ExpectedToFail(
+      value = "A call to a silent node is abandoned if its hedge is denied or refused",
+      withExceptions = AssertionError.class)
+  void switchWhileOneBookingNodeIsSilentLosesNoBooking() throws Exception {
+    String scenario =
+        """
+        duration: 1s
+        recovery_window: 1s
+        topology: {gateways: 1, booking_nodes: 2, cache_nodes: 1, store_shards: 1}
+        inventory: {trains: 100, days: 20, seats: 600}
+        workload: {rate: 300, booking_share: 1}
+        store: {capacity: 20000}
+        rider: {retries: 0}
+        actions: [{at: 3s, type: set_controls, controls: on-without-near-cache}]
+        faults: [{at: 2990ms, type: pause, target: booking-0, duration: 80ms}]
+        """;
+
+    RunResult result =
+        CheckedSimulation.runAndCheck(scenario, "on", SimulationHooks.NONE, outputDirectory);
+
+    assertThat(result.loss().bookingCount()).isPositive();
+    assertThat(result.loss().lostBookings()).isZero();
   }
 
   private void assertSwitchesLoseNoBooking(String faults) throws Exception {
