@@ -38,7 +38,7 @@ A load that ends after another process's value was accepted rules that value out
 The second had demanded the earlier answer, which would hide a change. It now demands a reload.
 
 **Cost.** A process loads a key itself if its value changed twice within up to 2 s, and has no answer if that load is shed. In `processesShareTheirLoads`, eight processes make 46 loads in 20 TTLs, or 158 if
-every load gives another value, against 131 before. About 70 more bytes for each tracked key, by estimate. An entry that a caller gets from another process has its earliest possible date.
+every load gives another value, against 131 before. About 150 more bytes for each tracked key, by estimate. An entry that a caller gets from another process has its earliest possible date.
 
 ## Still open
 

@@ -39,7 +39,7 @@ A model tester connected 500 pollers just after a 5 s overload of another route.
 **Cause.** They kept the limit in use, so it did not expire, and it grew only as they completed.
 
 **Fix.** The gate lifts a limit that holds back asynchronous requests over 250 ms old, once no other route has been shed for 250 ms. Their route must have had no part in the limit:
-when that was found, it held at most a tenth of the workers or had completed nothing. The limit returns as soon as another route is delayed.
+when that was found, it held at most a tenth of the workers or had completed nothing. The limit returns as soon as another route is delayed, or a detector finds contention.
 
 | rule | polls shed, of 20 seeds | critical checkouts answered beside slow work, mean of 288 runs | runs below half |
 |---|--:|--:|--:|
@@ -47,7 +47,7 @@ when that was found, it held at most a tenth of the workers or had completed not
 | Lift for good, after 1 s | 2 to 38 | 77% | 54 |
 | Return on a delay, and 250 ms (kept) | 2 in one seed | 90% | 9 |
 
-**Tests.** `LongWaitRoutesTest.pollsThatConnectAfterAnOverloadAreNotShed` and `pollsThatConnectDuringAnOverloadAreNotShedAfterIt`. The tester's script sheds none.
+**Tests.** `LongWaitRoutesTest.pollsThatConnectAfterAnOverloadAreNotShed` and `pollsThatConnectDuringAnOverloadAreNotShedAfterIt`, and `limitThatWasLiftedForPollsReturnsWithTheOverload`. The tester's script sheds none.
 
 **Cost.** The table's last column. Polls that have not moved to the second queue still share the limit while the overload lasts
 (`pollsThatHaveJustConnectedDoNotDefeatTheLimitOfAnotherRoute`, expected to fail). Their growing number looks like the backlog of slow work, and moving that starved a critical route, as above.

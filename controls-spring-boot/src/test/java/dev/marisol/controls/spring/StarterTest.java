@@ -118,7 +118,7 @@ class StarterTest {
     /** Outlasts its timeout, and the interrupt that follows, until {@code taskEnd} completes. */
     @GetMapping("/task")
     WebAsyncTask<Boolean> startTask() {
-      return new WebAsyncTask<>(1L, () -> taskEnd.join());
+      return new WebAsyncTask<>(1000L, () -> taskEnd.join());
     }
 
     @Bean

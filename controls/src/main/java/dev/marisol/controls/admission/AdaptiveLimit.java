@@ -125,8 +125,7 @@ final class AdaptiveLimit {
     if (suspendedLimit > 0
         && !(sample.isAsynchronous && sample.partition.wasAbsentFromOverload)
         && sample.partition.delayDetector.isDelayed()) {
-      fallbackLimit = suspendedFallbackLimit;
-      startSearch(suspendedLimit, nowNanos);
+      resumeLimit(nowNanos);
     }
     recordContention(detector.findContention(runningCount, nowNanos), nowNanos);
     startVerificationIfDue(sample.partition, runningCount, nowNanos);
@@ -174,6 +173,11 @@ final class AdaptiveLimit {
     restartBaseline(bounds.initial(), 1);
   }
 
+  private void resumeLimit(long nowNanos) {
+    fallbackLimit = suspendedFallbackLimit;
+    startSearch(suspendedLimit, nowNanos);
+  }
+
   /** A provisional limit is verified as soon as it can hold a request back. */
   private void startVerificationIfDue(Partition partition, int runningCount, long nowNanos) {
     if (isVerificationDue(runningCount)) {
@@ -214,7 +218,10 @@ final class AdaptiveLimit {
 
   /** Sets a provisional limit, unless {@code concurrency} is 0 or near the present limit. */
   void recordContention(int concurrency, long nowNanos) {
-    if (concurrency > 0 && MAX_STEP * concurrency < limit) {
+    if (suspendedLimit > 0 && concurrency > suspendedLimit) {
+      // That concurrency includes the polls.
+      resumeLimit(nowNanos);
+    } else if (concurrency > 0 && MAX_STEP * concurrency < limit) {
       fallbackLimit = Math.max(fallbackLimit, limit);
       // The first limit errs on the high side, where it costs only latency.
       startSearch(MIN_STEP * concurrency + 2, nowNanos);

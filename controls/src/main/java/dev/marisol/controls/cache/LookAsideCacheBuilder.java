@@ -220,9 +220,9 @@ public final class LookAsideCacheBuilder<K, V> {
   /**
    * Sets for how many keys the cache remembers the date of the latest value, and for how many that
    * of an invalidation. Each takes about 70 bytes and the key, and a value of a {@link
-   * KeyValueCacheStore} twice that. If over half as many are read within {@code maxStaleness}, the
-   * least recently read are loaded again, since an older entry could not be told from a newer one.
-   * The default is one key for each 2 KiB of the maximum heap size.
+   * KeyValueCacheStore} three times that. If over half as many are read within {@code
+   * maxStaleness}, the least recently read are loaded again, since an older entry could not be told
+   * from a newer one. The default is one key for each 2 KiB of the maximum heap size.
    */
   public LookAsideCacheBuilder<K, V> maxTrackedKeyCount(int maxTrackedKeyCount) {
     if (maxTrackedKeyCount < 2) {

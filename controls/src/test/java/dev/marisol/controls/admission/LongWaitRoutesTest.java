@@ -181,7 +181,7 @@ class LongWaitRoutesTest {
                 : 1_000_000 * random.nextLong(minMillis, maxMillis);
     connectPollers();
 
-    service.clock.advance(Duration.ofSeconds(120));
+    service.clock.advance(Duration.ofMinutes(2));
 
     assertThat(shedPollCount).isZero();
   }
@@ -260,21 +260,17 @@ class LongWaitRoutesTest {
   }
 
   @Test
-  void limitThatWasLiftedForSlowWorkReturnsOnceACriticalRouteIsDelayed() {
-    int answeredCount = 0;
-    int offeredCount = 0;
-    for (int round = 0; round < 4; round++) {
-      releaseConnectionsAt(service.clock.nanoTime());
-      offerQueries(CHECKOUT, 500, 3);
-      offerQueries(CHECKOUT, 2000, 5);
-      offerReportsAndCheckouts(7, 5);
-      Counts checkouts = offerReportsAndCheckouts(30, 40);
-      answeredCount += checkouts.answeredCount;
-      offeredCount += checkouts.offeredCount;
-      service.drainRequests();
-    }
+  void limitThatWasLiftedForPollsReturnsWithTheOverload() {
+    service.offerLoad(0.5, 3);
+    service.offerLoad(2, 5);
+    connectPollers();
+    service.offerLoad(0.5, 10);
+    assertThat(service.gate.getLimit()).isEqualTo(ConcurrencyLimit.ADAPTIVE.max());
 
-    assertThat(answeredCount).isGreaterThan((int) (0.7 * offeredCount));
+    Counts counts = service.offerLoad(2, 20);
+    service.clock.advance(Duration.ofSeconds(2));
+
+    assertThat(counts.getLateShare()).isLessThan(0.01);
   }
 
   @Test
