@@ -45,7 +45,9 @@ when that was found, it held at most a tenth of the workers or had completed not
 |---|--:|--:|--:|
 | Before | 6,151 to 26,205 | 90% | 4 |
 | Lift for good, after 1 s | 2 to 38 | 77% | 54 |
-| Return on a delay, and 250 ms (kept) | 2 in one seed | 90% | 9 |
+| Return on a delay, and 250 ms (kept) | 2 in one seed | 91% | 6 |
+
+Polls that connect during the overload are still shed after it in 2 of 20 seeds, against 5 before. Without the return on a detector's finding none was, but 6% of a second overload's requests timed out.
 
 **Tests.** `LongWaitRoutesTest.pollsThatConnectAfterAnOverloadAreNotShed` and `pollsThatConnectDuringAnOverloadAreNotShedAfterIt`, and `limitThatWasLiftedForPollsReturnsWithTheOverload`. The tester's script sheds none.
 
