@@ -21,3 +21,4 @@ the record cannot narrow this. `unknown` there would leave no pass for any kill 
 `exemptsNoAttemptThatBypassedItsHomeNode` is expected to fail.
 
 **Cost.** A correct chain that refuses through one delayed booking node exits 3. No shipped scenario delays one booking node.
+None of 100 searched incidents with delays, surges and slowdowns became `unknown`, on two booking nodes at scale 0.04.
