@@ -9,6 +9,6 @@ Both were found by model testers on real processes, in a gateway or booking tier
 
 Always allowing the longer queue made a sixtyfold surge miss its recovery window of 5 s, since the repayment came after it. So a load that overflows the longer queue keeps the short one for 10 s.
 
-**Tests.** `QueuedBookingLimitTest`.
+**Tests.** `QueuedBookingLimitTest`. On real processes the bulk load now has no shed, and all 1,788 bookings are answered during the surge of reads.
 
 **Cost.** If a bulk load ends, later bookings are shed to repay its queue. One with more clients than seven seconds of the earlier load is still shed in part, because nothing could repay it.

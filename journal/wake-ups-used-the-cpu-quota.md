@@ -64,6 +64,9 @@ Tests: `briefShortageOfCpuInTheBookingTierCausesNoLateFailure` and `LoopPacerTes
 | Two close ones suspend all of it | 0 to 28 | Gateways with 60% of their CPU answered 27%, against 50% |
 | **Two close ones suspend the sleep** | 0 to 232 | Those gateways answer 43% |
 
+On the 73 tuning incidents the loss went from 237,407 to 236,730, and the late failures from 239,938 to 239,683. On 100 new ones of `search --vary all --scale 1`, from seed 9710000 and under 10,000 requests/s,
+it went from 68,250 to 68,243, and from 68,054 to 74,806. One incident, a booking tier at 0.024 cores for 4 s, has 6,081 of that rise; three other seeds of it have 30,740 before and 32,042 after.
+
 Two other figures that were taken for its regressions do not depend on the backoff. With and without it, six seeds of the throttled store have the same 62 to 460 late failures,
 and replicas that are all out of CPU lose the same 3,250 to 3,760 requests, within 11.
 
