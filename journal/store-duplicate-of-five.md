@@ -30,3 +30,16 @@ has yet to accept the other's restart, which needs a link between the two.
 
 **More than 8 restarts.** A probe reply names only 8 predecessors. A replica that has missed more refuses the member, which passes its gate again. No safety rule depends on that list being complete.
 `StoreRecoveryTest.resumedReplicaOfFiveAcceptsMemberThatRestartedTwelveTimes` shows that the two then form a majority with the leader.
+
+## Two outages that the rule caused
+
+Found by a model tester, on real processes. Both begin when one follower restarts while its link to another is cut, so that the other never accepts it.
+
+**A leader that reached only those two blocked the election.** Its quorum check counted responses that its commits could not, so it was never suspended. The check now uses `Quorum` too.
+`CutLinkOfFiveTest.replacesLeaderThatReachesOnlyThoseTwo` fails without that.
+
+**Open: a fourth replica stops and the fifth restarts.** Its gate then finds no three witnesses that accept each other, until the link or the stopped replica returns
+(`servesAfterFourthReplicaStopsAndFifthRestarts`, expected to fail). The rule stays, since the bug before it lost bookings.
+
+Taking an incarnation over from a peer that has superseded one's own choice was rejected on paper. Let the leader accept machine Z in its gate and then X, while two others accept X and then Z,
+and the last replica only Z. If that one took X over from the leader, the three would be a majority beside Z's. Taking over what all three other replicas accept at one instant has not been tried.

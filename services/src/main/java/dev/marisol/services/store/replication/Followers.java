@@ -18,6 +18,7 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.model.impl.message.DefaultAppendEntriesRequestOrBuilder;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,9 @@ final class Followers {
 
     /** Of its last acknowledgement, unless another follower's has discarded that. */
     @Nullable IncarnationVector vector;
+
+    /** Of its last response in this term. */
+    @Nullable IncarnationVector latestVector;
 
     Follower(Member member, boolean standby) {
       this.member = member;
@@ -144,6 +148,7 @@ final class Followers {
   void beginTerm(int extraTicks) {
     for (Follower follower : followers.values()) {
       follower.responseDueTick = tickCount + extraTicks;
+      follower.latestVector = null;
       follower.window.reset();
     }
   }
@@ -331,6 +336,7 @@ final class Followers {
           }
           follower.roundTripTicks = Math.max(tickCount - sentTick, follower.roundTripTicks * 3 / 4);
           follower.responseDueTick = tickCount + follower.roundTripTicks;
+          follower.latestVector = sender;
           if (isCountable) {
             applyResult(follower, sender, result);
           }
@@ -419,12 +425,20 @@ final class Followers {
     return isActive(follower) && follower.lastSentIndex < getLastIndex();
   }
 
+  /** A follower whose first response of the term is not due yet counts as accepting the others. */
   private boolean hasQuorumWithin(int timeoutTicks) {
-    return 1
-            + followers.values().stream()
-                .filter(follower -> hasRespondedWithin(follower, timeoutTicks))
-                .count()
-        >= context.identity().getMajority();
+    int requiredCount = context.identity().getMajority() - 1;
+    List<IncarnationVector> vectors = new ArrayList<>();
+    for (Follower follower : followers.values()) {
+      if (hasRespondedWithin(follower, timeoutTicks)) {
+        if (follower.latestVector == null) {
+          requiredCount--;
+        } else {
+          vectors.add(follower.latestVector);
+        }
+      }
+    }
+    return Quorum.existsAmong(vectors, requiredCount);
   }
 
   private boolean hasRespondedWithin(Follower follower, int timeoutTicks) {
