@@ -17,13 +17,13 @@ the followers that disagree with its sender. The leader then probes both, which 
 | Every gate waits for all four others | Rejected on paper. With one replica down, each restart would take another away |
 | Count only responses whose vector equals the leader's | Rejected on paper. Each restart would stop commits until all followers had accepted it |
 
-**Tests.** Both tests of `DuplicateOfFiveTest` fail without the fix: one seat is sold on both sides, and a read is confirmed. The rule for votes and gates has only
-`QuorumTest` and `HistoryComparisonTest`. The Spin model has one process per member, so it does not cover this.
+**Tests.** Both tests of `DuplicateOfFiveTest` fail without the fix: one seat is sold on both sides, and a read is confirmed. `CutLinkOfFiveTest` fails if votes ignore the rule.
+The rule for gates has only `HistoryComparisonTest`. The Spin model has one process per member, so it does not cover this.
 
 A first denser schedule moved members between the sides of a partition, and found nothing in 300 seeds: a replica that changes sides has no leader, so it probes.
 `SPLIT_ADDRESS` lets the senders reach different machines first, and then partitions. Without the fix it fails 2 of the first 300 seeds.
 
-`PlantedBugsTest.commitWithAcknowledgementOfWipedReplica` now removes this rule too, since it also stops that schedule.
+`PlantedBugsTest.commitWithAcknowledgementOfWipedReplica` now removes this rule too, since it also stops that schedule. It also runs without this rule alone, which fails if `RestartDetector` is broken.
 
 **Cost.** Each of those messages has 17 or 18 more bytes with three replicas, and 33 or 34 with five. With two of five down, a shard does not serve while one follower
 has yet to accept the other's restart, which needs a link between the two.

@@ -27,6 +27,24 @@ class CutLinkOfFiveTest {
     shard.bookSeats(shard.waitForLeader(), 1, 1);
   }
 
+  /** A transfer skips the pre-vote. A leader would append an entry of its term. */
+  @Test
+  void votesOfThoseTwoElectNoLeaderUntilTheyAcceptEachOther() {
+    shard.getNode(4).kill();
+    shard.runForMillis(200);
+    long term = shard.getTerm(0);
+    shard.blockLink(3, 1);
+    shard.transferLeadership(0, 3);
+    shard.waitUntil("a candidate", 1000, () -> shard.getTerm(3) > term);
+    shard.getNode(0).kill();
+    shard.healLink(3, 1);
+    shard.runForMillis(3000);
+    assertThat(shard.getTerm(1)).isEqualTo(term + 1);
+    assertThat(shard.readHistory(3).position().term()).isEqualTo(term);
+    shard.healLinks();
+    shard.bookSeats(shard.waitForLeader(), 1, 1);
+  }
+
   @Test
   @ExpectedToFail(
       value = "A replica accepts only an incarnation that it has heard itself",

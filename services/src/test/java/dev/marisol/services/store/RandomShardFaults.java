@@ -113,9 +113,9 @@ final class RandomShardFaults {
   }
 
   /**
-   * Returns whether a term of version 1 skipped, or hid in a snapshot, the last entry of {@code
-   * replica}, and only a minority has a later term, as after an unfinished election or with a
-   * damaged disk.
+   * Returns whether a term of version 1 skipped, or hid in a snapshot, the uncommitted last entry
+   * of {@code replica}, and only a minority has a later term, as after an unfinished election or
+   * with a damaged disk.
    */
   private boolean hasAmbiguousLog(int replica) {
     LogPosition position = shard.readHistory(replica).position();
@@ -124,7 +124,8 @@ final class RandomShardFaults {
             .mapToObj(shard::readHistory)
             .filter(history -> history.position().term() > position.term())
             .toList();
-    return laterHistories.size() <= shard.replicaCount / 2
+    return !shard.invariants.isCommitted(position)
+        && laterHistories.size() <= shard.replicaCount / 2
         && laterHistories.stream()
             .filter(
                 history ->

@@ -184,19 +184,22 @@ class PlantedBugsTest {
           - {at: 5450ms, type: restart, target: store-0-0, disk: empty, duration: 10ms}
           - {at: 7s, type: restart, target: store-0-2, duration: 2s}
         """;
-    assertLosesBooking(
-        "off",
+    String scenarioYaml =
         CHAIN
                 .replace("replicas: 3", "replicas: 5")
                 .replace("{retries: 0}", "{retries: 0, timeout: 3s}")
             + BOOKINGS_ONLY
-            + faults,
-        new MutatedChain()
-            .replaceMethod(REPLICATION + "RestartDetector", "beginEpoch", StubMethod.INSTANCE)
-            .replaceMethod(
-                REPLICATION + "Followers",
-                "discardDisagreeingAcknowledgements",
-                StubMethod.INSTANCE));
+            + faults;
+    assertThat(
+            removeFollowerAgreement()
+                .checkPromise(Promise.DURABILITY, scenarioYaml, "off", outputDirectory))
+        .as("with RestartDetector alone")
+        .isEqualTo(PromiseStatus.PASS);
+    assertLosesBooking(
+        "off",
+        scenarioYaml,
+        removeFollowerAgreement()
+            .replaceMethod(REPLICATION + "RestartDetector", "beginEpoch", StubMethod.INSTANCE));
   }
 
   @Test
@@ -210,6 +213,12 @@ class PlantedBugsTest {
     String faults = "faults: [{at: 3s, type: slowdown, target: store, factor: 4, duration: 4s}]";
     assertCaught(
         Promise.SHED_LATENCY, "on", BOOKINGS_ONLY + faults, Tier.GATEWAY, PlantedBugs::delaySheds);
+  }
+
+  private static MutatedChain removeFollowerAgreement() throws ClassNotFoundException {
+    return new MutatedChain()
+        .replaceMethod(
+            REPLICATION + "Followers", "discardDisagreeingAcknowledgements", StubMethod.INSTANCE);
   }
 
   private void assertLosesBooking(String controls, String scenarioYaml, MutatedChain bug)

@@ -75,6 +75,12 @@ public final class RaftInvariants {
     return lastCommit.index();
   }
 
+  /** Returns whether a replica has been seen to commit the entry at {@code position}. */
+  public boolean isCommitted(LogPosition position) {
+    BaseLogEntry entry = committedEntries.get(position.index());
+    return entry != null && entry.getTerm() == position.term();
+  }
+
   /** Throws an {@link AssertionError} that names the violated invariant, if there is one. */
   public void verifyInvariants() {
     boolean hasChanged = false;
