@@ -43,3 +43,29 @@ backlogs, against 238 of 1,067. Its client had to learn to acknowledge a `PING`,
 **Tests.** `ConnectionLimitsTest.dropsBookingWhoseResetWasStillInTheClientsBuffer` and `refusesBookingsOfABacklogUntilItsPingIsAcknowledged`.
 
 **Cost.** Such a booking waits for one round trip through the backlog. A client that ignores `PING` gets 503 for its later bookings on that connection.
+
+## A reset that the acknowledgement overtook
+
+Found by a model tester. The JDK's client sent 1,000 requests/s with a 1.5 KB header through a pause of 7 s, which filled its 3.8 MB of kernel buffer. 619 of 774 bookings that it had reset were saved.
+
+**Cause.** RFC 9113 gives the acknowledgement of a `PING` priority over a client's own queue, so it does not mark the end of a backlog. The order was inferred, not captured.
+The tester also found that the hold refused an obedient client's bookings late and blamed the `PING`, when TCP's backoff delayed the acknowledgement, and that no metric counted these refusals.
+
+**Fix.** After a lag of over 1 s, the bookings of a backlog that gets a `PING` are refused at once, and so are the connection's further ones until 1 s after the acknowledgement. Only `Request-Sent-Ms`
+can show that one was sent after the pause. Every refusal of the hold counts as a shed. The script saved 0 of 773. In the second script, the first refusal came 5 to 23 ms after the resume, against 1,001 ms.
+
+**Test.** `ConnectionLimitsTest.refusesBookingsOfALongPauseThatTheAcknowledgementMayHaveOvertaken`. The pause of `dropsBookingThatWasResetLaterInALargeBacklog` went from 1 s to 300 ms, so that it still tests the hold.
+
+**Cost.** Those bookings get 503 even if their timeout exceeds the pause and nobody reset them: about 300 in a pause of 5 s at 2,000 requests/s, of which a gateway without the `PING` saved the 140 in its socket.
+
+**Still open.** HTTP/2 has no frame that every client orders behind its resets, so only a refusal is safe. A gateway that is out of CPU has shorter lags and full sockets all the time, and must serve
+bookings before reads. So a lag of up to 1 s keeps the hold. A client that fills both kernels' buffers and resets within such a lag can still have a booking executed, and so can one that needs over 1 s to send its queue.
+`dropsBookingOfAShortPauseWhoseResetFollowsTheAcknowledgement` is expected to fail.
+
+## A read that exactly filled the buffer
+
+Found by reading the code, and not seen on real processes. A full read was taken to have left input in the socket. If it had not, the connection's next requests were dated from before the idle time, and could be refused as expired.
+
+**Fix.** A poll over 50 ms later that does not read the socket shows it empty, unless the server lagged or had stopped reading it.
+
+**Test.** `ArrivalEstimatorTest.doesNotAgeInputByTheIdleTimeAfterAReadThatExactlyFilledTheBuffer`.

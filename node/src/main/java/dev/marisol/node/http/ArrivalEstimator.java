@@ -24,6 +24,7 @@ final class ArrivalEstimator {
 
   private boolean hasInput;
   private boolean isDrained = true;
+  private boolean wasInputBlocked;
   private long readNanos;
 
   // When the latest read's bytes arrived: the last one at the latest, that one, and the first one.
@@ -58,6 +59,11 @@ final class ArrivalEstimator {
         || nowNanos - Math.max(readNanos, previousPollNanos) > MAX_NORMAL_LAG_NANOS;
   }
 
+  /** Records that polls since the latest read may not have seen the socket. */
+  void recordBlockedInput() {
+    wasInputBlocked = true;
+  }
+
   /**
    * Records the time of a read. {@link #recordLength} must follow.
    *
@@ -69,7 +75,13 @@ final class ArrivalEstimator {
     long normalAgeNanos = Math.min(Math.min(lagNanos, MAX_NORMAL_LAG_NANOS), gapNanos);
     maxArrivalNanos = nowNanos - newestAgeNanos;
     newestArrivalNanos = nowNanos - Math.max(newestAgeNanos, normalAgeNanos);
-    if (!isDrained || nowNanos < backlogEndNanos) {
+    // A full read may have emptied the socket too, which only a later poll shows.
+    boolean wasPolledEmpty =
+        !wasInputBlocked
+            && lagNanos <= MAX_NORMAL_LAG_NANOS
+            && previousPollNanos - readNanos > MAX_NORMAL_LAG_NANOS;
+    wasInputBlocked = false;
+    if (!(isDrained || wasPolledEmpty) || nowNanos < backlogEndNanos) {
       // The age does not grow while a backlog is read, since refusing is faster than sending.
       oldestArrivalNanos =
           Math.min(newestArrivalNanos, nowNanos - Math.max(previousAgeNanos, gapNanos));

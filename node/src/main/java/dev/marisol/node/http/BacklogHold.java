@@ -9,14 +9,21 @@ import java.util.function.Consumer;
 
 /**
  * Holds the writes of an HTTP/2 connection until the backlog of a stall has been read, since any
- * part of it may reset them. A backlog can continue in the client's buffers, so only the
- * acknowledgement of a PING marks its end. See journal/expired-backlog-after-pause.md.
+ * part of it may reset them. A backlog can continue in the client's buffers, so they wait for the
+ * acknowledgement of a PING. That may overtake the client's own queue, which a long pause can fill,
+ * so the writes of such a backlog are refused. See journal/expired-backlog-after-pause.md.
  */
 final class BacklogHold {
   /** More than the requests of a full socket take. */
   private static final int MAX_HELD_BYTES = 4 << 20;
 
   private static final long MAX_HOLD_NANOS = SECONDS.toNanos(1);
+
+  /** A shorter lag is also that of a gateway that is out of CPU, which must serve bookings. */
+  private static final long MIN_LONG_PAUSE_NANOS = SECONDS.toNanos(1);
+
+  /** The time after its acknowledgement in which a client is taken to send its own queue. */
+  private static final long CLIENT_FLUSH_NANOS = SECONDS.toNanos(1);
 
   private record HeldRequest(
       long pingNumber,
@@ -35,10 +42,16 @@ final class BacklogHold {
   private long heldBytes;
   private boolean isExpiryScheduled;
 
+  // The latest long pause.
+  private long pausePingNumber;
+  private long pauseEndNanos;
+  private long refusalEndNanos;
+
   BacklogHold(EventLoop loop, ServerConnection connection, Http2FrameWriter writer) {
     this.loop = loop;
     this.connection = connection;
     this.writer = writer;
+    refusalEndNanos = loop.nanoTime();
   }
 
   /** Must precede the decoding of each read. A lag lasts for many reads, which share a PING. */
@@ -48,17 +61,36 @@ final class BacklogHold {
         && (!isActive() || loop.nanoTime() - pingNanos > ArrivalEstimator.MAX_NORMAL_LAG_NANOS)) {
       pingNanos = loop.nanoTime();
       writer.writePing(++sentPingCount);
+      if (connection.getInputDelayNanos() > MIN_LONG_PAUSE_NANOS) {
+        pausePingNumber = sentPingCount;
+        pauseEndNanos = pingNanos;
+        while (!requests.isEmpty()) {
+          removeOldestRequest().responder().accept(ReplyProblem.PAUSE_BACKLOG_RESPONSE);
+        }
+      }
     }
   }
 
   /** Dispatches the requests that waited for the PING with payload {@code pingNumber}. */
   void recordPingAck(long pingNumber) {
     if (pingNumber > acknowledgedPingNumber && pingNumber <= sentPingCount) {
+      if (acknowledgedPingNumber < pausePingNumber) {
+        refusalEndNanos = loop.nanoTime() + CLIENT_FLUSH_NANOS;
+      }
       acknowledgedPingNumber = pingNumber;
       while (!requests.isEmpty() && requests.element().pingNumber() <= pingNumber) {
         loop.execute(removeOldestRequest().dispatch());
       }
     }
+  }
+
+  /**
+   * Returns whether {@code request}, dated {@code startNanos}, may be of a long pause's backlog.
+   * Only its client's send time can show that it is not.
+   */
+  boolean mayBeFromLongPause(Request request, long startNanos) {
+    return (acknowledgedPingNumber < pausePingNumber || loop.nanoTime() - refusalEndNanos < 0)
+        && (request.sentMillis() == null || startNanos - pauseEndNanos < 0);
   }
 
   boolean isActive() {

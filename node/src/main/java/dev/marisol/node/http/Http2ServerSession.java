@@ -431,6 +431,10 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     hasRecentRequest = true;
     exchange.isHead = request.isHead();
     long startNanos = connection.estimateStartNanos(request, isLastFrame);
+    if (!request.isRead() && hold.mayBeFromLongPause(request, startNanos)) {
+      dispatcher.refuseRequest(ReplyProblem.PAUSE_BACKLOG_RESPONSE, exchange);
+      return;
+    }
     boolean isHeld = hold.isActive() && !request.isRead();
     if (!isHeld && connection.getInputDelayNanos() == 0) {
       dispatcher.dispatch(request, startNanos, /* isHttp1= */ false, exchange);
@@ -444,7 +448,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
           }
         };
     if (isHeld) {
-      hold.addRequest(request, dispatch, exchange);
+      hold.addRequest(request, dispatch, refusal -> dispatcher.refuseRequest(refusal, exchange));
     } else {
       loop.execute(dispatch);
     }

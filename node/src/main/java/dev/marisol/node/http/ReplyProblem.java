@@ -17,6 +17,11 @@ record ReplyProblem(Message reply, Response response) {
           "the client has not acknowledged the PING that follows its backlog",
           json -> json.writeBooleanField("forwarded", false));
 
+  static final Response PAUSE_BACKLOG_RESPONSE =
+      Problem.UNAVAILABLE.createResponse(
+          "the request may have been reset while the gateway was paused",
+          json -> json.writeBooleanField("forwarded", false));
+
   /** A reply is encoded as its first entry. */
   static final List<ReplyProblem> ALL =
       List.of(
@@ -30,6 +35,7 @@ record ReplyProblem(Message reply, Response response) {
                   "a required node is unreachable",
                   json -> json.writeBooleanField("forwarded", false))),
           new ReplyProblem(Refusal.NOT_FORWARDED, UNACKNOWLEDGED_PING_RESPONSE),
+          new ReplyProblem(Refusal.NOT_FORWARDED, PAUSE_BACKLOG_RESPONSE),
           create(
               Refusal.OUTCOME_UNKNOWN,
               Problem.OUTCOME_UNKNOWN,

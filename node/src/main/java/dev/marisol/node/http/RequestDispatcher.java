@@ -32,6 +32,11 @@ final class RequestDispatcher {
     return !faults.affects(NetworkFaults.EXTERNAL_CLIENT) && handler.tryShedRead(isRetry);
   }
 
+  void refuseRequest(Response refusal, Consumer<Response> responder) {
+    handler.countShed();
+    responder.accept(refusal);
+  }
+
   void dispatch(Request request, long startNanos, boolean isHttp1, Consumer<Response> responder) {
     loop.recordInput();
     connection.recordRequest();

@@ -60,6 +60,11 @@ public final class RiderApi implements HttpHandler {
   }
 
   @Override
+  public void countShed() {
+    gateway.countShed();
+  }
+
+  @Override
   public boolean tryShedRead(boolean isRetry) {
     return gateway.tryShedRead(isRetry);
   }

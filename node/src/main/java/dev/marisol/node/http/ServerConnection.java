@@ -102,6 +102,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
 
   /** Sets whether the session has room for more input. */
   void setAcceptsInput(boolean newAcceptsInput) {
+    if (!acceptsInput) {
+      arrivals.recordBlockedInput();
+    }
     acceptsInput = newAcceptsInput;
     updateAutoRead();
   }

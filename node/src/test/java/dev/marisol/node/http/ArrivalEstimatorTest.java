@@ -75,6 +75,23 @@ class ArrivalEstimatorTest {
     assertThat(estimator.estimateStartNanos(false)).isEqualTo(MILLISECONDS.toNanos(8990));
   }
 
+  @Test
+  void doesNotAgeInputByTheIdleTimeAfterAReadThatExactlyFilledTheBuffer() {
+    recordRead(1000, 0, FULL_READ_BYTES);
+    recordRead(6000, 0, 100);
+
+    assertThat(estimator.estimateStartNanos(false)).isEqualTo(MILLISECONDS.toNanos(6000));
+  }
+
+  @Test
+  void agesTheRestOfAFullReadByTheTimeInWhichInputWasBlocked() {
+    recordRead(1000, 0, FULL_READ_BYTES);
+    estimator.recordBlockedInput();
+    recordRead(6000, 0, 100);
+
+    assertThat(estimator.estimateStartNanos(false)).isEqualTo(MILLISECONDS.toNanos(1000));
+  }
+
   private void recordRead(long now, long lag, int byteCount) {
     estimator.recordRead(
         MILLISECONDS.toNanos(now), MILLISECONDS.toNanos(lag), MILLISECONDS.toNanos(now - lag), 0);

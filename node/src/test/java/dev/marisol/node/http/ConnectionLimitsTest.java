@@ -2,6 +2,7 @@ package dev.marisol.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.netty.Sockets;
@@ -29,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -57,6 +59,7 @@ class ConnectionLimitsTest {
           + PING_PAYLOAD;
 
   @AutoClose private final TestGateway gateway = new TestGateway();
+  private final AtomicLong shedCount = new AtomicLong();
   private final List<Socket> sockets = new ArrayList<>();
   private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
 
@@ -161,7 +164,7 @@ class ConnectionLimitsTest {
     write(
         socket,
         unknownFrame.repeat(leadingFrameCount) + put + post + unknownFrame.repeat(4) + resetOfPut);
-    Thread.sleep(1000);
+    Thread.sleep(300);
     resumed.complete(true);
     readUntil(socket, createPing(1, /* isAck= */ false));
     write(socket, createPing(1, /* isAck= */ true));
@@ -173,7 +176,7 @@ class ConnectionLimitsTest {
   @Test
   void dropsBookingWhoseResetWasStillInTheClientsBuffer() throws Exception {
     BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendBookingsInLargeBacklog(methods);
+    Socket socket = sendBookingsInLargeBacklog(methods, 200);
     Thread.sleep(300);
     write(socket, decodeHex("00000403000000000300000008") + createPing(1, /* isAck= */ true));
 
@@ -183,7 +186,7 @@ class ConnectionLimitsTest {
   @Test
   void refusesBookingsOfABacklogUntilItsPingIsAcknowledged() throws Exception {
     BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendBookingsInLargeBacklog(methods);
+    Socket socket = sendBookingsInLargeBacklog(methods, 200);
     write(socket, createPing(1000, /* isAck= */ true));
     readUntil(socket, "has not acknowledged the PING");
     write(socket, createPing(1, /* isAck= */ true));
@@ -192,11 +195,54 @@ class ConnectionLimitsTest {
     assertThat(methods.take()).isEqualTo("DELETE");
   }
 
-  /** Sends PUT on stream 3 and POST on stream 5 during a pause of 200 ms. */
-  private Socket sendBookingsInLargeBacklog(BlockingQueue<String> methods) throws Exception {
+  /** RFC 9113 lets a client send the acknowledgement ahead of the frames that it has queued. */
+  @Test
+  void refusesBookingsOfALongPauseThatTheAcknowledgementMayHaveOvertaken() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = sendBookingsInLargeBacklog(methods, 1100);
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    write(socket, createPing(1, /* isAck= */ true));
+    Thread.sleep(100);
+    write(socket, decodeHex("000007010500000007" + "0203505554" + "8684"));
+    Thread.sleep(1500);
+    write(socket, decodeHex("00000a010500000009" + "020644454c455445" + "8684"));
+
+    assertThat(methods.take()).isEqualTo("DELETE");
+    readUntil(socket, "may have been reset");
+    assertThat(shedCount).hasValue(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a lag of up to 1 s, the acknowledgement is taken as the end of the backlog",
+      withExceptions = AssertionError.class)
+  void dropsBookingOfAShortPauseWhoseResetFollowsTheAcknowledgement() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = sendBookingsInLargeBacklog(methods, 200);
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    write(socket, createPing(1, /* isAck= */ true));
+    String methodBeforeReset = methods.poll(1, SECONDS);
+    write(socket, decodeHex("00000403000000000300000008"));
+
+    assertThat(methodBeforeReset).isNotEqualTo("PUT");
+  }
+
+  /** Sends PUT on stream 3 and POST on stream 5 during a pause of {@code pauseMillis}. */
+  private Socket sendBookingsInLargeBacklog(BlockingQueue<String> methods, long pauseMillis)
+      throws Exception {
     InetSocketAddress address =
         gateway.listen(
-            (request, startNanos, responder) -> methods.add(request.method()),
+            new HttpHandler() {
+              @Override
+              public void handle(Request request, long startNanos, Consumer<Response> responder) {
+                methods.add(request.method());
+              }
+
+              @Override
+              public void countShed() {
+                shedCount.incrementAndGet();
+              }
+            },
             HttpLimits.REQUEST_TIMEOUT_NANOS);
     Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
     socket.setTcpNoDelay(true);
@@ -208,7 +254,7 @@ class ConnectionLimitsTest {
             + decodeHex("000007010500000003" + "0203505554" + "8684")
             + decodeHex("000003010500000005" + "838684")
             + (decodeHex("004000ff0000000000") + "a".repeat(16_384)).repeat(2));
-    Thread.sleep(200);
+    Thread.sleep(pauseMillis);
     resumed.complete(true);
     return socket;
   }
