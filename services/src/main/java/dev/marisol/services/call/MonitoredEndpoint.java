@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.Health;
+import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -17,6 +18,9 @@ import dev.marisol.services.tier.Metrics;
 final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target {
   /** On a slow link a call ends this early, so that its rider gets a refusal and not a timeout. */
   private static final long REFUSAL_MARGIN_NANOS = MILLISECONDS.toNanos(10);
+
+  /** More than two clocks drift apart in the minute for which a node remembers their offset. */
+  private static final long MAX_TRANSIT_ERROR_NANOS = MILLISECONDS.toNanos(50);
 
   private final Metrics metrics;
   private final Observer observer;
@@ -127,6 +131,7 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
 
   private final class Probe implements ReplyHandler {
     private final Runnable onReply;
+    private final long sentNanos = loop.nanoTime();
 
     Probe(Runnable onReply) {
       this.onReply = onReply;
@@ -137,6 +142,14 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
       openProbeCount--;
       transitNanos = reply instanceof Pong pong ? pong.transitNanos() : 0;
       onReply.run();
+      Connection connection = client.findConnection();
+      if (connection != null
+          && transitNanos - (loop.nanoTime() - sentNanos) > MAX_TRANSIT_ERROR_NANOS) {
+        // No transit exceeds its round trip, so this node's clock has stood still. The other would
+        // take every request on this connection to be late by as much.
+        transitNanos = 0;
+        connection.close();
+      }
     }
 
     @Override

@@ -1,0 +1,148 @@
+package dev.marisol.services.call;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.QueueDelayLimit;
+import dev.marisol.runtime.Connection;
+import dev.marisol.runtime.ConnectionHandler;
+import dev.marisol.runtime.Environment;
+import dev.marisol.runtime.Frame;
+import dev.marisol.runtime.Message;
+import dev.marisol.runtime.Transport;
+import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.runtime.rpc.RpcServer;
+import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
+import dev.marisol.services.protocol.StatusMessage.Ping;
+import dev.marisol.services.protocol.StatusMessage.Pong;
+import dev.marisol.services.tier.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A caller's clock stands still for 5 s, as in a suspended virtual machine. */
+class ClockStallTest {
+  private final SimulatedWorld world = new SimulatedWorld(1, 2);
+  private final List<Long> requestAgesNanos = new ArrayList<>();
+  private long clockLagNanos;
+
+  @Test
+  void requestsAreFreshAgainWithinThreeSeconds() {
+    assertRequestsAreFreshAfterStall(new FailoverTimes(SECONDS.toNanos(1)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the pings of failover tell a stalled clock from a delayed link",
+      withExceptions = AssertionError.class)
+  void requestsAreFreshAgainWithinThreeSecondsWithoutFailover() {
+    assertRequestsAreFreshAfterStall(null);
+  }
+
+  private void assertRequestsAreFreshAfterStall(@Nullable FailoverTimes failover) {
+    startServer();
+    Environment caller = world.getNode(0).start();
+    Endpoint endpoint =
+        new EndpointFactory(
+                caller,
+                QueueDelayLimit.DEFAULT,
+                new Metrics(),
+                failover,
+                new RecentReplies(caller.loop(), 2))
+            .createEndpoint(1, new Endpoint.Observer() {});
+    sendRequests(endpoint, 200);
+    clockLagNanos = SECONDS.toNanos(5);
+    sendRequests(endpoint, 600);
+    requestAgesNanos.clear();
+    sendRequests(endpoint, 100);
+
+    assertThat(requestAgesNanos).hasSize(100).allMatch(age -> age < MILLISECONDS.toNanos(50));
+  }
+
+  /** Sends one request every 5 ms. */
+  private void sendRequests(Endpoint endpoint, int requestCount) {
+    for (int index = 0; index < requestCount; index++) {
+      endpoint.call(
+          new ReadAvailability(0),
+          RequestContext.DEFAULT,
+          SECONDS.toNanos(1),
+          new IgnoringHandler());
+      world.runFor(MILLISECONDS.toNanos(5));
+    }
+  }
+
+  private void startServer() {
+    Environment server = world.getNode(1).start();
+    new RpcServer(
+            server.loop(),
+            (request, context, responder) -> {
+              long ageNanos = context.deadline().getElapsedNanos();
+              if (request instanceof Ping) {
+                responder.reply(new Pong(ageNanos));
+              } else {
+                requestAgesNanos.add(ageNanos);
+                responder.reply(Refusal.SHED);
+              }
+            },
+            () -> 0)
+        .listen(
+            new Transport() {
+              @Override
+              public void listen(Function<Connection, ConnectionHandler> acceptor) {
+                server.transport().listen(acceptor.andThen(LaggingClockHandler::new));
+              }
+
+              @Override
+              public void connect(
+                  int nodeIndex,
+                  Function<Connection, ConnectionHandler> onOpen,
+                  Runnable onFailure) {
+                server.transport().connect(nodeIndex, onOpen, onFailure);
+              }
+            });
+  }
+
+  private static final class IgnoringHandler implements ReplyHandler {
+    @Override
+    public void onReply(Message reply) {}
+
+    @Override
+    public void onFailure(CallFailure failure) {}
+  }
+
+  /** Subtracts {@code clockLagNanos} from the send time of each request. */
+  private final class LaggingClockHandler implements ConnectionHandler {
+    private final ConnectionHandler next;
+
+    LaggingClockHandler(ConnectionHandler next) {
+      this.next = next;
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+      Frame.Request request = (Frame.Request) frame;
+      next.onFrame(
+          new Frame.Request(
+              request.callId(),
+              request.sentAtNanos() - clockLagNanos,
+              request.ageNanos(),
+              request.timeoutNanos(),
+              request.priority(),
+              request.retry(),
+              request.message()));
+    }
+
+    @Override
+    public void onClose() {
+      next.onClose();
+    }
+  }
+}
