@@ -30,3 +30,22 @@ On 16 other such chains the loss fell from 657,145 to 185,390, and on 30 random 
 **On real processes.** Two gateways at 0.17 cores got 2,400 HTTP/1.1 requests/s with a 160 ms timeout, and three times that for 2 s. Goodput was 100% from 1 s after the surge, except for one second at 82%. The run
 was invalid, since a generator fell behind by 219 ms as the surge ended. With both gateways at 0.03 cores for 10 s and 2,100 requests/s, h2c riders got 38% to 67% of their reads and every booking. HTTP/1.1 riders, which need
 0.1 cores for each gateway, got nothing until the limit ended, and everything 1 s later. Those two runs shared one core with their generator, and were invalid too.
+
+## A third of the needed CPU
+
+A simulation of that run serves 4% to 5% of the requests from its second to its fifth second, and 22% in its tenth. The quota allows about 30%.
+
+**Cause.** The JVM compiles the code of its first overload within the same quota, which halves it for about 5 s. Without that charge the simulation serves 19% to 28% throughout.
+No attempt on the HTTP side helped. Each figure is the loss of about 21,000 requests, with one seed.
+
+| attempt | lost at 0.03 cores | at 0.06 cores |
+|---|--:|--:|
+| None | 17,005 | 10,090 |
+| A throttled gateway closes its listener at the first late accept | 16,817 | 10,120 |
+| It allows an eighth of the accept wait | 16,730 | 9,911 |
+| Both | 16,634 | 9,638 |
+| HTTP/1.1 requests pass through the loop's queue | 17,253 | 10,673 |
+| A connection is closed after an answer that took 250 ms | 18,821 | |
+| The same after 500 ms | 18,242 | |
+
+All were reverted. Overloading the HTTP/1.1 path during the warm-up was not tried. `CpuShortageTest.http1GatewaysWithAThirdOfTheirCpuKeepServingRiders` is expected to fail.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Controls on, while nodes have less CPU than they would use. */
 class CpuShortageTest {
@@ -48,6 +49,26 @@ class CpuShortageTest {
             """);
 
     assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
+  }
+
+  /** Each gateway needs 0.1 cores, so it could serve 30%. The limit is half of that. */
+  @Test
+  @ExpectedToFail(
+      value = "Compiling the code of a first overload takes half of the quota",
+      withExceptions = AssertionError.class)
+  void http1GatewaysWithAThirdOfTheirCpuKeepServingRiders() throws Exception {
+    RunResult result =
+        simulateChain(
+            1,
+            """
+            topology: {gateways: 2, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+            workload: {rate: 2100}
+            rider: {protocol: http1}
+            faults: [{at: 5s, type: cpu_limit, target: gateway, cpu: 0.03, duration: 5s}]
+            """);
+
+    assertThat(result.timeline().subList(6, 9))
+        .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isGreaterThan(0.15));
   }
 
   /** The slowed gateway serves 667 requests/s, and its riders are half of all. */
