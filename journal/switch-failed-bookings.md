@@ -40,4 +40,11 @@ A simulation shows such a case: one booking node pauses for 80 ms across a switc
 hedge is denied or refused while another node is healthy, so that the refusal is in time, and a switch empties every retry budget.
 
 Giving the gateway's new service the credit of one second of its answers left the six unchanged, and was reverted. The other booking node's budget and amplification limiter start empty too, which probably refuses the hedge;
-that was not confirmed. `ControlSwitchesTest.switchWhileOneBookingNodeIsSilentLosesNoBooking` is expected to fail.
+that was not confirmed.
+
+**Fix.** For 1 s after a switch, no call is abandoned for the sake of a timely refusal: it waits for its silent node, up to the hold time. That must include the calls of the retired service, or the simulation still loses two.
+On two cores, 36 switches then failed none of 54,607 bookings. Two runs just before the fix had 8 of 16,312 and 0 of 13,384.
+
+**Test.** `ControlSwitchesTest.switchWhileOneBookingNodeIsSilentLosesNoBooking`, which was expected to fail.
+
+**Cost.** If a node really freezes in that second, the calls to it whose hedge is denied fail after the hold time instead of within 50 ms.

@@ -127,6 +127,7 @@ public final class RunningNode implements RiderHandler {
     settings = newSettings;
     if (handler instanceof ReplaceableService previous) {
       Service previousService = service;
+      replies.recordSwitch();
       previous.retire();
       startService();
       if (service instanceof BookingService booking

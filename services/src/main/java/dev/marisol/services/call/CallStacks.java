@@ -93,7 +93,8 @@ public final class CallStacks {
         new RetryFilter<>(
             createExecutor(isGateway),
             ChainProtocol.INSTANCE,
-            new ChainRetryPolicy(hasBudget, budget, deadlines, retryPool, loop));
+            new ChainRetryPolicy(
+                hasBudget, budget, deadlines, retryPool, loop, endpoints.replies()));
     this.amplification = isGateway || !hasBudget ? null : createAmplificationFilter();
   }
 

@@ -24,7 +24,8 @@ record ChainRetryPolicy(
     RetryBudget budget,
     DeadlinePolicy deadlines,
     ConcurrencyPool pool,
-    EventLoop loop)
+    EventLoop loop,
+    RecentReplies replies)
     implements RetryPolicy<Message> {
   /** The bound of the promise {@code shed_latency}. */
   private static final long REFUSAL_BOUND_NANOS = MILLISECONDS.toNanos(50);
@@ -58,7 +59,7 @@ record ChainRetryPolicy(
 
   @Override
   public long getRefusalBoundNanos() {
-    return hasBudget ? REFUSAL_BOUND_NANOS : Deadline.NEVER;
+    return hasBudget && !replies.isInSwitchGracePeriod() ? REFUSAL_BOUND_NANOS : Deadline.NEVER;
   }
 
   @Override

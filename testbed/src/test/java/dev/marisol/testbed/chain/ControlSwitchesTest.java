@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A simulation is deterministic, so a switch that had no effect would give an identical run. */
 class ControlSwitchesTest {
@@ -64,11 +63,7 @@ class ControlSwitchesTest {
         """);
   }
 
-  /** Without the switch, this pause loses one booking, and with it six. */
   @Test
-  @ExpectedToFail(
-      value = "A call to a silent node is abandoned if its hedge is denied or refused",
-      withExceptions = AssertionError.class)
   void switchWhileOneBookingNodeIsSilentLosesNoBooking() throws Exception {
     String scenario =
         """
