@@ -51,15 +51,18 @@ Found by a model tester. The JDK's client sent 1,000 requests/s with a 1.5 KB he
 **Cause.** RFC 9113 gives the acknowledgement of a `PING` priority over a client's own queue, so it does not mark the end of a backlog. The order was inferred, not captured.
 The tester also found that the hold refused an obedient client's bookings late and blamed the `PING`, when TCP's backoff delayed the acknowledgement, and that no metric counted these refusals.
 
-**Fix.** After a lag of over 1 s, the bookings of a backlog that gets a `PING` are refused at once, and so are the connection's further ones until 1 s after the acknowledgement. Only `Request-Sent-Ms`
+**Fix.** After a pause of over 1 s, the bookings of a backlog that gets a `PING` are refused at once, and so are the connection's further ones until 1 s after the acknowledgement. Only `Request-Sent-Ms`
 can show that one was sent after the pause. Every refusal of the hold counts as a shed. The script saved 0 of 773. In the second script, the first refusal came 5 to 23 ms after the resume, against 1,001 ms.
+
+A first version went by the loop's lag, which adds up while input is unread. At 0.03 cores it refused 428 of 980 bookings. A pause is now a gap between two reads of the connection: `executesBookingAfterALongLagThatHadNoLongPause`.
+At 0.1, 0.06 and 0.03 cores, one run on a busy host then refused 15 of 1,524 that way, and answered 917, against 727 of 1,578 without the `PING`.
 
 **Test.** `ConnectionLimitsTest.refusesBookingsOfALongPauseThatTheAcknowledgementMayHaveOvertaken`. The pause of `dropsBookingThatWasResetLaterInALargeBacklog` went from 1 s to 300 ms, so that it still tests the hold.
 
 **Cost.** Those bookings get 503 even if their timeout exceeds the pause and nobody reset them: about 300 in a pause of 5 s at 2,000 requests/s, of which a gateway without the `PING` saved the 140 in its socket.
 
-**Still open.** HTTP/2 has no frame that every client orders behind its resets, so only a refusal is safe. A gateway that is out of CPU has shorter lags and full sockets all the time, and must serve
-bookings before reads. So a lag of up to 1 s keeps the hold. A client that fills both kernels' buffers and resets within such a lag can still have a booking executed, and so can one that needs over 1 s to send its queue.
+**Still open.** HTTP/2 has no frame that every client orders behind its resets, so only a refusal is safe. A gateway that is out of CPU has shorter pauses and full sockets all the time, and must serve
+bookings before reads. So a pause of up to 1 s keeps the hold. A client that fills both kernels' buffers and resets within such a pause can still have a booking executed, and so can one that needs over 1 s to send its queue.
 `dropsBookingOfAShortPauseWhoseResetFollowsTheAcknowledgement` is expected to fail.
 
 ## A read that exactly filled the buffer

@@ -19,7 +19,10 @@ final class BacklogHold {
 
   private static final long MAX_HOLD_NANOS = SECONDS.toNanos(1);
 
-  /** A shorter lag is also that of a gateway that is out of CPU, which must serve bookings. */
+  /**
+   * Between two reads of a connection. A gateway that is out of CPU must serve bookings, and its
+   * shorter stalls add up to any lag.
+   */
   private static final long MIN_LONG_PAUSE_NANOS = SECONDS.toNanos(1);
 
   /** The time after its acknowledgement in which a client is taken to send its own queue. */
@@ -42,6 +45,9 @@ final class BacklogHold {
   private long heldBytes;
   private boolean isExpiryScheduled;
 
+  private long readNanos;
+  private boolean isPausePingDue;
+
   // The latest long pause.
   private long pausePingNumber;
   private long pauseEndNanos;
@@ -52,16 +58,26 @@ final class BacklogHold {
     this.connection = connection;
     this.writer = writer;
     refusalEndNanos = loop.nanoTime();
+    // A connection may have been opened during a pause.
+    isPausePingDue = true;
+    readNanos = refusalEndNanos;
   }
 
   /** Must precede the decoding of each read. A lag lasts for many reads, which share a PING. */
   void recordRead() {
+    long gapNanos = loop.nanoTime() - readNanos;
+    readNanos += gapNanos;
+    // A pause can begin after a read has left the socket. Its backlog is then in the next read.
+    isPausePingDue =
+        connection.getInputDelayNanos() > MIN_LONG_PAUSE_NANOS
+            && (isPausePingDue || gapNanos > MIN_LONG_PAUSE_NANOS);
     if (connection.getInputDelayNanos() > 0
         && connection.mayBacklogContinue()
         && (!isActive() || loop.nanoTime() - pingNanos > ArrivalEstimator.MAX_NORMAL_LAG_NANOS)) {
       pingNanos = loop.nanoTime();
       writer.writePing(++sentPingCount);
-      if (connection.getInputDelayNanos() > MIN_LONG_PAUSE_NANOS) {
+      if (isPausePingDue) {
+        isPausePingDue = false;
         pausePingNumber = sentPingCount;
         pauseEndNanos = pingNanos;
         while (!requests.isEmpty()) {

@@ -212,9 +212,41 @@ class ConnectionLimitsTest {
     assertThat(shedCount).hasValue(3);
   }
 
+  /** Each full read takes 100 ms, so the lag grows past 1 s as on a gateway that is out of CPU. */
+  @Test
+  void executesBookingAfterALongLagThatHadNoLongPause() throws Exception {
+    BlockingQueue<String> bookingMethods = new LinkedBlockingQueue<>();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> {
+              if (request.isRead()) {
+                LockSupport.parkNanos(MILLISECONDS.toNanos(100));
+              } else {
+                bookingMethods.add(request.method());
+              }
+            },
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
+    socket.setSendBufferSize(1 << 20);
+    readUntil(socket, PING_PAYLOAD);
+    StringBuilder backlog = new StringBuilder();
+    for (int streamId = 3; streamId < 43; streamId += 2) {
+      backlog.append(decodeHex("0000030105%08x828684".formatted(streamId)));
+      backlog.append((decodeHex("004000ff0000000000") + "a".repeat(16_384)).repeat(4));
+    }
+    String post = decodeHex("00000301050000002b838684");
+    write(socket, backlog + post + decodeHex("000008060000000000") + PING_PAYLOAD);
+    readUntil(socket, PING_PAYLOAD);
+    for (int pingNumber = 1; pingNumber < 100; pingNumber++) {
+      write(socket, createPing(pingNumber, /* isAck= */ true));
+    }
+
+    assertThat(bookingMethods.poll(3, SECONDS)).isEqualTo("POST");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "After a lag of up to 1 s, the acknowledgement is taken as the end of the backlog",
+      value = "After a pause of up to 1 s, the acknowledgement is taken as the end of the backlog",
       withExceptions = AssertionError.class)
   void dropsBookingOfAShortPauseWhoseResetFollowsTheAcknowledgement() throws Exception {
     BlockingQueue<String> methods = new LinkedBlockingQueue<>();
