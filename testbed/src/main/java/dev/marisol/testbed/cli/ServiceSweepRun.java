@@ -24,7 +24,6 @@ import dev.marisol.testbed.sweep.MapFiles;
 import dev.marisol.testbed.sweep.SweepPlan;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,15 +104,19 @@ final class ServiceSweepRun {
               List.of(new Panel(ServiceSpec.CONTROLS.name(), safeLoad)),
               sweep.getSamples()));
       if (!finishedRuns.isEmpty()) {
-        ResultCommands.publishPartialRuns(finishedRuns, path);
+        ResultCommands.publishSweepRuns(finishedRuns, path, ExitStatus.INVALID);
       }
     }
     if (!finishedRuns.isEmpty() && !sweep.isInvalid()) {
-      ResultCommands.publishRuns(finishedRuns, path, new PrintWriter(Writer.nullWriter()));
+      ResultCommands.publishSweepRuns(finishedRuns, path, getExitStatus());
     }
     out.println();
     sweep.getSamples().forEach(sample -> out.println(describeSample(sample)));
     out.printf("%n%s%n", describeSafeLoad());
+    return getExitStatus();
+  }
+
+  private int getExitStatus() {
     if (sweep.isInvalid()) {
       return ExitStatus.INVALID;
     }

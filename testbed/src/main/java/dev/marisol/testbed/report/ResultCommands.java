@@ -42,6 +42,18 @@ public final class ResultCommands {
         new PrintWriter(Writer.nullWriter()));
   }
 
+  /**
+   * Writes the files of a sweep, which provokes failing runs and so has its own {@code exitStatus}.
+   */
+  public static void publishSweepRuns(
+      List<Path> runDirectories, Path outputDirectory, int exitStatus) throws IOException {
+    writeFiles(
+        checkFinishedRuns(runDirectories),
+        exitStatus,
+        exitStatus != ExitStatus.INVALID,
+        outputDirectory);
+  }
+
   private static List<LabelledRun> checkFinishedRuns(List<Path> runDirectories) throws IOException {
     List<LabelledRun> runs = new ArrayList<>();
     for (RunFinder.FoundRun found : RunFinder.findRuns(runDirectories)) {
@@ -117,14 +129,22 @@ public final class ResultCommands {
     int exitStatus = ExitStatus.combine(commandStatus, Assertion.getExitStatus(runs));
     TerminalSummary.printSummary(runs, out);
     if (outputDirectory != null) {
-      Path report = Files.createDirectories(outputDirectory).resolve("report.html");
-      ResultFile.writeFile(outputDirectory.resolve("result.json"), runs, exitStatus);
-      JUnitFile.writeFile(
-          outputDirectory.resolve("junit.xml"), runs, commandStatus == ExitStatus.EXPECTED);
-      Files.writeString(report, ReportPage.createPage(runs).renderHtml());
+      Path report =
+          writeFiles(runs, exitStatus, commandStatus == ExitStatus.EXPECTED, outputDirectory);
       out.println("Report: " + report);
       out.flush();
     }
     return exitStatus;
+  }
+
+  /** Returns the path of the report. */
+  private static Path writeFiles(
+      List<LabelledRun> runs, int exitStatus, boolean isFinished, Path outputDirectory)
+      throws IOException {
+    Path report = Files.createDirectories(outputDirectory).resolve("report.html");
+    ResultFile.writeFile(outputDirectory.resolve("result.json"), runs, exitStatus);
+    JUnitFile.writeFile(outputDirectory.resolve("junit.xml"), runs, isFinished);
+    Files.writeString(report, ReportPage.createPage(runs).renderHtml());
+    return report;
   }
 }

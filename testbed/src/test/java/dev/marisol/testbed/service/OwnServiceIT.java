@@ -264,6 +264,19 @@ class OwnServiceIT {
   }
 
   @Test
+  void sweepWritesItsOwnExitStatusAlthoughARunFailed() throws Exception {
+    startScenario(
+        "sweep",
+        "--allow-commands",
+        "--x=workload.rate=98..100",
+        "--set=service.reset=[sh, -c, 'echo reset >>resets']",
+        "--set=service.verify=[sh, -c, 'test $(wc -l <resets) -gt 1']");
+
+    assertExit(0, "workload.rate=100: unsafe");
+    assertThat(readResult().get("exit_status").asInt()).isZero();
+  }
+
+  @Test
   void failedStartCommandEndsTheRunAfterItsStop() throws Exception {
     startRun("--allow-commands", "--set=faults.0.start=[sh, -c, 'touch broken; exit 7']");
 
