@@ -15,11 +15,18 @@ record RateNote(RateLabel label, String unexplainedText) {
   private static final String GROUPING = "(?: *(?:by|without) *\\([^()]{0,200}\\))?";
   private static final String AGGREGATION = "(?:sum|avg|max|min)" + GROUPING + " *\\( *";
 
-  /** A PromQL rate that is neither an operand nor the argument of an unknown function. */
+  /** A PromQL rate with its aggregations. */
   private static final Pattern PER_SECOND_QUERY =
       Pattern.compile(
-          "(?i)^([^()*/]{0,200}?)\\b(?:%s){0,4}i?rate *\\([^()\\[]{0,1000}\\[[^\\]]{0,40}\\](?: *\\)%s){1,5} *$"
+          "(?i)\\b(?:%s){0,4}i?rate *\\([^()\\[]{0,1000}\\[[^\\]]{0,40}\\](?: *offset +\\w{1,20})?(?: *\\)%s){1,5}"
               .formatted(AGGREGATION, GROUPING));
+
+  private static final String PER_SECOND = " per second ";
+
+  /** Arithmetic or an unknown function, in a note whose queries are replaced by their unit. */
+  private static final Pattern OPERATION =
+      Pattern.compile(
+          "(?i)[*^×]|/(?!\\p{L})|(?<!\\p{L})/|\\b(?:x|times) ?[0-9]|\\(.{0,1000}" + PER_SECOND);
 
   /** Phrases about the spacing of the rows, which leave the unit of their numbers unchanged. */
   private static final Pattern SAMPLING =
@@ -32,23 +39,27 @@ record RateNote(RateLabel label, String unexplainedText) {
       compileTerms(
           "(?!1 ?(?:s|sec|second)\\b)(?:pt?)?[0-9][0-9.]{0,20} ?(?:[smhdw]|(?:sec|sek|seg|day|tag|jour|week|wk|month)\\p{L}*)"
               + "|[0-9]{0,20}(?:ms|mins?|minut\\p{L}*|hrs?|hours?|hourly|stund\\p{L}*|heures?|horas?)"
+              + "|[tco]p[mh]"
               + "|(?:bucket|interval|bin|period|step|span|window|range|rollup|resolution|granularity)s?");
 
   private static final Pattern COUNT =
       compileTerms("counts?|sums?|i?delta|cumulative|increase(?=.{0,1000}[\\[{])");
 
   private static final Pattern SCALE =
-      compileTerms("(?:multipl|divid|scal)\\p{L}*|factor|lakhs?|crores?|dozens?");
+      compileTerms(
+          "(?:multipl|divid|scal)\\p{L}*|factor|lakhs?|crores?|dozens?|tausend|milliers?|in k|[x×] ?[0-9]{1,9}0");
 
-  private static final Pattern UNIT_STATEMENT = compileTerms("units? ?[:=] ?\\p{L}+");
+  private static final Pattern UNIT_STATEMENT =
+      compileTerms("units? ?[:=] ?\\p{L}+|total (?:requests|number)");
 
   private static Pattern compileTerms(String regex) {
     return Pattern.compile("(?<![\\p{L}0-9.])(?:" + regex + ")(?!\\p{L})");
   }
 
   static RateNote parseNote(String text) {
-    String explained = PER_SECOND_QUERY.matcher(text).replaceFirst("$1 per second");
-    explained = SAMPLING.matcher(explained).replaceAll(" ");
+    String explained = PER_SECOND_QUERY.matcher(text).replaceAll(PER_SECOND);
+    explained =
+        SAMPLING.matcher(OPERATION.matcher(explained).find() ? text : explained).replaceAll(" ");
     explained = RateLabel.removeOtherRates(explained);
     return new RateNote(
         RateLabel.parseNote(explained),

@@ -252,6 +252,23 @@ class RateCsvTest {
           rpm | sum(rate(x[5m]))                      | false
           rpm | SUM(INCREASE(x[1m]))                  | true
           rps | step: 60s sum(rate(x[5m]))            | true
+          rps | sum(rate(x[5m])) step: 60s            | true
+          rps | sum(rate(x[5m])) by (job, code)       | true
+          rps | sum(rate(x[5m])) or vector(0)         | true
+          rps | sum(rate(x[5m])) + sum(rate(y[5m]))   | true
+          rps | sum(rate(x[5m] offset 1w))            | true
+          rps | prod/gateway: sum(rate(x[5m]))        | true
+          rpm | sum(rate(x[5m])) from prod            | false
+          rps | sum(rate(x[5m])) / sum(rate(y[5m]))   | false
+          rps | sum(rate(x[5m])) times 60             | false
+          rps | sum(rate(x[5m])) or increase(y[1m])   | false
+          rps | sum_over_time(sum(rate(x[5m]))[1h:])  | false
+          rate | TPM                                  | false
+          rate | Throughput (cpm)                     | false
+          rate | values in k                          | false
+          rate | x60                                  | false
+          rate | in Tausend                           | false
+          rate | total requests, max per bucket       | false
           rps | uptime 3 days                         | true
           rps | count of the seats                    | true
           """)

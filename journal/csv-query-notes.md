@@ -1,0 +1,12 @@
+# A per-second query in a CSV note was refused
+
+Found by a model tester. Under the header `req/s`, the comment `sum(rate(x[5m])) or vector(0)` exited 2, although 0.3.0 read it. Under `rate`, the notes `TPM`, `cpm`, `values in k`,
+`x60`, `in Tausend` and `total requests, max per bucket` were ignored.
+
+**Cause.** A query counted as per second only if it ended its cell, so its `sum` and `[5m]` were taken for a count over a period. The other terms were in no list.
+
+**Fix.** `RateNote` explains each query wherever it stands, unless the note multiplies or divides, or passes it to an unknown function. The other terms now ask for `rate_unit`.
+
+**Test.** `RateCsvTest.aHeaderWithAUnitYieldsOnlyToACountOverAnotherPeriod`.
+
+**Cost.** A harmless note with one of those terms needs `rate_unit` under the header `rate`. No list covers every language.
