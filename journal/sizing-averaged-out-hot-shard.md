@@ -19,3 +19,21 @@ Sizing then takes another factor, the full scale, or exits 2. `sweep` makes the 
 **Cost.** Such a scenario needs `--simulate` on a small machine. A sweep makes 50 more predictions. No shipped scenario changes its size on 2, 4 or 8 cores, or in its default sweep.
 
 The same tester suspected a surge's `skew`. It now keeps the node counts that a surge's `train` keeps. A booking node's share is not compared, since gateways bypass a busy one.
+
+## Every phase and tier
+
+A model tester found that hot spots were compared only without the faults, although the text above names a release. With `cache.capacity: 60000`, `train_skew: 1` and a release
+of 60%, four cache nodes lost nothing where sixteen collapse. It was the sixth false pass, and each earlier fix had added one predicted figure.
+
+**Fix.** `LoadComparison` replaces those figures with one comparison: each combination of surges and releases that occurs, at its lowest, middle and highest rate, for the store and each
+of the cache and booking tiers that has a capacity, on average and at the busiest node. The phases and each key's reads and bookings come from `OfferedLoad` and `DemandSampler`, which
+the load generator uses, and which moved to the `scenario` package for that. A cache node's tolerance fell from 15% to the store's 5% or 3 points.
+
+**Tried.** That tolerance in both directions for booking nodes refused `varied/booking-bottleneck` on two and three cores: its busiest home node has 1.17 times the mean in full, and 1.40 reduced.
+Gateways move calls away from such a node, so it may now become up to 25% busier, but not less busy. Simulating the original beside each reduced run was rejected without a trial: the tester's script
+gives that simulation 8 GiB.
+
+**Tests.** `MachineSizingTest.usesNoReductionThatAveragesOutAHotNodeOfAnyTierOrPhase` and the `faults` case of `refusesAKeyWhoseEffectTheReductionWouldChange`.
+`ShrunkScenarioTest.acceptedReductionCopesWithTheLoadsThatItsOriginalCopesWith` simulates 12 seeded scenarios with random skews, surges, releases, ramps and capacities, with a margin of 15% of the load.
+
+**Cost.** Up to three predictions of the store for each phase. It remains a comparison of steady states within a tolerance, so a chain near its tipping point can still differ.

@@ -1,6 +1,9 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.testbed.scenario.DemandSampler;
+import dev.marisol.testbed.scenario.KeyTables;
+import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,9 @@
 package dev.marisol.testbed.load;
 
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.scenario.DemandSampler;
+import dev.marisol.testbed.scenario.KeyTables;
+import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;

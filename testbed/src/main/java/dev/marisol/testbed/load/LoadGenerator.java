@@ -9,6 +9,8 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.scenario.KeyTables;
+import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import java.io.IOException;

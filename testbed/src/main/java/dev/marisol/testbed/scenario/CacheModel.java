@@ -17,7 +17,7 @@ public final class CacheModel {
   private static final int BISECTION_STEPS = 24;
   private static final double MAX_CHARACTERISTIC_SECONDS = 1e7;
 
-  private final KeyDistribution keys;
+  private final IntToDoubleFunction probabilityOfKey;
   private final int keyCount;
   private final double readRate;
   private final double lifetimeSeconds;
@@ -26,9 +26,17 @@ public final class CacheModel {
 
   /** Models {@code scenario} at {@code requestRate} requests/s, bookings included. */
   public CacheModel(Scenario scenario, double requestRate) {
-    keys = scenario.createKeyDistribution();
+    this(
+        scenario,
+        requestRate * (1 - scenario.workload().bookingShare()),
+        scenario.createKeyDistribution()::getProbability);
+  }
+
+  /** Models {@code readRate} reads/s, of which each key has {@code probabilityOfKey}. */
+  CacheModel(Scenario scenario, double readRate, IntToDoubleFunction probabilityOfKey) {
+    this.probabilityOfKey = probabilityOfKey;
     keyCount = scenario.inventory().countKeys();
-    readRate = requestRate * (1 - scenario.workload().bookingShare());
+    this.readRate = readRate;
     lifetimeSeconds = scenario.cache().getEntryLifetime().toNanos() / 1e9;
     eviction = scenario.cache().eviction();
     characteristicSeconds =
@@ -42,11 +50,11 @@ public final class CacheModel {
   }
 
   public double computeHitRatio() {
-    return sumOverKeys(key -> keys.getProbability(key) * getPresenceProbability(key));
+    return sumOverKeys(key -> probabilityOfKey.applyAsDouble(key) * getPresenceProbability(key));
   }
 
   private double getPresenceProbability(int key, double evictionSeconds) {
-    double keyRate = readRate * keys.getProbability(key);
+    double keyRate = readRate * probabilityOfKey.applyAsDouble(key);
     double unexpired = keyRate * lifetimeSeconds / (1 + keyRate * lifetimeSeconds);
     if (eviction == Eviction.FREQUENCY) {
       return unexpired * getResidentProbability(keyRate * evictionSeconds);
@@ -85,7 +93,8 @@ public final class CacheModel {
             switch (eviction) {
               case LRU -> getPresenceProbability(key, evictionSeconds);
               case FREQUENCY ->
-                  getResidentProbability(readRate * keys.getProbability(key) * evictionSeconds);
+                  getResidentProbability(
+                      readRate * probabilityOfKey.applyAsDouble(key) * evictionSeconds);
             });
   }
 

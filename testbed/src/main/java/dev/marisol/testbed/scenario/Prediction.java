@@ -1,7 +1,6 @@
 package dev.marisol.testbed.scenario;
 
-import dev.marisol.services.settings.Placement;
-import java.util.Arrays;
+import dev.marisol.services.settings.Tier;
 
 /**
  * The predicted steady state of a scenario at one request rate.
@@ -23,19 +22,17 @@ public record Prediction(
     double readShare = 1 - scenario.workload().bookingShare();
     CacheModel cache = new CacheModel(scenario, rate);
     KeyDistribution keys = scenario.createKeyDistribution();
-    double[] shardRates = new double[scenario.topology().storeShards()];
-    for (int key = 0; key < scenario.inventory().countKeys(); key++) {
-      double queriesPerRequest =
-          (1 - readShare) * scenario.store().costs().bookingCost()
-              + readShare * (1 - cache.getPresenceProbability(key));
-      shardRates[Placement.getShard(key, scenario.topology())] +=
-          rate * keys.getProbability(key) * queriesPerRequest;
-    }
-    double capacity = scenario.store().capacity();
+    TierLoad store =
+        TierLoad.predictLoad(
+            scenario,
+            Tier.STORE,
+            key -> {
+              double queriesPerRequest =
+                  (1 - readShare) * scenario.store().costs().bookingCost()
+                      + readShare * (1 - cache.getPresenceProbability(key));
+              return rate * keys.getProbability(key) * queriesPerRequest;
+            });
     return new Prediction(
-        rate,
-        cache.computeHitRatio(),
-        Arrays.stream(shardRates).sum() / capacity,
-        Arrays.stream(shardRates).max().orElseThrow() * shardRates.length / capacity);
+        rate, cache.computeHitRatio(), store.meanUtilization(), store.maxUtilization());
   }
 }

@@ -1,17 +1,14 @@
 package dev.marisol.testbed.scenario;
 
-import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.DoubleFunction;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
@@ -43,17 +40,6 @@ public final class ScenarioShrinker {
 
   /** The share by which rounding the trains may change the keys per request. */
   private static final double TRAIN_COUNT_TOLERANCE = 0.05;
-
-  /**
-   * The share by which a reduction may change the utilization of the store or its busiest shard.
-   */
-  private static final double UTILIZATION_TOLERANCE = 0.05;
-
-  /** A smaller difference of two utilizations is accepted whatever its share. */
-  private static final double NEGLIGIBLE_UTILIZATION = 0.03;
-
-  /** The share by which a reduction may change the ratio of the busiest node's load to the mean. */
-  private static final double IMBALANCE_TOLERANCE = 0.15;
 
   private final ScenarioDocument document;
   private final Scenario original;
@@ -232,18 +218,13 @@ public final class ScenarioShrinker {
               ? skew
               : root.get("cache").get("change_feed"));
     }
-    return keepsUtilization(full, reduced) ? Optional.empty() : Optional.of(skew);
+    return LoadComparison.findDistortedPhase(full, reduced)
+        .map(phase -> phase.activeChanges().isEmpty() ? skew : root.get("faults"));
   }
 
-  /**
-   * Returns whether the store and its busiest shard are as busy in {@code reduced} as in {@code
-   * full}, also when every request reaches the store, as after the loss of the caches.
-   */
+  /** Returns whether each tier is as busy in {@code reduced} as in {@code full}, at any time. */
   public static boolean keepsUtilization(Scenario full, Scenario reduced) {
-    return !hasCostlyPolls(full)
-        && streamCheckedRates(full).allMatch(rate -> keepsUtilizationAt(rate, full, reduced))
-        && keepsImbalance(full, reduced, Tier.STORE)
-        && (full.getCapacity(Tier.CACHE) == 0 || keepsImbalance(full, reduced, Tier.CACHE));
+    return !hasCostlyPolls(full) && LoadComparison.findDistortedPhase(full, reduced).isEmpty();
   }
 
   /** The change feed's polls do not fall with the scale, so they take more of a smaller store. */
@@ -251,57 +232,9 @@ public final class ScenarioShrinker {
     return scenario.store().costs().pollCost() > 0;
   }
 
-  /** Returns the rates at the trigger, the peak and halfway between, and in the largest surge. */
-  private static DoubleStream streamCheckedRates(Scenario scenario) {
-    RateProfile profile = scenario.workload().rateProfile();
-    double triggerRate = profile.getRate(scenario.getTriggerStart().toNanos());
-    double peakRate = profile.getMaxRate();
-    double surgeFactor =
-        scenario.faults().stream()
-            .filter(Fault.LoadChange.class::isInstance)
-            .mapToDouble(Fault::factor)
-            .reduce(1, Math::max);
-    return DoubleStream.of(
-            triggerRate, (triggerRate + peakRate) / 2, peakRate, surgeFactor * peakRate)
-        .distinct();
-  }
-
-  /** {@code rate} is in the units of {@code full}. */
-  private static boolean keepsUtilizationAt(double rate, Scenario full, Scenario reduced) {
-    Prediction expected = Prediction.of(full, rate);
-    Prediction actual = Prediction.of(reduced, rate * reduced.scale() / full.scale());
-    return isSameUtilization(expected.storeUtilization(), actual.storeUtilization())
-        && isSameUtilization(expected.maxShardUtilization(), actual.maxShardUtilization());
-  }
-
   /** One TTL fits one rate exactly, and an error matters most where the store is busiest. */
   private static double predictPeakHitRatio(Scenario scenario) {
     return Prediction.of(scenario, scenario.workload().rateProfile().getMaxRate()).hitRatio();
-  }
-
-  private static boolean isSameUtilization(double expected, double actual) {
-    return Math.abs(actual - expected)
-        <= Math.max(NEGLIGIBLE_UTILIZATION, UTILIZATION_TOLERANCE * expected);
-  }
-
-  private static boolean keepsImbalance(Scenario full, Scenario reduced, Tier tier) {
-    return Math.abs(computeImbalance(reduced, tier) / computeImbalance(full, tier) - 1)
-        <= IMBALANCE_TOLERANCE;
-  }
-
-  /** Returns the requests for the keys of the busiest shard or cache node, divided by the mean. */
-  private static double computeImbalance(Scenario scenario, Tier tier) {
-    Topology topology = scenario.topology();
-    KeyDistribution keys = scenario.createKeyDistribution();
-    double[] shares = new double[countGroups(topology, tier)];
-    for (int key = 0; key < scenario.inventory().countKeys(); key++) {
-      int owner =
-          tier == Tier.STORE
-              ? Placement.getShard(key, topology)
-              : Placement.getCacheNode(key, topology);
-      shares[owner] += keys.getProbability(key);
-    }
-    return Arrays.stream(shares).max().orElseThrow() * shares.length;
   }
 
   private boolean keepsHitRatio(ScenarioDocument shrunk) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.sun.management.ThreadMXBean;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.testbed.scenario.KeyTables;
+import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.lang.management.ManagementFactory;

@@ -3,6 +3,8 @@ package dev.marisol.testbed.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.testbed.scenario.KeyTables;
+import dev.marisol.testbed.scenario.OfferedLoad;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.util.ArrayList;

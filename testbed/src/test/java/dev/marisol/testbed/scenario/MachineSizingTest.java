@@ -111,6 +111,28 @@ class MachineSizingTest {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{workload: {rate: 30000, train_skew: 1}, cache: {capacity: 60000}, store: {capacity: 10000}, faults: [{at: 6s, type: release, day: 119, share: 0.6, duration: 9s}]}",
+        "{workload: {train_skew: 1.1}, inventory: {days: 1}, booking: {capacity: 90000}, topology: {store_shards: 1}}"
+      })
+  void usesNoReductionThatAveragesOutAHotNodeOfAnyTierOrPhase(String yaml) {
+    ScenarioShrinker shrinker = new ScenarioShrinker(ScenarioDocument.parse(yaml, "test.yaml"));
+
+    assertThat(shrinker.keepsStoreLoad(shrinker.restoreHitRatio(shrinker.shrinkChain(0.12))))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"varied/booking-bottleneck", "tutorial/tonight", "evening-release"})
+  void shippedScenarioWithHotNodesOrPhasesRunsOnTwoCores(String name) {
+    ScenarioDocument document = ScenarioDocument.load("../scenarios/" + name + ".yaml");
+
+    assertThatCode(() -> MachineSizing.shrinkToFit(document, new Machine(2, 64 * GIBIBYTE)))
+        .doesNotThrowAnyException();
+  }
+
   @Test
   void reducesAnyInventoryForAChainThatGetsNoVerdict() {
     ScenarioDocument document = ScenarioDocument.parse("inventory: {trains: 1}", "test.yaml");
@@ -175,6 +197,7 @@ class MachineSizingTest {
         "workload.train_skew | {inventory: {days: 1}, workload: {train_skew: 1.25, booking_share: 0.05}}",
         "workload.train_skew | {inventory: {days: 1}, workload: {train_skew: 1.25, booking_share: 0}}",
         "workload.train_skew | {inventory: {days: 1}, workload: {train_skew: 1.25}, cache: {capacity: 300000}, topology: {store_shards: 1}}",
+        "faults | faults: [{at: 6s, type: release, day: 119, share: 0.9, booking_share: 0.5, duration: 9s}]",
         "store.poll_cost | store: {poll_cost: 3}",
         "faults.0.skew | faults: [{at: 9s, type: surge, factor: 2, skew: 2, duration: 1s}]",
         "gateway.cpu | gateway: {cpu: 0.3}",

@@ -11,7 +11,10 @@ import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioShrinker;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Random;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -19,6 +22,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.ShrinkingMode;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
 
 /** Compares simulations of a scenario and of its automatic reduction. */
 class ShrunkScenarioTest {
@@ -53,8 +57,9 @@ class ShrunkScenarioTest {
         ScenarioDocument.parse(YAML, "test").withAssignment("faults.0={at: 2s, " + fault + "}");
     ScenarioShrinker shrinker = new ScenarioShrinker(document);
 
-    RunResult original = simulateDocument(document);
-    RunResult shrunk = simulateDocument(shrinker.restoreHitRatio(shrinker.shrinkChain(0.5)));
+    RunResult original = simulateDocument(document, ControlSet.ON);
+    RunResult shrunk =
+        simulateDocument(shrinker.restoreHitRatio(shrinker.shrinkChain(0.5)), ControlSet.ON);
 
     assertThat(shrunk.run().nodes()).hasSizeLessThan(original.run().nodes().size());
     assertThat(shrunk.verdict()).isEqualTo(original.verdict()).isNotEqualTo(Verdict.INVALID);
@@ -63,15 +68,98 @@ class ShrunkScenarioTest {
         .isBetween(0.75 * expectedShare - 0.05, 1.25 * expectedShare + 0.05);
   }
 
+  /**
+   * Near its tipping point a chain's outcome depends on chance, so the original is simulated with
+   * 15% less load than a reduction that coped, and with 15% more than one that did not.
+   */
+  @Test
+  void acceptedReductionCopesWithTheLoadsThatItsOriginalCopesWith() throws Exception {
+    List<Boolean> outcomes = new ArrayList<>();
+    List<String> disagreements = new ArrayList<>();
+    Random random = new Random(1);
+    for (int drawIndex = 0; drawIndex < 12; drawIndex++) {
+      String yaml = drawScenario(random);
+      ScenarioDocument document = ScenarioDocument.parse(yaml, "test");
+      ScenarioShrinker shrinker = new ScenarioShrinker(document);
+      ScenarioDocument reduced = shrinker.restoreHitRatio(shrinker.shrinkChain(0.5));
+      if (shrinker.keepsStoreLoad(reduced)) {
+        boolean copes = copesWithLoad(reduced);
+        outcomes.add(copes);
+        String rateFactor = "workload.rate_factor=" + (copes ? 0.85 : 1.15);
+        if (copesWithLoad(document.withAssignment(rateFactor)) != copes) {
+          disagreements.add("the reduction %s:%n%s".formatted(copes ? "copes" : "fails", yaml));
+        }
+      }
+    }
+
+    assertThat(disagreements).isEmpty();
+    assertThat(outcomes).hasSizeGreaterThan(5).contains(true, false);
+  }
+
+  private static String drawScenario(Random random) {
+    String fault =
+        switch (random.nextInt(4)) {
+          case 0 -> "surge, factor: %s".formatted(drawNumber(random, 1.1, 2));
+          case 1 ->
+              "surge, factor: %s, skew: %s"
+                  .formatted(drawNumber(random, 1.1, 2), drawNumber(random, 0, 3));
+          case 2 ->
+              "surge, train: %d, share: %s"
+                  .formatted(random.nextInt(5), drawNumber(random, 0.1, 0.6));
+          default ->
+              "release, day: %d, share: %s, booking_share: %s"
+                  .formatted(
+                      random.nextInt(20), drawNumber(random, 0.1, 0.9), drawNumber(random, 0, 0.6));
+        };
+    return """
+        topology: {gateways: 4, booking_nodes: 4, cache_nodes: 8, store_shards: 4}
+        inventory: {trains: 400, days: 20}
+        workload:
+          rate_profile: [{at: 0s, rate: %d}, {at: 3s, rate: 1000}]
+          booking_share: %s
+          train_skew: %s
+          day_skew: %s
+        booking: %s
+        cache: %s
+        store: {capacity: %d}
+        duration: 1s
+        recovery_window: 2s
+        faults: [{at: 3s, duration: 6s, type: %s}]
+        """
+        .formatted(
+            random.nextInt(300, 1001),
+            drawNumber(random, 0.05, 0.4),
+            drawNumber(random, 0, 1.2),
+            drawNumber(random, 0, 1),
+            drawTier(random),
+            drawTier(random),
+            random.nextInt(500, 1300),
+            fault);
+  }
+
+  private static String drawTier(Random random) {
+    return random.nextBoolean() ? "{}" : "{capacity: %d}".formatted(random.nextInt(1400, 4000));
+  }
+
+  private static String drawNumber(Random random, double min, double max) {
+    return String.format(Locale.ROOT, "%.2f", random.nextDouble(min, max));
+  }
+
+  private static boolean copesWithLoad(ScenarioDocument document) throws Exception {
+    RunResult result = simulateDocument(document, ControlSet.OFF);
+    return result.verdict() == Verdict.RECOVERED
+        && result.loss().lostRequests() < 100 * document.resolve().scale();
+  }
+
   private static double getShareOfLimit(RunResult result) {
     return (double) result.loss().lostRequests() / result.run().limits().maxLostRequests();
   }
 
-  private static RunResult simulateDocument(ScenarioDocument document) throws Exception {
+  private static RunResult simulateDocument(ScenarioDocument document, ControlSet controls)
+      throws Exception {
     Path directory = Files.createTempDirectory("shrunk-scenario");
     try {
-      new SimulatedRunner()
-          .run(document.resolve(), ControlSet.ON, directory, ProgressListener.SILENT);
+      new SimulatedRunner().run(document.resolve(), controls, directory, ProgressListener.SILENT);
       return RunChecker.checkRun(List.of(directory));
     } finally {
       PathUtils.deleteDirectory(directory);

@@ -1,8 +1,5 @@
-package dev.marisol.testbed.load;
+package dev.marisol.testbed.scenario;
 
-import dev.marisol.testbed.scenario.Fault;
-import dev.marisol.testbed.scenario.KeyDistribution;
-import dev.marisol.testbed.scenario.Scenario;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -12,11 +9,11 @@ import java.util.Set;
  * Every key distribution of a scenario. They are built before any request is sent, since a table of
  * millions of keys takes longer than a generator may lag.
  */
-final class KeyTables {
+public final class KeyTables {
   private final KeyDistribution workloadKeys;
   private final Map<Double, KeyDistribution> surgeKeysBySkew = new HashMap<>();
 
-  KeyTables(Scenario scenario) {
+  public KeyTables(Scenario scenario) {
     workloadKeys = scenario.createKeyDistribution();
     for (Fault fault : scenario.faults()) {
       if (fault instanceof Fault.Surge surge && surge.skew() != null) {

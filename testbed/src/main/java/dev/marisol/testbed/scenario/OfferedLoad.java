@@ -1,17 +1,14 @@
-package dev.marisol.testbed.load;
+package dev.marisol.testbed.scenario;
 
-import dev.marisol.testbed.scenario.Fault;
-import dev.marisol.testbed.scenario.RateProfile;
-import dev.marisol.testbed.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** The arrival rate over time: a rate profile and the faults that multiply it. */
-record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
+public record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
   /** The load at one time. {@code rate} is in requests/s. */
-  record Level(double rate, Mix mix) {}
+  public record Level(double rate, Mix mix) {}
 
   /**
    * What decides the keys of the requests.
@@ -19,9 +16,9 @@ record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
    * @param excludedDays the days whose release has not ended, which get no requests but those of
    *     the release
    */
-  record Mix(List<Fault.LoadChange> activeChanges, Set<Integer> excludedDays) {}
+  public record Mix(List<Fault.LoadChange> activeChanges, Set<Integer> excludedDays) {}
 
-  static OfferedLoad fromScenario(Scenario scenario) {
+  public static OfferedLoad fromScenario(Scenario scenario) {
     return new OfferedLoad(
         scenario.workload().rateProfile(),
         scenario.faults().stream()
@@ -30,11 +27,11 @@ record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
             .toList());
   }
 
-  static OfferedLoad fromConstantRate(double rate) {
+  public static OfferedLoad fromConstantRate(double rate) {
     return new OfferedLoad(RateProfile.constant(rate), List.of());
   }
 
-  Level getLevel(long timeNanos) {
+  public Level getLevel(long timeNanos) {
     double rate = profile.getRate(timeNanos);
     List<Fault.LoadChange> activeChanges = new ArrayList<>();
     Set<Integer> excludedDays = new HashSet<>();
@@ -52,12 +49,12 @@ record OfferedLoad(RateProfile profile, List<Fault.LoadChange> changes) {
   }
 
   /** Returns the highest rate at any time, in requests/s. */
-  double getPeakRate() {
+  public double getPeakRate() {
     return listExtremeLevels().stream().mapToDouble(Level::rate).max().orElseThrow();
   }
 
   /** Returns the levels at the corners of the profile and on both sides of each change. */
-  List<Level> listExtremeLevels() {
+  public List<Level> listExtremeLevels() {
     List<Long> timesNanos = new ArrayList<>();
     profile.points().forEach(point -> timesNanos.add(point.at().toNanos()));
     for (Fault.LoadChange change : changes) {
