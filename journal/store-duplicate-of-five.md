@@ -26,7 +26,7 @@ A first denser schedule moved members between the sides of a partition, and foun
 `PlantedBugsTest.commitWithAcknowledgementOfWipedReplica` now removes this rule too, since it also stops that schedule. It also runs without this rule alone, which fails if `RestartDetector` is broken.
 
 **Cost.** Each of those messages has 17 or 18 more bytes with three replicas, and 33 or 34 with five. With two of five down, a shard does not serve while one follower
-has yet to accept the other's restart, which needs a link between the two.
+has yet to accept the other's restart.
 
 **More than 8 restarts.** A probe reply names only 8 predecessors. A replica that has missed more refuses the member, which passes its gate again. No safety rule depends on that list being complete.
 `StoreRecoveryTest.resumedReplicaOfFiveAcceptsMemberThatRestartedTwelveTimes` shows that the two then form a majority with the leader.
@@ -38,8 +38,12 @@ Found by a model tester, on real processes. Both begin when one follower restart
 **A leader that reached only those two blocked the election.** Its quorum check counted responses that its commits could not, so it was never suspended. The check now uses `Quorum` too.
 `CutLinkOfFiveTest.replacesLeaderThatReachesOnlyThoseTwo` fails without that.
 
-**Open: a fourth replica stops and the fifth restarts.** Its gate then finds no three witnesses that accept each other, until the link or the stopped replica returns
-(`servesAfterFourthReplicaStopsAndFifthRestarts`, expected to fail). The rule stays, since the bug before it lost bookings.
+**A fourth replica stopped and the fifth restarted.** Its gate found no three witnesses that accept each other. Probes now relay each member's `GateOpening`, and the receiver applies the rule
+for that member's own reply: the gate knew of the receiver's process, and of its accepted incarnation as superseded. `servesAfterFourthReplicaStopsAndFifthRestarts` fails without that.
+Both of the tester's scripts now book every request on real processes. A probe among five grows by up to about 500 bytes.
 
-Taking an incarnation over from a peer that has superseded one's own choice was rejected on paper. Let the leader accept machine Z in its gate and then X, while two others accept X and then Z,
-and the last replica only Z. If that one took X over from the leader, the three would be a majority beside Z's. Taking over what all three other replicas accept at one instant has not been tried.
+Taking an incarnation over from any peer that has superseded one's own choice was rejected on paper. Let the leader accept machine Z in its gate and then X, while two others accept X and then Z,
+and the last replica only Z. If that one took X over from the leader, the three would be a majority beside Z's.
+
+**Open.** A replica that has missed more than 8 restarts cannot use the relayed opening, so the outage remains while the link is cut (`servesAfterThatIfFirstReplicaMissedTenRestarts`, expected to fail).
+A longer list would only move the bound, since a replica that cannot write restarts every second. The other tests of `CutLinkOfFiveTest` use this state to keep two followers in disagreement.

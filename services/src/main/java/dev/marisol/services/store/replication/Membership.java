@@ -39,6 +39,9 @@ final class Membership {
   /** For each provisionally accepted incarnation, its predecessors. */
   private final Map<Member, List<Incarnation>> provisionalPredecessors = new HashMap<>();
 
+  /** Of the latest incarnation of each member that has replied after its gate opened. */
+  private final Map<Member, GateOpening> openings = new HashMap<>();
+
   private final RecentIncarnations superseded = new RecentIncarnations();
   private final RecentIncarnations ownIncarnations = new RecentIncarnations();
   private Incarnation ownIncarnation;
@@ -107,16 +110,38 @@ final class Membership {
         provisionalPredecessors.remove(member);
       } else if (previous.id() == NONE) {
         provisionalPredecessors.put(member, predecessors);
-      } else if (predecessors.contains(previous) && hasOpenedAfterThisProcess(reply.view())) {
+      } else if (succeedsAcceptedIncarnation(GateOpening.of(member, reply))) {
         provisionalPredecessors.replace(member, predecessors);
       } else {
         return false;
       }
       acceptIncarnation(sender);
     }
+    if (!reply.isInGate()) {
+      openings.put(member, GateOpening.of(member, reply));
+    }
     reply.view().superseded().forEach(this::supersedeIncarnation);
     reply.view().predecessors().forEach(this::supersedeIncarnation);
     return true;
+  }
+
+  /** Returns the openings to relay. With three replicas, no majority needs two followers. */
+  List<GateOpening> listOpenings() {
+    return acceptedIds.length <= 3
+        ? List.of()
+        : openings.values().stream().filter(opening -> isCurrent(opening.incarnation())).toList();
+  }
+
+  /** Accepts the incarnation of a relayed {@code opening} if its own reply would be accepted. */
+  void acceptRelayedOpening(GateOpening opening) {
+    Incarnation incarnation = opening.incarnation();
+    if (listOthers().contains(incarnation.member())
+        && !isSuperseded(incarnation)
+        && succeedsAcceptedIncarnation(opening)) {
+      provisionalPredecessors.replace(incarnation.member(), opening.predecessors());
+      acceptIncarnation(incarnation);
+      opening.predecessors().forEach(this::supersedeIncarnation);
+    }
   }
 
   /** Returns whether one of {@code views} would refuse the provisional {@code member}. */
@@ -165,9 +190,14 @@ final class Membership {
         acceptedAtOpening);
   }
 
+  private boolean succeedsAcceptedIncarnation(GateOpening opening) {
+    return opening.predecessors().contains(getAccepted(opening.incarnation().member()))
+        && hasOpenedAfterThisProcess(opening);
+  }
+
   /** Otherwise, the shard may since have gone back to the predecessor, and on from there. */
-  private boolean hasOpenedAfterThisProcess(MembershipView view) {
-    return view.acceptedAtOpening().stream()
+  private boolean hasOpenedAfterThisProcess(GateOpening opening) {
+    return opening.acceptedAtOpening().stream()
         .anyMatch(other -> ownIncarnations.hasIncarnation(other.member(), other.id()));
   }
 

@@ -91,6 +91,7 @@ public final class ReplicationCodec implements MessageCodec {
       output.writeInt(probe.requiredTerm());
       writeBatch(probe.checkpoints(), (index, buffer) -> buffer.writeLong(index), output);
       writeBatch(probe.currentIncarnations(), Incarnation::writeTo, output);
+      writeBatch(probe.openings(), GateOpening::writeTo, output);
     } else if (message instanceof ProbeReply reply) {
       reply.sender().writeTo(output.writeByte(PROBE_REPLY));
       reply.history().writeTo(output.writeInt(reply.term()));
@@ -144,7 +145,8 @@ public final class ReplicationCodec implements MessageCodec {
               input.readLong(),
               input.readInt(),
               readBatch(ByteBuf::readLong, input),
-              readBatch(Incarnation::readFrom, input));
+              readBatch(Incarnation::readFrom, input),
+              readBatch(GateOpening::readFrom, input));
       case PROBE_REPLY ->
           new ProbeReply(
               IncarnationVector.readFrom(input),

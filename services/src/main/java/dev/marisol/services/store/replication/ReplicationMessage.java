@@ -69,13 +69,15 @@ sealed interface ReplicationMessage extends Message {
    * @param requiredTerm a receiver whose {@link ProbeReply#knownTerm} is lower must start over
    * @param checkpoints the log indexes at which the reply should have ledger hashes
    * @param currentIncarnations the sender's. A receiver that has another probes that member
+   * @param openings of those incarnations, for a receiver that cannot reach them
    */
   record Probe(
       int sender,
       long incarnation,
       int requiredTerm,
       List<Long> checkpoints,
-      List<Incarnation> currentIncarnations)
+      List<Incarnation> currentIncarnations,
+      List<GateOpening> openings)
       implements ReplicationMessage {}
 
   /**

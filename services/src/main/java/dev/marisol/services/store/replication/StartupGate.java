@@ -153,7 +153,8 @@ final class StartupGate {
             incarnation,
             requiredTerm,
             List.copyOf(checkpoints),
-            membership.listCurrent());
+            membership.listCurrent(),
+            membership.listOpenings());
     for (Member member : members) {
       context.members().sendProbe(member, probe, reply -> recordReply(member, reply, round));
     }
@@ -167,6 +168,7 @@ final class StartupGate {
       latestReplies.computeIfPresent(
           member, (unused, received) -> isOutdated(member, received) ? null : received);
     }
+    probe.openings().forEach(membership::acceptRelayedOpening);
     context.members().verifySender(new Incarnation(member, probe.incarnation()));
     probe.currentIncarnations().forEach(context.members()::verifySender);
   }
