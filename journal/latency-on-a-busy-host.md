@@ -63,19 +63,20 @@ CPU time by thread, and the JIT's log, gave two causes.
 
 1. The first delayed message loaded classes of `NetworkFaults`, which discarded the gateway's whole compiled request path, with controls off too. `SelfWarmUp` now runs delayed links.
 2. Hedges make the retry paths hot. The optimizing compilers of the gateway, the booking nodes and the generator then took 0.6 to 1 core for six seconds, while all event loops needed about 1.1. Answers passed
-   600 ms, which brings a second hedge. From the end of the warm-up these threads now have `SCHED_IDLE`. A run that switches controls keeps the normal priority, since it must compile in a collapse.
+   600 ms, which brings a second hedge. Giving these threads `SCHED_IDLE` after the warm-up was tried, and undone.
 
 | build | lost with `on` |
 |---|---|
 | Before | 54,454 (invalid); 34,940 (invalid, with the JIT's log) |
 | Cause 1 removed | 10,264; 24,984 (invalid) |
-| Both removed | 0; 0 (invalid); 409 and 1,659 (invalid, with a script that set the priority and sampled threads on the same cores) |
+| Also `SCHED_IDLE` | 0; 0 (invalid); 409 and 1,659 (invalid, with a script that set the priority and sampled threads on the same cores) |
 
 The invalid runs of the last row had a full host, and the others a late generator. The full scale was not repeated.
 
-**Tests.** `SelfWarmUpTest.loadsTheClassesOfDelayedLinks`, `ProcessGroupTest.lowersThePriorityOfOnlyTheOptimizingCompiler`.
+**Tests.** `SelfWarmUpTest.loadsTheClassesOfDelayedLinks`.
 
-**Cost.** On a full host, newly hot code stays in its slower form for longer.
+**Why it was undone.** A model tester found a priority inversion. A compiler thread holds locks of the JVM, so on full cores event loops waited for it for up to 867 ms, in four of four runs.
+The harness itself then paused nodes and generators, which is worse than the loss. The second cause therefore remains, and has no test, since it needs a full host.
 
 **Still open.** Hedges double the attempts, so a gateway with little spare CPU loses requests that `off` serves: 3,808 in 4 s at 80% of its limit, simulated. A rider sees only its own silence, so it cannot tell
 uniform latency from a stopped gateway, where the same hedges save every request. `AvoidableLossTest.uniformLatencyOnABusyGatewayLosesNoMoreThanWithoutControls` is expected to fail.

@@ -13,8 +13,6 @@ final class LinuxCalls {
   static final int SIGCONT = 18;
   static final int SIGSTOP = 19;
 
-  private static final int SCHED_IDLE = 5;
-
   private LinuxCalls() {}
 
   static boolean isSupported() {
@@ -46,11 +44,6 @@ final class LinuxCalls {
     Libc.kill((int) pid, signal);
   }
 
-  /** Lets a thread run only on cores that are otherwise idle. No effect if it has exited. */
-  static void setIdlePolicy(int threadId) {
-    Libc.sched_setscheduler(threadId, SCHED_IDLE, /* priority= */ new int[1]);
-  }
-
   private static final class Libc {
     static {
       Native.register(Platform.C_LIBRARY_NAME);
@@ -61,8 +54,6 @@ final class LinuxCalls {
     static native int clock_gettime(int clockId, long[] time);
 
     static native int sched_setaffinity(int threadId, long maskBytes, long[] mask);
-
-    static native int sched_setscheduler(int threadId, int policy, int[] priority);
 
     static native int kill(int pid, int signal);
   }

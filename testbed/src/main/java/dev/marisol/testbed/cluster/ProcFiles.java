@@ -3,7 +3,6 @@ package dev.marisol.testbed.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -53,19 +52,6 @@ final class ProcFiles {
       }
     }
     return socketCount;
-  }
-
-  /** Returns the ids of the threads of a process whose name starts with {@code namePrefix}. */
-  static List<Integer> findThreadIds(long pid, String namePrefix) throws IOException {
-    List<Integer> threadIds = new ArrayList<>();
-    try (Stream<Path> threads = Files.list(ROOT.resolve(pid + "/task"))) {
-      for (Path thread : threads.toList()) {
-        if (Files.readString(thread.resolve("comm")).startsWith(namePrefix)) {
-          threadIds.add(Integer.valueOf(thread.getFileName().toString()));
-        }
-      }
-    }
-    return threadIds;
   }
 
   /** Returns the cores that the calling thread may run on. */

@@ -144,28 +144,6 @@ public final class ProcessGroup implements AutoCloseable {
         .sum();
   }
 
-  /**
-   * Lets the optimizing compiler of each running child use only idle cores. The code that a fault
-   * makes hot would otherwise take the CPU of the event loops; see
-   * journal/latency-on-a-busy-host.md.
-   */
-  void lowerCompilerPriority() {
-    if (!LinuxCalls.isSupported()) {
-      return;
-    }
-    for (long pid : listRunningPids()) {
-      try {
-        ProcFiles.findThreadIds(pid, "C2 Compiler").forEach(LinuxCalls::setIdlePolicy);
-      } catch (IOException | UncheckedIOException exited) {
-        // The process or one of its threads has exited. Its compiler keeps the normal priority.
-      }
-    }
-  }
-
-  private synchronized List<Long> listRunningPids() {
-    return processes.stream().filter(Process::isAlive).map(Process::pid).toList();
-  }
-
   /** Starts a child whose standard error is appended to {@code logs/NAME.log}. */
   ChildProcess startProcess(String name, List<String> command) {
     try {

@@ -170,12 +170,6 @@ public final class ProcessRunner implements ChainRunner {
           .recorder()
           .runAtStart(
               () -> context.recorder().recordEvent(time -> new Event.ChainDescribed(time, model)));
-      // A switch must compile its new controls while a collapse fills the cores.
-      if (!scenario.switchesControls(controls)) {
-        context
-            .recorder()
-            .runAtStart(() -> group.runBlocking(group::lowerCompilerPriority, () -> {}));
-      }
       List<WarmUpStep> warmUpSteps = new WarmUpPlan(group::sumCpuNanos).listSteps();
       runSequence(
           context,
