@@ -11,4 +11,4 @@ Always allowing the longer queue made a sixtyfold surge miss its recovery window
 
 **Tests.** `QueuedBookingLimitTest`. On real processes the bulk load now has no shed, and all 1,788 bookings are answered during the surge of reads.
 
-**Cost.** If a bulk load ends, later bookings are shed to repay its queue. One with more clients than seven seconds of the earlier load is still shed in part, because nothing could repay it.
+**Cost.** A queue under 0.4 s is no longer repaid, so the bound can break if a bulk load ends abruptly. One with more clients than seven seconds of the earlier load is still shed in part, because nothing could repay it.

@@ -48,6 +48,15 @@ from 1,444 to 1,561. The refusals come 2 to 10 s after their cause, so a `recove
 Three expected failures of `BrokenPromisesTest` now pass, and `pauseOfOverAWindowSoonAfterARestartKeepsTheBoundOnStoreAttempts` is new. `AmplificationLimiterTest` has properties
 for the repayment and for a steady load that must lose nothing.
 
+## A regression: an idle chain shed batches
+
+A model tester sent 20 bookings together once a second to an idle chain, and 664 of 2,064 requests were shed. One burst of 100 cost another client 74 of about 130 later bookings.
+The few milliseconds of handling a batch put its attempts into a window that lacked its requests, and the refused ones made the next batch larger.
+
+A wait now counts only if it exceeds 0.4 s, or follows such a wait within 0.4 s. The test is `AmplificationLimiterTest.promptBatchesLoseNoFirstAttempt`, which failed before.
+The cost is that a shorter backlog is not repaid. The property for the repayment now draws pauses from 0.4 s instead of 0.1 s, and
+`veryShortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts` is expected to fail. A node cannot tell such a backlog from a batch.
+
 ## Left
 
 No rule keeps the bound if the requests nearly stop: the backlog of a short pause is granted before that can be known, and exceeds all requests of the window

@@ -41,6 +41,12 @@ final class AttemptLedger {
   /** This many of the expected requests may not arrive. */
   private static final int UNCERTAIN_REQUEST_COUNT = 3;
 
+  /**
+   * A shorter wait, of up to 0.4 s in a window of 10 s, is the normal handling of a batch. It
+   * causes no debt, or an idle service would refuse the requests after each batch.
+   */
+  private static final int MIN_BACKLOG_BUCKET_COUNT = BUCKET_COUNT / 25;
+
   private static final class Bucket {
     int requestCount;
 
@@ -58,6 +64,7 @@ final class AttemptLedger {
   private final Bucket[] buckets = new Bucket[BUCKET_COUNT];
   private long newestNumber;
   private long refusalEndNumber;
+  private long backlogEndNumber;
 
   AttemptLedger(double retryRatio, Duration window, NanoClock clock) {
     this.retryRatio = retryRatio;
@@ -67,9 +74,16 @@ final class AttemptLedger {
     Arrays.setAll(buckets, index -> new Bucket());
   }
 
-  /** Counts a first attempt, and its request that began {@code ageNanos} ago. */
+  /**
+   * Counts a first attempt, and its request that began {@code ageNanos} ago. A short wait counts
+   * only as the tail of a backlog.
+   */
   void recordFirstAttempt(long ageNanos) {
-    getStartBucket(ageNanos).requestCount++;
+    rotateAndGetAge(0);
+    if (ageNanos > MIN_BACKLOG_BUCKET_COUNT * bucketNanos) {
+      backlogEndNumber = newestNumber + MIN_BACKLOG_BUCKET_COUNT;
+    }
+    getStartBucket(newestNumber < backlogEndNumber ? ageNanos : 0).requestCount++;
     recordRetries(1);
   }
 

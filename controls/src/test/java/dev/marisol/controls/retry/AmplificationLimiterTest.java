@@ -119,7 +119,7 @@ class AmplificationLimiterTest {
     }
   }
 
-  /** A load of any age falls up to eightfold as a pause of under 0.8 s ends. */
+  /** A load of any age falls up to eightfold as a pause of 0.4 to 0.8 s ends. */
   @Property(tries = 50, seed = "1")
   void refusalsRepayTheBacklogOfAPauseAfterTheRateFalls(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -127,7 +127,7 @@ class AmplificationLimiterTest {
     int laterCount = random.nextInt(1, 4);
     int earlierCount = laterCount * random.nextInt(1, 9);
     int pauseStart = random.nextInt(1, 500);
-    int pauseEnd = pauseStart + random.nextInt(10, 80);
+    int pauseEnd = pauseStart + random.nextInt(41, 80);
     boolean isFailing = random.nextBoolean();
     long[] requestTotals = new long[3 * WINDOW_STEP_COUNT];
     long[] attemptTotals = new long[requestTotals.length];
@@ -168,6 +168,26 @@ class AmplificationLimiterTest {
       assertThat(sendRequests(limiter, requestCount, age)).isEqualTo(requestCount);
       if (isFailing) {
         acquireAllRetries(limiter);
+      }
+    }
+  }
+
+  /**
+   * Batches that take up to 0.4 s to handle, between which another client sends single requests.
+   */
+  @Property(tries = 50, seed = "1")
+  void promptBatchesLoseNoFirstAttempt(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    AmplificationLimiter limiter = createLimiter();
+    int periodStepCount = random.nextInt(100, 1500);
+    for (int step = 0; step < 3 * WINDOW_STEP_COUNT; step++) {
+      clock.advance(STEP);
+      if (step % periodStepCount == 0) {
+        int batchSize = random.nextInt(20, 200);
+        assertThat(sendRequests(limiter, batchSize, Duration.ofMillis(random.nextInt(400))))
+            .isEqualTo(batchSize);
+      } else if (step % 10 == 0) {
+        assertThat(sendRequests(limiter, 1, Duration.ZERO)).isEqualTo(1);
       }
     }
   }

@@ -418,6 +418,16 @@ class BrokenPromisesTest {
             "{at: 11s, type: restart, target: booking, duration: 500ms}, {at: 13s, type: pause, target: gateway, duration: 12s}"));
   }
 
+  /** Its backlog looks like a client's batch, after which no request may be refused. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void veryShortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        BOOKINGS_ONLY.formatted(
+            "{at: 12s, type: surge, factor: 0.1, duration: 12s}, {at: 11700ms, type: pause, target: gateway, duration: 300ms}"));
+  }
+
   /** The backlog exceeds all requests of the next 10 s, and looks like that of a lasting surge. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
