@@ -40,7 +40,22 @@ The second had demanded the earlier answer, which would hide a change. It now de
 **Cost.** A process loads a key itself if its value changed twice within up to 2 s, and has no answer if that load is shed. In `processesShareTheirLoads`, eight processes make 46 loads in 20 TTLs, or 158 if
 every load gives another value, against 131 before. About 150 more bytes for each tracked key, by estimate. An entry that a caller gets from another process has its earliest possible date.
 
+## An unwritten load let the earlier value return
+
+Found by a model tester, in the fix above. With equal clocks and pauses of 0.2 s, 19 answers in 30 s went back to an earlier value.
+
+**Cause.** A process accepted another's value, and loaded the key under 5 ms later. It was bypassing the store, so the old value remained the last one in `ValueOrder`, and its date was within the floor's tolerance of 5 ms.
+
+**Fix.** A load raises the floor past that tolerance, whatever its own date.
+
+**Test.** `ClockSkewTest.unwrittenLoadRulesOutTheValueThatWasAcceptedJustBefore`.
+
+**Cost.** Another load that starts within those 5 ms is not stored.
+
 ## Still open
+
+**A lagging replica.** Found by a model tester: with a constant lag of 1.5 s, a TTL of 0.5 s and `Expiry.STRICT`, 65 of 27,358 reads failed with `StaleValueException`. Another process's value counts as current until
+the latest date that skew allows, and the replica's exact date is before that. The order is unknown, so serving it could go back. No fix was tried (`replicaWithAConstantLagDoesNotFailAMiss`).
 
 **Other processes.** `invalidate` cannot reach them (`invalidationReachesTheLoadOfAnotherProcess`). A near-cache hit sends no message, so nothing can tell it of a change.
 A load's write can land just after the invalidation, whatever it read before, unless the write is conditional. The store's two functions offer neither a channel nor that. `maxStaleness` bounds both.

@@ -54,6 +54,28 @@ Polls that connect during the overload are still shed after it in 2 of 20 seeds,
 **Cost.** The table's last column. Polls that have not moved to the second queue still share the limit while the overload lasts
 (`pollsThatHaveJustConnectedDoNotDefeatTheLimitOfAnotherRoute`, expected to fail). Their growing number looks like the backlog of slow work, and moving that starved a critical route, as above.
 
+## One slow request restored a lifted limit
+
+Found by a model tester, in the fix above. One request of a healthy route took 2.5 s while the limit was lifted. It fell from 10,000 to 8, and 290 polls/s were still shed 56 s later.
+
+**Cause.** That request raised its route's mean enough to count as a delay. The polls held the workers when the limit returned, so they counted as its cause, and it was not lifted again.
+
+**Fix.** A delay restores the limit only if 4 of the route's last 16 requests were slow themselves. The checkouts' figures in the table above are unchanged.
+
+**Test.** `LongWaitRoutesTest.outliersOfAnotherRouteDoNotRestoreALiftedLimit`.
+
+**Cost.** The limit returns up to three slow requests later.
+
+**Still open.** A real slowdown or a second overload has the same effect, unless the polls have moved to the second queue (`briefSlowdownOfAnotherRouteDoesNotRestoreALiftedLimitPermanently`, expected to fail).
+Three attempts did not count the polls as the cause of a restored limit. Slow work looks the same, so they starved the checkouts:
+
+| rule | runs below half, of the first 252 |
+|---|--:|
+| The polls count as the cause (kept) | 1 |
+| They never do | 123 |
+| They never do, and a delayed route prevents a lift | 45 |
+| The same, but they do at a second return within 10 s | 7 |
+
 ## Three kinds of polls never moved
 
 A model tester ran 500 polls beside a healthy route whose first requests were fast, or whose latency is exponential. In a third route's overload, 3,648 to 11,430 polls were shed, and thousands of requests timed out.

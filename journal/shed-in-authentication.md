@@ -10,3 +10,14 @@ With Spring Session JDBC, 238 requests got 429 although their order was committe
 **Test.** `DataSourceGatesTest`.
 
 **Cost.** Those queries are not limited, but still count as shed. With either library, each shed walks its stack. Your own filters' queries can still be shed after the handler.
+
+## Two callers were missed
+
+A model tester found that with `flush-mode=immediate`, 137 of 2,225 replies with 429 had a committed order. With remember-me tokens in the database, up to 21 of 3,000 riders got 401 and lost their cookie.
+
+**Cause.** An immediate flush runs in a nested class of the repository. Remember-me looks up its user and updates its token outside `ProviderManager`.
+
+**Fix.** Nested classes count, and so does `AbstractRememberMeServices`. The general rule of shedding only a request's first connection was not tried: authentication is the first,
+and after a session's lookup the rule would exempt the handler.
+
+**Tests.** `DataSourceGatesTest.saveOfASessionIsNotShed` and `shedDoesNotLogOutARememberedUser`.

@@ -41,6 +41,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class AdmissionFilterTest {
+  /** Jetty loses a timeout that fires before the scheduling thread has stored its task. */
+  private static final long ASYNC_TIMEOUT_MILLIS = 1000;
+
   private final WorkerGate gate =
       WorkerGate.builder()
           .limit(ConcurrencyLimit.ofFixed(1))
@@ -79,15 +82,15 @@ class AdmissionFilterTest {
         case "/suspend" -> suspended.add(request.startAsync());
         case "/subscribe" -> {
           AsyncContext context = request.startAsync();
-          context.setTimeout(10);
+          context.setTimeout(ASYNC_TIMEOUT_MILLIS);
           context.addListener(new ContextRecorder());
           suspended.addAll(List.of(context, request.getAsyncContext()));
         }
         case "/async-complete" -> request.startAsync().complete();
         case "/async-dispatch" -> request.startAsync().dispatch("/ok");
-        case "/async-timeout" -> request.startAsync().setTimeout(10);
+        case "/async-timeout" -> request.startAsync().setTimeout(ASYNC_TIMEOUT_MILLIS);
         case "/async-throw" -> {
-          request.startAsync().setTimeout(10);
+          request.startAsync().setTimeout(ASYNC_TIMEOUT_MILLIS);
           throw new IOException("planned failure");
         }
         case "/throw" -> throw new IOException("planned failure");

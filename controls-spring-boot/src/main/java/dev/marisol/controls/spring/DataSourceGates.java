@@ -47,6 +47,7 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
   private static final List<String> UNSHED_CALLERS =
       Stream.of(
               "org.springframework.security.authentication.ProviderManager",
+              "org.springframework.security.web.authentication.rememberme.AbstractRememberMeServices",
               "org.springframework.session.jdbc.JdbcIndexedSessionRepository")
           .filter(name -> ClassUtils.isPresent(name, DataSourceGates.class.getClassLoader()))
           .toList();
@@ -111,8 +112,15 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
   private static boolean hasUnshedCaller() {
     return !UNSHED_CALLERS.isEmpty()
         && StackWalker.getInstance()
-            .walk(
-                frames -> frames.anyMatch(frame -> UNSHED_CALLERS.contains(frame.getClassName())));
+            .walk(frames -> frames.anyMatch(DataSourceGates::isUnshedCaller));
+  }
+
+  /** Nested classes count too: with {@code FlushMode.IMMEDIATE}, a session saves itself. */
+  private static boolean isUnshedCaller(StackWalker.StackFrame frame) {
+    String className = frame.getClassName();
+    int nestedIndex = className.indexOf('$');
+    return UNSHED_CALLERS.contains(
+        nestedIndex < 0 ? className : className.substring(0, nestedIndex));
   }
 
   @Override

@@ -6,12 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ShedException;
+import jakarta.servlet.http.Cookie;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Consumer;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.jdbc.core.JdbcTemplate;
@@ -23,8 +30,11 @@ import org.springframework.jdbc.datasource.embedded.EmbeddedDatabaseType;
 import org.springframework.security.authentication.ProviderManager;
 import org.springframework.security.authentication.UsernamePasswordAuthenticationToken;
 import org.springframework.security.authentication.dao.DaoAuthenticationProvider;
+import org.springframework.security.core.Authentication;
 import org.springframework.security.core.userdetails.User;
 import org.springframework.security.core.userdetails.UserDetails;
+import org.springframework.security.web.authentication.rememberme.AbstractRememberMeServices;
+import org.springframework.session.FlushMode;
 import org.springframework.session.Session;
 import org.springframework.session.SessionRepository;
 import org.springframework.session.jdbc.JdbcIndexedSessionRepository;
@@ -48,20 +58,60 @@ class DataSourceGatesTest {
   }
 
   @Test
-  void saveOfASessionIsNotShed() {
+  void shedDoesNotLogOutARememberedUser() {
     runAfterTheDeadline(
         gated -> {
-          SessionRepository<?> sessions =
+          var services =
+              new AbstractRememberMeServices("key", name -> loadUser(gated, name)) {
+                @Override
+                protected void onLoginSuccess(
+                    HttpServletRequest request,
+                    HttpServletResponse response,
+                    Authentication user) {}
+
+                @Override
+                protected UserDetails processAutoLoginCookie(
+                    String[] tokens, HttpServletRequest request, HttpServletResponse response) {
+                  return getUserDetailsService().loadUserByUsername(tokens[0]);
+                }
+              };
+          Cookie[] cookies = {new Cookie("remember-me", "YW5h")}; // "ana" in Base64.
+
+          assertThat(
+                  services.autoLogin(
+                      createMock(HttpServletRequest.class, Map.of("getCookies", cookies)),
+                      createMock(HttpServletResponse.class, Map.of())))
+              .isNotNull();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(FlushMode.class)
+  void saveOfASessionIsNotShed(FlushMode flushMode) {
+    runAfterTheDeadline(
+        gated -> {
+          JdbcIndexedSessionRepository sessions =
               new JdbcIndexedSessionRepository(
                   new JdbcTemplate(gated),
                   new TransactionTemplate(new DataSourceTransactionManager(gated)));
+          sessions.setFlushMode(flushMode);
 
-          assertThat(sessions.findById(saveSession(sessions))).isNotNull();
+          assertThat(((SessionRepository<?>) sessions).findById(saveSession(sessions))).isNotNull();
         });
+  }
+
+  /** Returns a mock whose methods return null unless {@code results} has their name. */
+  private static <T> T createMock(Class<T> type, Map<String, ?> results) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) -> results.get(method.getName())));
   }
 
   private static <S extends Session> String saveSession(SessionRepository<S> sessions) {
     S session = sessions.createSession();
+    session.setAttribute("order", 1);
     sessions.save(session);
     return session.getId();
   }

@@ -124,7 +124,7 @@ final class AdaptiveLimit {
     verifyLimit(nowNanos);
     if (suspendedLimit > 0
         && !(sample.isAsynchronous && sample.partition.wasAbsentFromOverload)
-        && sample.partition.delayDetector.isDelayed()) {
+        && sample.partition.delayDetector.isRepeatedlyDelayed()) {
       resumeLimit(nowNanos);
     }
     recordContention(detector.findContention(runningCount, nowNanos), nowNanos);

@@ -16,6 +16,12 @@ final class DelayDetector {
 
   private static final long MIN_DELAY_NANOS = 100_000_000;
 
+  /** Fewer slow requests than this in the window are outliers, however far they move the mean. */
+  private static final int MIN_SLOW_COUNT = 4;
+
+  /** One bit for each request in the window, set if its own latency exceeded the threshold. */
+  private int slowBits;
+
   private int sampleCount;
   private double meanNanos;
   private double baselineNanos;
@@ -32,9 +38,21 @@ final class DelayDetector {
       baselineNanos = Math.min(baselineNanos, meanNanos);
     }
     sampleNanos = nowNanos;
+    slowBits =
+        ((slowBits << 1) | (exceedsThreshold((double) latencyNanos) ? 1 : 0))
+            & ((1 << WINDOW_SIZE) - 1);
   }
 
   boolean isDelayed() {
-    return meanNanos > DELAY_FACTOR * baselineNanos + MIN_DELAY_NANOS;
+    return exceedsThreshold(meanNanos);
+  }
+
+  /** Like {@link #isDelayed}, but returns false if only a few outliers have raised the mean. */
+  boolean isRepeatedlyDelayed() {
+    return isDelayed() && Integer.bitCount(slowBits) >= MIN_SLOW_COUNT;
+  }
+
+  private boolean exceedsThreshold(double latencyNanos) {
+    return latencyNanos > DELAY_FACTOR * baselineNanos + MIN_DELAY_NANOS;
   }
 }

@@ -59,15 +59,11 @@ final class FreshnessFloors<K> {
 
   /**
    * Notes that a caller gets the outcome of a load. That rules out a value of another process with
-   * a later date, which may be the earlier one.
+   * a later date, or one within the store's resolution, which may be the earlier one.
    */
   void recordLoad(K key, long currentAtNanos) {
     long skewedNanos = skewedValues.getFloorNanos(key);
-    recordValue(
-        key,
-        currentAtNanos - skewedNanos < 0
-            ? skewedNanos + STORE_RESOLUTION_NANOS + 1
-            : currentAtNanos);
+    recordValue(key, chooseLater(currentAtNanos, skewedNanos + STORE_RESOLUTION_NANOS + 1));
   }
 
   /** Returns the time by which to date a load of {@code key} that starts now. */

@@ -260,6 +260,24 @@ class LongWaitRoutesTest {
   }
 
   @Test
+  void limitThatWasLiftedForSlowWorkReturnsOnceACriticalRouteIsDelayed() {
+    int answeredCount = 0;
+    int offeredCount = 0;
+    for (int round = 0; round < 4; round++) {
+      releaseConnectionsAt(service.clock.nanoTime());
+      offerQueries(CHECKOUT, 500, 3);
+      offerQueries(CHECKOUT, 2000, 5);
+      offerReportsAndCheckouts(7, 5);
+      Counts checkouts = offerReportsAndCheckouts(30, 40);
+      answeredCount += checkouts.answeredCount;
+      offeredCount += checkouts.offeredCount;
+      service.drainRequests();
+    }
+
+    assertThat(answeredCount).isGreaterThan((int) (0.7 * offeredCount));
+  }
+
+  @Test
   void limitThatWasLiftedForPollsReturnsWithTheOverload() {
     service.offerLoad(0.5, 3);
     service.offerLoad(2, 5);
@@ -271,6 +289,40 @@ class LongWaitRoutesTest {
     service.clock.advance(Duration.ofSeconds(2));
 
     assertThat(counts.getLateShare()).isLessThan(0.01);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void outliersOfAnotherRouteDoNotRestoreALiftedLimit(int slowCount) {
+    assertPollsAreNotShedAfterSlowFares(slowCount, 2500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The polls hold the workers when the limit returns, so they count as its cause",
+      withExceptions = AssertionError.class)
+  void briefSlowdownOfAnotherRouteDoesNotRestoreALiftedLimitPermanently() {
+    assertPollsAreNotShedAfterSlowFares(20, 1000);
+  }
+
+  /** The slow fares start 8 s after an overload, while its limit is lifted for the polls. */
+  private void assertPollsAreNotShedAfterSlowFares(int slowCount, int millis) {
+    pollNanos = () -> random.nextLong(3 * SECOND, 20 * SECOND);
+    for (int index = 0; index < 1000; index++) {
+      long latencyNanos = 1_000_000L * (index >= 320 && index < 320 + slowCount ? millis : 5);
+      service.clock.schedule(index * SECOND / 20, () -> sendFare(latencyNanos));
+    }
+    service.offerLoad(0.5, 3);
+    service.offerLoad(2, 5);
+    connectPollers();
+    service.offerLoad(0.5, 7);
+    assertThat(service.gate.getLimit()).isEqualTo(ConcurrencyLimit.ADAPTIVE.max());
+
+    service.offerLoad(0.5, 15);
+    shedPollCount = 0;
+    service.offerLoad(0.5, 20);
+
+    assertThat(shedPollCount).isZero();
   }
 
   @Test

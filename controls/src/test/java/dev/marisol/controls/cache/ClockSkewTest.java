@@ -1,7 +1,9 @@
 package dev.marisol.controls.cache;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.marisol.controls.ManualClock;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes share a key-value server, and the other one's wall clock is 500 ms ahead. */
@@ -22,6 +25,7 @@ class ClockSkewTest {
   private final ManualClock clock = new ManualClock();
   private final Map<String, String> server = new HashMap<>();
   private int loadCount;
+  private boolean isServerDown;
   private final LookAsideCache<String, String> cache = createCache(createStore(0), MAX_STALENESS);
   private final CacheEntry<String> oldEntry =
       new CacheEntry<>("old", clock, clock.nanoTime(), clock.nanoTime() + MAX_STALENESS.toNanos());
@@ -83,6 +87,23 @@ class ClockSkewTest {
     assertThat(cache.get("a")).as("a hit on its own reload").isEqualTo("load 2");
   }
 
+  /** The load is not written, since the store is bypassed after three failures. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 6})
+  void unwrittenLoadRulesOutTheValueThatWasAcceptedJustBefore(int delayMillis) {
+    createStore(0).put("a", oldEntry);
+    clock.advance(Duration.ofMillis(100));
+    assertThat(cache.get("a")).isEqualTo("old");
+    clock.advance(Duration.ofMillis(delayMillis));
+    isServerDown = true;
+    List.of("b", "c", "d").forEach(cache::get);
+    assertThat(cache.get("a")).isEqualTo("load 4");
+    isServerDown = false;
+    clock.advance(Duration.ofMillis(500));
+
+    assertThat(cache.get("a")).isEqualTo("load 5");
+  }
+
   @Test
   void ownCopyDoesNotHideTheInvalidationOfAnotherProcess() {
     cache.get("a");
@@ -106,6 +127,30 @@ class ClockSkewTest {
     assertThat(cache.get("a")).isEqualTo("load 1");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Another process's value counts as current until the latest date that skew allows",
+      withExceptions = AssertionError.class)
+  void replicaWithAConstantLagDoesNotFailAMiss() {
+    LookAsideCache<String, String> reader = createReplicaCache();
+    createReplicaCache().get("a");
+    clock.advance(Duration.ofMillis(100));
+    reader.get("a");
+    clock.advance(Duration.ofMillis(600));
+
+    assertThatCode(() -> reader.get("a")).doesNotThrowAnyException();
+  }
+
+  private LookAsideCache<String, String> createReplicaCache() {
+    return LookAsideCache.builder(createStore(0), (key, context) -> completedFuture("row"))
+        .ttl(Duration.ofMillis(500))
+        .maxStaleness(Duration.ofSeconds(10))
+        .expiry(Expiry.STRICT)
+        .currentAtNanos(value -> clock.nanoTime() - Duration.ofMillis(1500).toNanos())
+        .scheduler(clock)
+        .build();
+  }
+
   private LookAsideCache<String, String> createCache(
       CacheStore<String, String> store, Duration maxStaleness) {
     return LookAsideCache.builder(store, (key, context) -> completedFuture("load " + ++loadCount))
@@ -117,7 +162,10 @@ class ClockSkewTest {
 
   private KeyValueCacheStore<String, String> createStore(int skewMillis) {
     return new KeyValueCacheStore<>(
-        key -> completedFuture(server.get(key)),
+        key ->
+            isServerDown
+                ? failedFuture(new IllegalStateException("server is down"))
+                : completedFuture(server.get(key)),
         server::put,
         value -> value,
         text -> text,
