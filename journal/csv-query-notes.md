@@ -10,3 +10,9 @@ Found by a model tester. Under the header `req/s`, the comment `sum(rate(x[5m]))
 **Test.** `RateCsvTest.aHeaderWithAUnitYieldsOnlyToACountOverAnotherPeriod`.
 
 **Cost.** A harmless note with one of those terms needs `rate_unit` under the header `rate`. No list covers every language.
+
+## A comma hid the multiplier
+
+A model tester found that `# sum(rate(x[5m])) by (job, code) * 60` was then accepted, so per-minute values were replayed as per second. The comma split the comment into two cells,
+and the query's cell had no arithmetic. `Table` now rejoins the cells of a comment or title that lie within parentheses, and `multiplied by 60` and `divided by 1000` count as arithmetic.
+The same test has the cases. The cost is that an unclosed parenthesis makes one note of the rest of its row.

@@ -37,3 +37,18 @@ gives that simulation 8 GiB.
 `ShrunkScenarioTest.acceptedReductionCopesWithTheLoadsThatItsOriginalCopesWith` simulates 12 seeded scenarios with random skews, surges, releases, ramps and capacities, with a margin of 15% of the load.
 
 **Cost.** Up to three predictions of the store for each phase. It remains a comparison of steady states within a tolerance, so a chain near its tipping point can still differ.
+
+## Slowdowns and booking capacities
+
+A model tester found two regressions of that comparison.
+
+- A `slowdown` multiplies the 3 points that were always accepted. With `cache.capacity: 1000000`, `train_skew: 1.2` and a factor of 20, four cache nodes lost nothing where sixteen collapse.
+  Each tier's utilizations are now multiplied by its largest product of simultaneous slowdowns, in every phase. The cost is that such a scenario needs `--simulate` on a small machine.
+  `usesNoReductionThatAveragesOutAHotNodeOfAnyTierOrPhase` has the cases.
+- The default chain with a `booking.capacity` exited 2 on two to four cores, since two booking nodes have less imbalance than eight. The factor of 1.25 now applies in both directions.
+  Of the tester's 60 random scenarios, three cores now refuse 3 instead of 15. The test is `reducesTheDefaultChainWithABookingCapacity`.
+
+No shipped scenario changes its size on 2, 3, 4 or 8 cores.
+
+**Open.** The same tester found that the TTL of a `set` action is converted by the factor that was fitted to `cache.ttl`, and is not compared. With `train_skew: 1.2`, 5 s and then 30 s, the reduced chain
+passed a slowdown that collapses the original. No fix was tried. `usesNoReductionThatChangesTheHitRatioAfterATtlAction` is expected to fail.

@@ -3,6 +3,7 @@ package dev.marisol.testbed.scenario;
 import dev.marisol.services.settings.Tier;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
@@ -25,8 +26,9 @@ final class LoadComparison {
   private static final double IMBALANCE_TOLERANCE = 0.15;
 
   /**
-   * The factor by which the busiest booking node may become busier. Gateways either ignore a key's
-   * home node or move calls away from a busy one, so the prediction overstates that node's load.
+   * The factor by which the busiest booking node may become busier or less busy. Gateways either
+   * ignore a key's home node or move calls away from a busy one, so the prediction overstates that
+   * node's load.
    */
   private static final double MAX_BOOKING_IMBALANCE_RATIO = 1.25;
 
@@ -49,7 +51,9 @@ final class LoadComparison {
               .allMatch(
                   rate ->
                       isSameLoad(
-                          expected.predictStore(rate), actual.predictStore(rate * factor)))) {
+                          expected.predictStore(rate),
+                          actual.predictStore(rate * factor),
+                          computeSlowdownFactor(full, Tier.STORE)))) {
         return Optional.of(phase.getKey());
       }
     }
@@ -75,20 +79,47 @@ final class LoadComparison {
     return Math.abs(imbalanceRatio - 1) <= IMBALANCE_TOLERANCE
         && isSameLoad(
             expected.predictUpperTier(Tier.CACHE, rate),
-            actual.predictUpperTier(Tier.CACHE, rate * factor))
+            actual.predictUpperTier(Tier.CACHE, rate * factor),
+            computeSlowdownFactor(expected.scenario(), Tier.CACHE))
         && isSameBookingLoad(
             expected.predictUpperTier(Tier.BOOKING, rate),
-            actual.predictUpperTier(Tier.BOOKING, rate * factor));
+            actual.predictUpperTier(Tier.BOOKING, rate * factor),
+            computeSlowdownFactor(expected.scenario(), Tier.BOOKING));
   }
 
-  private static boolean isSameBookingLoad(TierLoad expected, TierLoad actual) {
+  /** Returns the largest product of simultaneous slowdowns in {@code tier}, at least 1. */
+  private static double computeSlowdownFactor(Scenario scenario, Tier tier) {
+    List<Fault.Slowdown> slowdowns =
+        scenario.faults().stream()
+            .filter(Fault.Slowdown.class::isInstance)
+            .map(Fault.Slowdown.class::cast)
+            .filter(fault -> fault.targets().stream().anyMatch(target -> target.tier() == tier))
+            .toList();
+    double maxFactor = 1;
+    for (Fault.Slowdown latest : slowdowns) {
+      double factor = 1;
+      for (Fault.Slowdown other : slowdowns) {
+        if (other.at().compareTo(latest.at()) <= 0 && other.getEnd().compareTo(latest.at()) > 0) {
+          factor *= other.factor();
+        }
+      }
+      maxFactor = Math.max(maxFactor, factor);
+    }
+    return maxFactor;
+  }
+
+  private static boolean isSameBookingLoad(
+      TierLoad expected, TierLoad actual, double slowdownFactor) {
     double ratio = actual.getImbalance() / expected.getImbalance();
-    return isSameLoad(expected, actual) || (ratio >= 1 && ratio <= MAX_BOOKING_IMBALANCE_RATIO);
+    return isSameLoad(expected, actual, slowdownFactor)
+        || Math.max(ratio, 1 / ratio) <= MAX_BOOKING_IMBALANCE_RATIO;
   }
 
-  private static boolean isSameLoad(TierLoad expected, TierLoad actual) {
-    return isSameUtilization(expected.meanUtilization(), actual.meanUtilization())
-        && isSameUtilization(expected.maxUtilization(), actual.maxUtilization());
+  private static boolean isSameLoad(TierLoad expected, TierLoad actual, double slowdownFactor) {
+    return isSameUtilization(
+            expected.meanUtilization() * slowdownFactor, actual.meanUtilization() * slowdownFactor)
+        && isSameUtilization(
+            expected.maxUtilization() * slowdownFactor, actual.maxUtilization() * slowdownFactor);
   }
 
   private static boolean isSameUtilization(double expected, double actual) {

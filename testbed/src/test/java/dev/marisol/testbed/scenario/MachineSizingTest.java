@@ -115,6 +115,9 @@ class MachineSizingTest {
   @ValueSource(
       strings = {
         "{workload: {rate: 30000, train_skew: 1}, cache: {capacity: 60000}, store: {capacity: 10000}, faults: [{at: 6s, type: release, day: 119, share: 0.6, duration: 9s}]}",
+        "{workload: {rate: 30000, train_skew: 1.2}, cache: {capacity: 1000000}, faults: [{at: 6s, type: slowdown, target: cache, factor: 20, duration: 12s}]}",
+        "{workload: {rate: 30000, train_skew: 1.2}, cache: {capacity: 3000000}, faults: [{at: 6s, type: slowdown, target: cache, factor: 6, duration: 12s}, {at: 7s, type: slowdown, target: cache, factor: 6, duration: 9s}]}",
+        "{workload: {train_skew: 1.1}, inventory: {days: 1}, booking: {capacity: 3000000}, topology: {store_shards: 1}, faults: [{at: 6s, type: slowdown, target: booking, factor: 30, duration: 12s}]}",
         "{workload: {train_skew: 1.1}, inventory: {days: 1}, booking: {capacity: 90000}, topology: {store_shards: 1}}"
       })
   void usesNoReductionThatAveragesOutAHotNodeOfAnyTierOrPhase(String yaml) {
@@ -131,6 +134,31 @@ class MachineSizingTest {
 
     assertThatCode(() -> MachineSizing.shrinkToFit(document, new Machine(2, 64 * GIBIBYTE)))
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void reducesTheDefaultChainWithABookingCapacity(int coreCount) {
+    ScenarioDocument document = ScenarioDocument.parse("booking: {capacity: 60000}", "test.yaml");
+
+    assertThat(MachineSizing.shrinkToFit(document, new Machine(coreCount, 64 * GIBIBYTE)))
+        .isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void usesNoReductionThatChangesTheHitRatioAfterATtlAction() {
+    String yaml =
+        "{workload: {train_skew: 1.2}, cache: {ttl: 5s}, store: {capacity: 8000},"
+            + " actions: [{at: 1s, type: set, key: cache.ttl, value: 30s}]}";
+    ScenarioDocument document = ScenarioDocument.parse(yaml, "test.yaml");
+    ScenarioShrinker shrinker = new ScenarioShrinker(document);
+    ScenarioDocument reduced = shrinker.restoreHitRatio(shrinker.shrinkChain(0.12));
+    Scenario expected = ((Action.SetKey) document.resolve().actions().get(0)).chain();
+    Scenario actual = ((Action.SetKey) reduced.resolve().actions().get(0)).chain();
+
+    assertThat(shrinker.keepsStoreLoad(reduced))
+        .isEqualTo(ScenarioShrinker.keepsUtilization(expected, actual));
   }
 
   @Test

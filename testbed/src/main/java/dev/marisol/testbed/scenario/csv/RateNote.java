@@ -26,7 +26,8 @@ record RateNote(RateLabel label, String unexplainedText) {
   /** Arithmetic or an unknown function, in a note whose queries are replaced by their unit. */
   private static final Pattern OPERATION =
       Pattern.compile(
-          "(?i)[*^×]|/(?!\\p{L})|(?<!\\p{L})/|\\b(?:x|times) ?[0-9]|\\(.{0,1000}" + PER_SECOND);
+          "(?i)[*^×]|/(?!\\p{L})|(?<!\\p{L})/|\\b(?:x|times|(?:multiplied|divided) by) ?[0-9]|\\(.{0,1000}"
+              + PER_SECOND);
 
   /** Phrases about the spacing of the rows, which leave the unit of their numbers unchanged. */
   private static final Pattern SAMPLING =

@@ -19,6 +19,7 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.lang3.StringUtils;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
@@ -97,10 +98,34 @@ record Table(
             .boxed()
             .flatMap(this::streamColumnNotes);
     Map<String, Cell> notesByText = new LinkedHashMap<>();
-    Stream.of(titleCells.stream(), commentCells.stream(), noteRows, noteColumns)
+    Stream.of(
+            joinParenthesizedCells(titleCells),
+            joinParenthesizedCells(commentCells),
+            noteRows,
+            noteColumns)
         .flatMap(cells -> cells)
         .forEach(cell -> notesByText.putIfAbsent(cell.text(), cell));
     return List.copyOf(notesByText.values());
+  }
+
+  /** Rejoins a text that a delimiter within parentheses split, as in {@code by (job, code)}. */
+  private static Stream<Cell> joinParenthesizedCells(List<Cell> cells) {
+    List<Cell> joinedCells = new ArrayList<>();
+    int depth = 0;
+    for (Cell cell : cells) {
+      int lastIndex = joinedCells.size() - 1;
+      if (depth > 0 && joinedCells.get(lastIndex).rowNumber() == cell.rowNumber()) {
+        joinedCells.set(
+            lastIndex,
+            new Cell(cell.rowNumber(), joinedCells.get(lastIndex).text() + ", " + cell.text()));
+      } else {
+        joinedCells.add(cell);
+        depth = 0;
+      }
+      depth +=
+          StringUtils.countMatches(cell.text(), '(') - StringUtils.countMatches(cell.text(), ')');
+    }
+    return joinedCells.stream();
   }
 
   /**

@@ -263,6 +263,13 @@ class RateCsvTest {
           rps | sum(rate(x[5m])) times 60             | false
           rps | sum(rate(x[5m])) or increase(y[1m])   | false
           rps | sum_over_time(sum(rate(x[5m]))[1h:])  | false
+          rate | sum(rate(x[5m])) by (job, code) * 60 | false
+          rps | sum(rate(x[5m])) by (a, b, c) / 1000  | false
+          rps | sum(rate(x{a=1,b=2}[5m])) * 60        | false
+          rate | sum(rate(x[5m])) by (job, code)      | true
+          rps | sum(rate(x[5m])) by (a, b), 8/1/2027  | true
+          rps | sum(rate(x[5m])) multiplied by 60     | false
+          rps | sum(rate(x[5m])) divided by 1000      | false
           rate | TPM                                  | false
           rate | Throughput (cpm)                     | false
           rate | values in k                          | false
