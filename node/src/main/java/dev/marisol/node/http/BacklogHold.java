@@ -1,5 +1,6 @@
 package dev.marisol.node.http;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.runtime.EventLoop;
@@ -52,6 +53,8 @@ final class BacklogHold {
   private long pausePingNumber;
   private long pauseEndNanos;
   private long refusalEndNanos;
+  private long pauseMillis;
+  private long firstSentMillis = -1;
 
   BacklogHold(EventLoop loop, ServerConnection connection, Http2FrameWriter writer) {
     this.loop = loop;
@@ -80,6 +83,8 @@ final class BacklogHold {
         isPausePingDue = false;
         pausePingNumber = sentPingCount;
         pauseEndNanos = pingNanos;
+        pauseMillis = NANOSECONDS.toMillis(connection.getInputDelayNanos());
+        firstSentMillis = -1;
         while (!requests.isEmpty()) {
           removeOldestRequest().responder().accept(ReplyProblem.PAUSE_BACKLOG_RESPONSE);
         }
@@ -102,11 +107,26 @@ final class BacklogHold {
 
   /**
    * Returns whether {@code request}, dated {@code startNanos}, may be of a long pause's backlog.
-   * Only its client's send time can show that it is not.
+   * Only its client's send time can show that it is not. Must be called for each request.
    */
   boolean mayBeFromLongPause(Request request, long startNanos) {
     return (acknowledgedPingNumber < pausePingNumber || loop.nanoTime() - refusalEndNanos < 0)
-        && (request.sentMillis() == null || startNanos - pauseEndNanos < 0);
+        && (request.sentMillis() == null
+            || maySendTimeBeInPause(request.sentMillis())
+            || startNanos - pauseEndNanos < 0);
+  }
+
+  /**
+   * The estimated start of a request that arrives late is its arrival, so that does not suffice.
+   */
+  private boolean maySendTimeBeInPause(CharSequence sentText) {
+    try {
+      long sentMillis = RequestCodec.parseSentMillis(sentText);
+      firstSentMillis = firstSentMillis < 0 ? sentMillis : firstSentMillis;
+      return sentMillis - firstSentMillis < pauseMillis;
+    } catch (ProblemException reportedByHandler) {
+      return false;
+    }
   }
 
   boolean isActive() {

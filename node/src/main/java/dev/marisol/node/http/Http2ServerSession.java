@@ -431,7 +431,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     hasRecentRequest = true;
     exchange.isHead = request.isHead();
     long startNanos = connection.estimateStartNanos(request, isLastFrame);
-    if (!request.isRead() && hold.mayBeFromLongPause(request, startNanos)) {
+    if (hold.mayBeFromLongPause(request, startNanos) && !request.isRead()) {
       dispatcher.refuseRequest(ReplyProblem.PAUSE_BACKLOG_RESPONSE, exchange);
       return;
     }

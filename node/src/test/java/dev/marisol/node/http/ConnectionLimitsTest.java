@@ -259,6 +259,43 @@ class ConnectionLimitsTest {
     assertThat(methodBeforeReset).isNotEqualTo("PUT");
   }
 
+  @Test
+  void refusesBookingOfALongPauseThatArrivesLateWithItsSendTime() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    InetSocketAddress address =
+        gateway.listen(
+            (request, startNanos, responder) -> methods.add(request.method()),
+            HttpLimits.REQUEST_TIMEOUT_NANOS);
+    Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
+    socket.setTcpNoDelay(true);
+    methods.take();
+    pauseLoop();
+    String unknownFrame = decodeHex("004000ff0000000000") + "a".repeat(16_384);
+    write(socket, createTimedRequest(3, "PUT", 10_000) + unknownFrame.repeat(2));
+    Thread.sleep(1100);
+    resumed.complete(true);
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    for (int count = 0; count < 12; count++) {
+      write(socket, decodeHex("000000ff0000000000"));
+      Thread.sleep(100);
+    }
+    write(socket, createTimedRequest(5, "PUT", 10_500) + createTimedRequest(7, "POST", 99_000));
+    write(socket, createPing(1, /* isAck= */ true));
+
+    assertThat(methods.take()).isEqualTo("POST");
+  }
+
+  private static String createTimedRequest(int streamId, String method, int sentMillis) {
+    String block =
+        decodeHex("02%02x".formatted(method.length()))
+            + method
+            + decodeHex("8684000f")
+            + "request-sent-ms"
+            + decodeHex("05")
+            + sentMillis;
+    return decodeHex("%06x0105%08x".formatted(block.length(), streamId)) + block;
+  }
+
   /** Sends PUT on stream 3 and POST on stream 5 during a pause of {@code pauseMillis}. */
   private Socket sendBookingsInLargeBacklog(BlockingQueue<String> methods, long pauseMillis)
       throws Exception {
