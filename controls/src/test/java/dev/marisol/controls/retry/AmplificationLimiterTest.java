@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AmplificationLimiterTest {
   private static final double RETRY_RATIO = 0.08;
@@ -119,15 +120,15 @@ class AmplificationLimiterTest {
     }
   }
 
-  /** A load of any age falls up to eightfold as a pause of 0.4 to 0.8 s ends. */
+  /** A load falls as a pause of under 0.8 s ends: up to twofold, or eightfold after over 0.4 s. */
   @Property(tries = 50, seed = "1")
   void refusalsRepayTheBacklogOfAPauseAfterTheRateFalls(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     AmplificationLimiter limiter = createLimiter();
     int laterCount = random.nextInt(1, 4);
-    int earlierCount = laterCount * random.nextInt(1, 9);
     int pauseStart = random.nextInt(1, 500);
-    int pauseEnd = pauseStart + random.nextInt(41, 80);
+    int pauseEnd = pauseStart + random.nextInt(10, 80);
+    int earlierCount = laterCount * random.nextInt(1, pauseEnd - pauseStart > 40 ? 9 : 3);
     boolean isFailing = random.nextBoolean();
     long[] requestTotals = new long[3 * WINDOW_STEP_COUNT];
     long[] attemptTotals = new long[requestTotals.length];
@@ -190,6 +191,29 @@ class AmplificationLimiterTest {
         assertThat(sendRequests(limiter, 1, Duration.ZERO)).isEqualTo(1);
       }
     }
+  }
+
+  /** Each batch of 20 earns 1.8 retries, and is answered 40 ms after its attempts. */
+  @Test
+  @ExpectedToFail(
+      value = "A request's time until its reply counts as a delay of its attempt",
+      withExceptions = AssertionError.class)
+  void batchesEarnRetries() {
+    AmplificationLimiter limiter = createLimiter();
+    Duration latency = Duration.ofMillis(40);
+    int retryCount = 0;
+    clock.advance(Duration.ofMillis(80));
+    for (int second = 0; second < 60; second++) {
+      retryCount += acquireAllRetries(limiter);
+      for (int count = 0; count < 20; count++) {
+        limiter.tryAcquireFirstAttempt(0);
+      }
+      clock.advance(latency);
+      recordRequests(limiter, 20, true, latency);
+      clock.advance(Duration.ofSeconds(1).minus(latency));
+    }
+
+    assertThat(retryCount).isGreaterThan(40);
   }
 
   @Test

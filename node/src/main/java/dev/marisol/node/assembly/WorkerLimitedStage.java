@@ -15,8 +15,6 @@ import dev.marisol.services.tier.NodeStage;
 import dev.marisol.services.tier.QueuedBookingLimit;
 import dev.marisol.services.tier.WorkerClock;
 import dev.marisol.services.tier.WorkerStage;
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The stage of a tier with a capacity. */
@@ -39,14 +37,9 @@ final class WorkerLimitedStage implements ControlledStage {
             settings.cache().maxStalenessNanos(),
             settings.getStage(tier).queueTimeoutNanos());
     metrics.bind(Metric.BACKLOG_NANOS, measured::getQueueDelayNanos);
-    List<Tier> queueingTiers =
-        Stream.of(Tier.GATEWAY, Tier.BOOKING)
-            .filter(upperTier -> settings.getStage(upperTier).capacity() > 0)
-            .toList();
     admission =
-        queueingTiers.contains(tier)
-            ? new ChainedAdmission(
-                new QueuedBookingLimit(clock, measured, queueingTiers.size()), measured)
+        tier == Tier.GATEWAY || tier == Tier.BOOKING
+            ? new ChainedAdmission(new QueuedBookingLimit(clock, measured), measured)
             : measured;
     stage =
         new WorkerStage(

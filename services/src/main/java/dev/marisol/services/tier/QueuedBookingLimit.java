@@ -28,34 +28,13 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
 
   private static final double MIN_WINDOW_CREDIT = 16;
 
-  /** Of a window's requests at the baseline rate, the share that refusals can reliably repay. */
-  private static final double REPAYABLE_SHARE = 0.7;
-
-  /** After a longer wait in both tiers, the check before the store allows only the credit. */
-  private static final long MAX_SHORT_WAIT_NANOS =
-      (long)
-          (TIER_SHARE * CallStacks.AMPLIFICATION_RATIO * CallStacks.AMPLIFICATION_WINDOW.toNanos());
-
   private final BaselineRate creditRate;
   private final MeasuredAdmission stage;
-  private final BaselineRate requestRate;
-  private final int queueingTierCount;
-  private final NanoClock clock;
-  private long bookingOverflowEndNanos;
-  private long readOverflowEndNanos;
   private int waitingCount;
+  private int waitingBookingCount;
 
-  /**
-   * Creates a limit that always counts, and sheds only while {@code stage} has a long queue.
-   *
-   * @param queueingTierCount the tiers ahead of the store that have such a limit
-   */
-  public QueuedBookingLimit(NanoClock clock, MeasuredAdmission stage, int queueingTierCount) {
-    this.clock = clock;
-    this.bookingOverflowEndNanos = clock.nanoTime();
-    this.readOverflowEndNanos = bookingOverflowEndNanos;
-    this.requestRate = new BaselineRate(clock);
-    this.queueingTierCount = queueingTierCount;
+  /** Creates a limit that always counts, and sheds only while {@code stage} has a long queue. */
+  public QueuedBookingLimit(NanoClock clock, MeasuredAdmission stage) {
     this.creditRate = new BaselineRate(clock);
     this.stage = stage;
   }
@@ -65,50 +44,34 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
     boolean isCacheable = request instanceof ReadAvailability;
     if (!context.isRetry()) {
       creditRate.recordRequest(CallStacks.AMPLIFICATION_RATIO + (isCacheable ? 1 : 0));
-      requestRate.recordRequest(1);
     }
     if (isCacheable) {
       return Ticket.UNTRACKED;
     }
     double windowCredit = creditRate.getRate() * CallStacks.AMPLIFICATION_WINDOW.toSeconds();
+    double limit =
+        (context.isRetry() ? RETRY_SHARE : TIER_SHARE) * Math.max(MIN_WINDOW_CREDIT, windowCredit);
     boolean isBooking = request instanceof BookSeat;
-    double share = (context.isRetry() ? RETRY_SHARE : TIER_SHARE) * getPriorityShare(isBooking);
-    if (waitingCount >= share * Math.max(MIN_WINDOW_CREDIT, windowCredit)
-        && stage.shouldRefusePromptly(context)
-        && (context.isRetry() || !tryExtendQueue(isBooking))) {
+    // Reads pass their share while the queue is short, which must leave bookings the rest.
+    boolean isFull =
+        isBooking
+            ? waitingCount >= limit && waitingBookingCount >= (1 - READ_SHARE) * limit
+            : waitingCount >= READ_SHARE * limit;
+    if (isFull && stage.shouldRefusePromptly(context)) {
       return null;
     }
     waitingCount++;
-    return new WaitingTicket();
-  }
-
-  /**
-   * Allows a queue that refusals of later requests could make up for if the load fell. A load that
-   * overflows that queue too gains nothing from it, and keeps the short one for a window.
-   */
-  private boolean tryExtendQueue(boolean isBooking) {
-    if (clock.nanoTime() - (isBooking ? bookingOverflowEndNanos : readOverflowEndNanos) < 0) {
-      return false;
-    }
-    double windowRequestCount = requestRate.getRate() * CallStacks.AMPLIFICATION_WINDOW.toSeconds();
-    double share = getPriorityShare(isBooking);
-    if (stage.getQueueDelayNanos() < share * MAX_SHORT_WAIT_NANOS
-        && waitingCount < share * REPAYABLE_SHARE * windowRequestCount / queueingTierCount) {
-      return true;
-    }
-    readOverflowEndNanos = clock.nanoTime() + CallStacks.AMPLIFICATION_WINDOW.toNanos();
-    if (isBooking) {
-      bookingOverflowEndNanos = readOverflowEndNanos;
-    }
-    return false;
-  }
-
-  private static double getPriorityShare(boolean isBooking) {
-    return isBooking ? 1 : READ_SHARE;
+    waitingBookingCount += isBooking ? 1 : 0;
+    return new WaitingTicket(isBooking);
   }
 
   private final class WaitingTicket implements Ticket {
+    private final boolean isBooking;
     private boolean isWaiting = true;
+
+    WaitingTicket(boolean isBooking) {
+      this.isBooking = isBooking;
+    }
 
     @Override
     public void onStart() {
@@ -129,6 +92,7 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
       if (isWaiting) {
         isWaiting = false;
         waitingCount--;
+        waitingBookingCount -= isBooking ? 1 : 0;
       }
     }
   }

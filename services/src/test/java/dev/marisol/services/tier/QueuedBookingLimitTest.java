@@ -1,5 +1,6 @@
 package dev.marisol.services.tier;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,7 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Closed-loop clients on a stage of 600 bookings/s, after 20 s of 10 bookings/s. */
 class QueuedBookingLimitTest {
@@ -43,7 +45,10 @@ class QueuedBookingLimitTest {
   }
 
   @Test
-  void servesBulkLoadWhoseQueueLaterRefusalsCouldRepay() {
+  @ExpectedToFail(
+      value = "Its queue would break the bound on store attempts if the load ended",
+      withExceptions = AssertionError.class)
+  void servesBulkLoadAfterAQuietPeriod() {
     runClients(64, 20 * SECOND);
 
     assertThat(shedCount).isZero();
@@ -51,9 +56,11 @@ class QueuedBookingLimitTest {
   }
 
   @Test
-  void keepsQueueShortForLoadThatLaterRefusalsCouldNotRepay() {
-    runClients(200, SECOND);
-    maxLatencyNanos = 0;
+  void keepsQueueShortFromTheStartOfASurge() {
+    for (int count = 0; count < 200; count++) {
+      submitBooking(/* isRepeated= */ true);
+      world.runFor(MICROSECONDS.toNanos(300));
+    }
     world.runFor(5 * SECOND);
 
     assertThat(shedCount).isPositive();
@@ -131,7 +138,7 @@ class QueuedBookingLimitTest {
         loop,
         clock,
         environment.random(),
-        new ChainedAdmission(new QueuedBookingLimit(clock, measured, 1), measured),
+        new ChainedAdmission(new QueuedBookingLimit(clock, measured), measured),
         DeadlinePolicy.END_TO_END,
         metrics);
   }
