@@ -50,5 +50,6 @@ A model tester found two regressions of that comparison.
 
 No shipped scenario changes its size on 2, 3, 4 or 8 cores.
 
-**Open.** The same tester found that the TTL of a `set` action is converted by the factor that was fitted to `cache.ttl`, and is not compared. With `train_skew: 1.2`, 5 s and then 30 s, the reduced chain
-passed a slowdown that collapses the original. No fix was tried. `usesNoReductionThatChangesTheHitRatioAfterATtlAction` is expected to fail.
+**A TTL action.** The same tester found that the TTL of a `set` action is converted by the factor that was fitted to `cache.ttl`, and was not compared. With `train_skew: 1.2`, 5 s and then 30 s, the reduced chain
+passed a slowdown that collapses the original. The utilizations are now also compared at each such TTL, without the faults. That scenario exits 2 on three cores, and its reduction for four
+collapses in simulation. The test is `usesNoReductionThatChangesTheHitRatioAfterATtlAction`. The cost is that the default chain with a TTL set to 5 s no longer fits two cores. A converted TTL still moves the time of expiry.

@@ -218,6 +218,14 @@ public final class ScenarioShrinker {
               ? skew
               : root.get("cache").get("change_feed"));
     }
+    for (int index = 0; index < full.actions().size(); index++) {
+      if (full.actions().get(index) instanceof Action.SetKey expected
+          && expected.key().equals("cache.ttl")
+          && reduced.actions().get(index) instanceof Action.SetKey actual
+          && !keepsUtilization(expected.chain(), actual.chain())) {
+        return Optional.of(root.get("actions"));
+      }
+    }
     return LoadComparison.findDistortedPhase(full, reduced)
         .map(phase -> phase.activeChanges().isEmpty() ? skew : root.get("faults"));
   }

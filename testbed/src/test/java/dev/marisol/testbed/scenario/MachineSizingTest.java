@@ -146,7 +146,6 @@ class MachineSizingTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void usesNoReductionThatChangesTheHitRatioAfterATtlAction() {
     String yaml =
         "{workload: {train_skew: 1.2}, cache: {ttl: 5s}, store: {capacity: 8000},"
