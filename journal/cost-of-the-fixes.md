@@ -12,3 +12,13 @@ collapsed, and controls on recovered and lost nothing.
 | Controls on: p99 latency of the worst second, ms | 29.4, 29.8, 30.8 | 46.8, 30.6, 29.1 |
 
 Every median is within the range of 0.3.0. In the run with 46.8 ms, the virtual CPUs waited 60 s for their host, against 2 to 15 s in the others.
+
+The same method covers the later fixes, among them the majority rule of five replicas and the ledger of store attempts. The verdicts and the loss with controls on were the same in all six runs.
+
+| | c25cd053 | 64eacd28 |
+|---|--:|--:|
+| Wall time, s | 131.5, 129.0, 128.4 | 129.9, 129.8, 130.4 |
+| CPU time, s | 1,607, 1,439, 1,444 | 1,484, 1,600, 1,503 |
+| Controls on: CPU per request before the trigger, µs | 70.4, 70.3, 66.2 | 67.7, 71.5, 70.7 |
+| Controls on: p99 latency before the trigger, ms | 21.1, 20.6, 20.4 | 20.6, 20.7, 20.6 |
+| Controls on: p99 latency of the worst second, ms | 34.8, 31.7, 31.4 | 28.3, 28.8, 28.3 |

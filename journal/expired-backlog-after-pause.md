@@ -72,3 +72,12 @@ Found by reading the code, and not seen on real processes. A full read was taken
 **Fix.** A poll over 50 ms later that does not read the socket shows it empty, unless the server lagged or had stopped reading it.
 
 **Test.** `ArrivalEstimatorTest.doesNotAgeInputByTheIdleTimeAfterAReadThatExactlyFilledTheBuffer`.
+
+## A send time hid a late backlog
+
+A model tester paused a gateway for 7 s behind a link of 3 MB/s. With `Request-Sent-Ms`, 504 of 773 reset bookings were saved, and without it none. The estimator forgets an overflow after 1 s,
+and then dates a request at its arrival. `BacklogHold` now also requires a send time that is one whole pause later than the backlog's first. The same script saves 0 of 772.
+The test is `ConnectionLimitsTest.refusesBookingOfALongPauseThatArrivesLateWithItsSendTime`, which failed before.
+
+Refusing a whole backlog has a cost, which the same tester measured. With half of 1,500 requests/s bookings, a 5 s timeout and a pause of 1.2 s, about 800 immediate retries were refused after
+up to 100 ms, against none. No more bookings were lost. That is open and has no test, since the simulation has no HTTP/2 backlog.

@@ -2,13 +2,15 @@
 
 Both were found by model testers on real processes, in a gateway or booking tier with a `capacity`.
 
-| symptom | cause | fix |
-|---|---|---|
-| 64 closed-loop clients after 20 s of 10 bookings/s had 7% shed, with a queue of 0.1 s | `QueuedBookingLimit` allowed only what the baseline rate earns without refusals: 7 bookings | [Refusals can repay](repaying-the-bound-with-refusals.md) more. A queue under 0.4 s may hold 70% of a window's requests at the baseline, divided between the tiers that queue |
-| A surge of `GET .../bookings/{id}` shed 54% of the bookings | Both had one limit, ahead of `priority` | Those reads get half of each limit |
+## Fixed: reads of a booking
 
-Always allowing the longer queue made a sixtyfold surge miss its recovery window of 5 s, since the repayment came after it. So a load that overflows the longer queue keeps the short one for 10 s.
+A surge of `GET .../bookings/{id}` shed 54% of the bookings, because `QueuedBookingLimit` had one limit for both, ahead of `priority`. Those reads now get half of the limit, and bookings always the other half.
+All 1,770 bookings of the same surge are answered. The test is `QueuedBookingLimitTest.shedsReadsOfBookingsAndNoBookingInAnOverloadOfThoseReads`. The cost is that those reads are shed sooner.
 
-**Tests.** `QueuedBookingLimitTest`. On real processes the bulk load now has no shed, and all 1,788 bookings are answered during the surge of reads.
+## Open: a bulk load
 
-**Cost.** A queue under 0.4 s is no longer repaid, so the bound can break if a bulk load ends abruptly. One with more clients than seven seconds of the earlier load is still shed in part, because nothing could repay it.
+64 closed-loop clients after 20 s of 10 bookings/s have 7% shed, with a queue of 0.1 s. The limit allows only what the baseline rate earns without refusals: 7 bookings.
+
+The attempt let a queue under 0.4 s hold 70% of a window's requests at the baseline, for [later refusals to repay](repaying-the-bound-with-refusals.md). The bulk load then had no shed.
+But repaying such short waits made an idle chain shed batches. Without the repayment, a sixtyfold surge with a 10 s timeout gave 1.40 store attempts per request, against 0.92 with the short queue.
+So it was undone. `servesBulkLoadAfterAQuietPeriod` is expected to fail.

@@ -54,10 +54,15 @@ A model tester sent 20 bookings together once a second to an idle chain, and 664
 The few milliseconds of handling a batch put its attempts into a window that lacked its requests, and the refused ones made the next batch larger.
 
 A wait now counts only if it exceeds 0.4 s, or follows such a wait within 0.4 s. The test is `AmplificationLimiterTest.promptBatchesLoseNoFirstAttempt`, which failed before.
-The cost is that a shorter backlog is not repaid. The property for the repayment now draws pauses from 0.4 s instead of 0.1 s, and
+The cost is that a shorter backlog is not repaid. The property for the repayment now draws at most a twofold fall after a shorter pause, instead of an eightfold one, and
 `veryShortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts` is expected to fail. A node cannot tell such a backlog from a batch.
 
 ## Left
+
+A sixtyfold surge at a booking tier with a `capacity` and a 1 s timeout gave 1.08, 1.15 and 1.37 on a busy machine, and 1.09, 1.28 and 1.44 without the ledger.
+
+A model tester found that a client which sends only batches earns no retry, as in 0.3.0. The limiter takes a request's whole time until its reply for a delay of its attempt, and one
+batch across the start of a window then exceeds that window's credit. No fix was tried; `AmplificationLimiterTest.batchesEarnRetries` is expected to fail.
 
 No rule keeps the bound if the requests nearly stop: the backlog of a short pause is granted before that can be known, and exceeds all requests of the window
 (`shortPauseAsTheLoadNearlyStopsKeepsTheBoundOnStoreAttempts`). Refusing every such backlog shed half of a healthy load behind a slow link.
