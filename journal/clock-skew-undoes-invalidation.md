@@ -59,3 +59,8 @@ the latest date that skew allows, and the replica's exact date is before that. T
 
 **Other processes.** `invalidate` cannot reach them (`invalidationReachesTheLoadOfAnotherProcess`). A near-cache hit sends no message, so nothing can tell it of a change.
 A load's write can land just after the invalidation, whatever it read before, unless the write is conditional. The store's two functions offer neither a channel nor that. `maxStaleness` bounds both.
+
+## A refresh that only the near cache got
+
+A model tester saw 8 of 53,000 answers go back to an earlier value, with a near cache, a TTL of 500 ms and pauses of Redis. Only a load that a caller received ruled out the value before it, and a
+background refresh has no caller. Every stored load now does. The test is `ClockSkewTest.unwrittenRefreshRulesOutTheValueThatItReplaced`, which failed before. The cost is that of a caller's load.

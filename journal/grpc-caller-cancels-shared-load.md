@@ -12,3 +12,10 @@ Found by a model tester. A reply from an expired entry cancelled its refresh, wh
 continuations leave it again (`sharedLoadHasItsOwnDeadline`). `expiredEntryOutlastsOnlyATransientStatus` covers `CANCELLED`.
 
 **Cost.** With the gRPC module, each load holds a timer until its deadline. A store's lookup has no gRPC deadline, since each hit would hold one too.
+
+## The load's own deadline
+
+A model tester found two effects of that deadline. gRPC's timer raced the cache's, so 58 to 154 callers per run got its exception in place of a `ShedException`. A transient failure past the deadline is now a shed.
+The test is `ClockSkewTest.loaderThatTimesOutAtItsDeadlineGivesAShed`, which failed before.
+
+The call is also cancelled at `loadTimeout`, so a key that always takes longer is never stored. In 0.3.0 its late value was, unless the channel had a `PropagationInterceptor`. That is open, and has no test.

@@ -21,3 +21,8 @@ A model tester found that with `flush-mode=immediate`, 137 of 2,225 replies with
 and after a session's lookup the rule would exempt the handler.
 
 **Tests.** `DataSourceGatesTest.saveOfASessionIsNotShed` and `shedDoesNotLogOutARememberedUser`.
+
+## On Jetty, a shed dropped cookies
+
+A model tester found that each 429 after a remember-me login lacked the rotated cookie, so the rider's next login got 401. Jetty's `reset` restores a new session's cookie, and
+`ProblemWriter` then skipped every `Set-Cookie`. It now sets each kept header to all of its earlier values. The test is `ProblemWriterTest`, which failed before. No cost is known.

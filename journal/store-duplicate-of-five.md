@@ -47,3 +47,9 @@ and the last replica only Z. If that one took X over from the leader, the three 
 
 **Open.** A replica that has missed more than 8 restarts cannot use the relayed opening, so the outage remains while the link is cut (`servesAfterThatIfFirstReplicaMissedTenRestarts`, expected to fail).
 A longer list would only move the bound, since a replica that cannot write restarts every second. The other tests of `CutLinkOfFiveTest` use this state to keep two followers in disagreement.
+
+## The link's return does not end that outage
+
+A model tester cut the link between two followers, filled the disk of one for 12 s, killed a third replica and restarted a fourth. Each second of the full disk counts as a restart. When the link returned, the
+follower was told that it is superseded and entered its gate too, so only the killed replica's return ended the outage. No booking was lost, and no fix was tried.
+Since acceptance is relayed, `CutLinkOfFiveTest.votesOfThoseTwoElectNoLeaderUntilTheyAcceptEachOther` starts the stopped replicas before it expects service. It used to heal only the link.

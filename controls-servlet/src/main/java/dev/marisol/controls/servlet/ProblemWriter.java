@@ -36,7 +36,16 @@ final class ProblemWriter {
       }
     }
     response.reset();
-    keptHeaders.keySet().removeIf(response::containsHeader);
-    keptHeaders.forEach((name, values) -> values.forEach(value -> response.addHeader(name, value)));
+    // A reset may restore some values of a header, as Jetty does with a new session's cookie.
+    keptHeaders.forEach(
+        (name, values) -> {
+          for (int index = 0; index < values.size(); index++) {
+            if (index == 0) {
+              response.setHeader(name, values.get(index));
+            } else {
+              response.addHeader(name, values.get(index));
+            }
+          }
+        });
   }
 }

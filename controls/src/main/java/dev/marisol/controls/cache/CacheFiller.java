@@ -145,7 +145,13 @@ final class CacheFiller<K, V> {
           if (mayMeanAbsence(failure)) {
             floors.recordLoad(key, startNanos.get());
           }
-          Stages.runIsolated(() -> loaded.completeExceptionally(failure));
+          // The loader's own timer for this deadline may run before the one below.
+          boolean isLate =
+              failsAtDeadline && context.deadline().isExpired() && !mayMeanAbsence(failure);
+          Stages.runIsolated(
+              () ->
+                  loaded.completeExceptionally(
+                      isLate ? new ShedException(ShedReason.DEADLINE_EXPIRED) : failure));
         });
     if (failsAtDeadline) {
       Stages.runIfIncomplete(
@@ -235,6 +241,8 @@ final class CacheFiller<K, V> {
         // Another thread's invalidation or later value may have reached the store before this one.
         store.invalidate(key);
       }
+      // A refresh has no caller that would record it.
+      floors.recordLoad(key, entry.currentAtNanos());
     }
     return entry;
   }

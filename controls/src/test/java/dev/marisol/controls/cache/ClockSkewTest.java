@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.marisol.controls.ManualClock;
+import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +106,58 @@ class ClockSkewTest {
     clock.advance(Duration.ofMillis(500));
 
     assertThat(cache.get("a")).isEqualTo("load 5");
+  }
+
+  /** The caller takes the expired entry, and only the near cache gets the refreshed value. */
+  @Test
+  void unwrittenRefreshRulesOutTheValueThatItReplaced() {
+    LookAsideCache<String, String> reader =
+        LookAsideCache.builder(createStore(0), (key, context) -> completedFuture("new"))
+            .nearCache(new FakeCacheStore())
+            .nearCacheMode(NearCacheMode.BACKUP)
+            .ttl(MAX_STALENESS)
+            .maxStaleness(MAX_STALENESS)
+            .expiry(Expiry.STALE_WHILE_REVALIDATE)
+            .scheduler(clock)
+            .build();
+    long expiryNanos = clock.nanoTime() + Duration.ofMillis(102).toNanos();
+    createStore(0).put("a", new CacheEntry<>("old", clock, clock.nanoTime(), expiryNanos));
+    clock.advance(Duration.ofMillis(100));
+    assertThat(reader.get("a")).isEqualTo("old");
+    clock.advance(Duration.ofMillis(3));
+    isServerDown = true;
+    List.of("b", "c", "d", "a").forEach(reader::get);
+    assertThat(reader.get("a")).isEqualTo("new");
+    isServerDown = false;
+    clock.advance(Duration.ofMillis(500));
+
+    assertThat(reader.get("a")).isEqualTo("new");
+  }
+
+  /** A gRPC call has the load's deadline, and its timer may run before the cache's. */
+  @Test
+  void loaderThatTimesOutAtItsDeadlineGivesAShed() {
+    LookAsideCache<String, String> reader =
+        LookAsideCache.<String, String>builder(
+                new FakeCacheStore(),
+                (key, context) -> {
+                  CompletableFuture<String> load = new CompletableFuture<>();
+                  clock.schedule(
+                      context.deadline().getRemainingNanos(),
+                      () -> load.completeExceptionally(new TimeoutException()));
+                  return load;
+                })
+            .ttl(MAX_STALENESS)
+            .maxStaleness(MAX_STALENESS)
+            .scheduler(clock)
+            .build();
+    var read = reader.getAsync("a", RequestContext.DEFAULT);
+    clock.advance(Duration.ofMinutes(5));
+
+    assertThat(read)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withCauseInstanceOf(ShedException.class);
   }
 
   @Test
