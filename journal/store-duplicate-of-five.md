@@ -53,3 +53,6 @@ A longer list would only move the bound, since a replica that cannot write resta
 A model tester cut the link between two followers, filled the disk of one for 12 s, killed a third replica and restarted a fourth. Each second of the full disk counts as a restart. When the link returned, the
 follower was told that it is superseded and entered its gate too, so only the killed replica's return ended the outage. No booking was lost, and no fix was tried.
 Since acceptance is relayed, `CutLinkOfFiveTest.votesOfThoseTwoElectNoLeaderUntilTheyAcceptEachOther` starts the stopped replicas before it expects service. It used to heal only the link.
+
+The same tester found a second way in. A replica restarts while it reaches only one follower, and again after their link is cut. Its list of predecessors then lacks the incarnation that the follower accepted, so
+the relay fails. Neither case has a test yet, and no test fails if `acceptRelayedOpening` skips `hasOpenedAfterThisProcess`.
