@@ -52,10 +52,20 @@ Found by a model tester, in the fix above. With equal clocks and pauses of 0.2 s
 
 **Cost.** Another load that starts within those 5 ms is not stored.
 
-## Still open
+## A replica with a constant lag failed a miss
 
-**A lagging replica.** Found by a model tester: with a constant lag of 1.5 s, a TTL of 0.5 s and `Expiry.STRICT`, 65 of 27,358 reads failed with `StaleValueException`. Another process's value counts as current until
-the latest date that skew allows, and the replica's exact date is before that. The order is unknown, so serving it could go back. No fix was tried (`replicaWithAConstantLagDoesNotFailAMiss`).
+Found by a model tester: with a constant lag of 1.5 s, a TTL of 0.5 s and `Expiry.STRICT`, 65 of 27,358 reads failed with `StaleValueException`.
+
+**Cause.** Another process's value counts as current until the latest date that skew allows, and the replica's exact date is before that. The order is unknown, so serving it could go back.
+
+**Fix.** The miss waits for the difference and 10 ms, and loads once more. The second value passes the same checks. The tester's script had 44 failures in 19,905 reads before, and has none in 18,662.
+
+**Tests.** `ClockSkewTest.replicaWithAConstantLagDoesNotFailAMiss` and `replicaThatFallsFurtherBehindFailsAMissAfterOneReload` failed before. The first had expected an answer at once, which is safe only
+for an unchanged value. It now changes the value, and expects the later one after the wait.
+
+**Cost.** A second load, marked as a retry, and a wait of up to about twice the skew. A read with less time left is still shed at once (`missDoesNotWaitForAReplicaPastItsDeadline`), since no value that it may serve exists by then.
+
+## Still open
 
 **Other processes.** `invalidate` cannot reach them (`invalidationReachesTheLoadOfAnotherProcess`). A near-cache hit sends no message, so nothing can tell it of a change.
 A load's write can land just after the invalidation, whatever it read before, unless the write is conditional. The store's two functions offer neither a channel nor that. `maxStaleness` bounds both.

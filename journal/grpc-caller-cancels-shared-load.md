@@ -8,14 +8,22 @@ Found by a model tester. A reply from an expired entry cancelled its refresh, wh
 
 **Test.** `InterceptorsTest.endOfOneCallerDoesNotCancelASharedLoad`.
 
-**The fork had no deadline.** A model tester noticed in the code that a loader's call without `PropagationInterceptor` could hang forever. The fork of a load now has the load's deadline, and the callers'
-continuations leave it again (`sharedLoadHasItsOwnDeadline`). `expiredEntryOutlastsOnlyATransientStatus` covers `CANCELLED`.
+**The fork had no deadline.** A model tester noticed in the code that a loader's call without `PropagationInterceptor` could hang forever. The fork of a load is now cancelled after a timeout (see below), and the callers'
+continuations leave it again. `expiredEntryOutlastsOnlyATransientStatus` covers `CANCELLED`.
 
-**Cost.** With the gRPC module, each load holds a timer until its deadline. A store's lookup has no gRPC deadline, since each hit would hold one too.
+**Cost.** With the gRPC module, each load holds a timer until it ends. A store's lookup has no such timeout.
 
 ## The load's own deadline
 
-A model tester found two effects of that deadline. gRPC's timer raced the cache's, so 58 to 154 callers per run got its exception in place of a `ShedException`. A transient failure past the deadline is now a shed.
+A model tester found two effects of making `loadTimeout` the fork's gRPC deadline. gRPC's timer raced the cache's, so 58 to 154 callers per run got its exception in place of a `ShedException`. A transient failure past the deadline is now a shed.
 The test is `ClockSkewTest.loaderThatTimesOutAtItsDeadlineGivesAShed`, which failed before.
 
-The call is also cancelled at `loadTimeout`, so a key that always takes longer is never stored. In 0.3.0 its late value was, unless the channel had a `PropagationInterceptor`. That is open, and has no test.
+The call was also cancelled at `loadTimeout`, so a key that always took longer was never stored: 0 of 242 reads were answered. In 0.3.0 its late value was stored, unless the channel had a `PropagationInterceptor`.
+
+**Fix.** The fork has no gRPC deadline. The cache cancels it if the load is incomplete after both its deadline and `maxStaleness`, when its value could serve no read. A finished load's fork is never cancelled,
+so a stream that its loader opened stays open. The tester's script now answers every read after the first load.
+
+**Tests.** `InterceptorsTest.loadThatIsSlowerThanLoadTimeoutIsStored`, `hungLoadIsCancelledAfterLoadTimeoutAndMaxStaleness` and `contextOfAFinishedLoadIsNotCancelledOrPassedToItsCallers` failed before.
+The last two replace `sharedLoadHasItsOwnDeadline`, which demanded the cause of this bug.
+
+**Cost.** A hung call stays open for `maxStaleness`, and its server gets no deadline without a `PropagationInterceptor`.

@@ -1,40 +1,35 @@
 package dev.marisol.controls.grpc;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.cache.CancellationIsolator;
 import io.grpc.Context;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Gives a cache's shared work the values of the current gRPC context, but not its cancellation, and
- * its own deadline.
- */
+/** Gives a cache's shared work the values of the current gRPC context, but not its cancellation. */
 public final class ContextIsolator implements CancellationIsolator {
-  /** gRPC takes no other type of timer. The thread starts with the first deadline. */
-  private static final ScheduledExecutorService DEADLINE_TIMERS =
-      Executors.newSingleThreadScheduledExecutor(ContextIsolator::createThread);
-
   /** For {@link java.util.ServiceLoader}. */
   public ContextIsolator() {}
 
   @Override
-  public Scope isolateThread(Deadline deadline) {
+  public Scope isolateThread(@Nullable CompletionStage<?> timeout) {
     Context forked = Context.current().fork();
-    Context isolated =
-        deadline.getTimeoutNanos() == Deadline.NEVER
-            ? forked
-            : forked.withDeadlineAfter(
-                deadline.getRemainingNanos(), TimeUnit.NANOSECONDS, DEADLINE_TIMERS);
+    Context isolated = timeout == null ? forked : addTimeout(forked, timeout);
     Context previous = isolated.attach();
     return () -> isolated.detach(previous);
   }
 
-  private static Thread createThread(Runnable task) {
-    Thread thread = new Thread(task, "marisol-grpc-deadlines");
-    thread.setDaemon(true);
-    return thread;
+  /**
+   * A gRPC deadline would keep its timer, and cancel the loader's streams, after the load's end.
+   */
+  private static Context addTimeout(Context parent, CompletionStage<?> timeout) {
+    Context.CancellableContext context = parent.withCancellation();
+    var unused =
+        timeout.thenRun(
+            () ->
+                context.cancel(
+                    new TimeoutException("the load exceeded loadTimeout and maxStaleness")));
+    return context;
   }
 }

@@ -18,6 +18,7 @@ import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.cache.CacheLoader;
 import dev.marisol.controls.cache.KeyValueCacheStore;
 import dev.marisol.controls.cache.LookAsideCache;
+import dev.marisol.controls.cache.LookAsideCacheBuilder;
 import dev.marisol.controls.retry.RetryBudget;
 import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
@@ -26,6 +27,7 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -494,24 +496,93 @@ class InterceptorsTest {
   }
 
   @Test
-  void sharedLoadHasItsOwnDeadline() {
-    List<Context> contexts = new ArrayList<>();
+  void loadThatIsSlowerThanLoadTimeoutIsStored() throws Exception {
+    CompletableFuture<String> load = new CompletableFuture<>();
+    List<Context> loadContexts = new ArrayList<>();
+    LookAsideCache<String, String> cache =
+        createCacheBuilder(createCancellableLoader(load, loadContexts))
+            .ttl(Duration.ofMinutes(1))
+            .loadTimeout(Duration.ofMillis(20))
+            .build();
+
+    assertThat(catchThrowable(() -> cache.get("a"))).isInstanceOf(ShedException.class);
+    Thread.sleep(200);
+    load.complete("value");
+
+    assertThat(cache.getAsync("a", RequestContext.DEFAULT))
+        .isCompletedWithValueMatching(entry -> entry.value().equals("value"));
+    assertThat(loadContexts).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 300", "300, 20"})
+  void hungLoadIsCancelledAfterLoadTimeoutAndMaxStaleness(int timeoutMillis, int stalenessMillis) {
     CompletableFuture<String> load = new CompletableFuture<>();
     LookAsideCache<String, String> cache =
-        createCache(
-            (key, context) -> {
-              contexts.add(Context.current());
-              return load;
-            });
+        createCacheBuilder(createCancellableLoader(load, new ArrayList<>()))
+            .loadTimeout(Duration.ofMillis(timeoutMillis))
+            .maxStaleness(Duration.ofMillis(stalenessMillis))
+            .build();
+    long startNanos = System.nanoTime();
+
+    var unused = cache.getAsync("a", RequestContext.DEFAULT);
+
+    assertThat(load)
+        .failsWithin(Duration.ofSeconds(5))
+        .withThrowableThat()
+        .withMessageContaining("DEADLINE_EXCEEDED");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(300));
+  }
+
+  /** A loader may open a stream that outlasts its load. */
+  @Test
+  void contextOfAFinishedLoadIsNotCancelledOrPassedToItsCallers() {
+    CompletableFuture<String> load = new CompletableFuture<>();
+    List<Context> contexts = new ArrayList<>();
+    List<Runnable> timers = new ArrayList<>();
+    Scheduler scheduler =
+        new Scheduler() {
+          @Override
+          public long nanoTime() {
+            return System.nanoTime();
+          }
+
+          @Override
+          public Timer schedule(long delayNanos, Runnable task) {
+            timers.add(task);
+            return () -> timers.remove(task);
+          }
+        };
+    LookAsideCache<String, String> cache =
+        createCacheBuilder(createCancellableLoader(load, contexts)).scheduler(scheduler).build();
     var unused =
         cache.getAsync("a", RequestContext.DEFAULT).thenRun(() -> contexts.add(Context.current()));
+    List<Runnable> loadTimers = List.copyOf(timers);
 
     contexts.get(0).run(() -> load.complete("value"));
 
-    assertThat(contexts.get(0).getDeadline())
-        .isNotNull()
-        .matches(deadline -> deadline.timeRemaining(TimeUnit.MINUTES) == 1);
-    assertThat(contexts.get(1).getDeadline()).as("the continuation's deadline").isNull();
+    assertThat(timers).isEmpty();
+    assertThat(contexts.get(0).isCancelled()).isFalse();
+    assertThat(contexts.get(0).getDeadline()).isNull();
+    loadTimers.forEach(Runnable::run);
+    assertThat(contexts.get(0).isCancelled()).as("after a timer that was already due").isTrue();
+    assertThat(contexts.get(1).isCancelled()).as("the continuation's cancellation").isFalse();
+  }
+
+  /** Returns a loader whose {@code load} fails with its gRPC context, as a call does. */
+  private static CacheLoader<String, String> createCancellableLoader(
+      CompletableFuture<String> load, List<Context> loadContexts) {
+    return (key, context) -> {
+      loadContexts.add(Context.current());
+      Context.current()
+          .addListener(
+              cancelled ->
+                  load.completeExceptionally(
+                      Contexts.statusFromCancelled(cancelled).asRuntimeException()),
+              Runnable::run);
+      return load;
+    };
   }
 
   @ParameterizedTest
@@ -538,6 +609,11 @@ class InterceptorsTest {
 
   /** Returns a cache whose entries expire at once, and whose loads have 2 minutes. */
   private static LookAsideCache<String, String> createCache(CacheLoader<String, String> loader) {
+    return createCacheBuilder(loader).build();
+  }
+
+  private static LookAsideCacheBuilder<String, String> createCacheBuilder(
+      CacheLoader<String, String> loader) {
     Map<String, String> texts = new HashMap<>();
     return LookAsideCache.builder(
             new KeyValueCacheStore<String, String>(
@@ -548,8 +624,7 @@ class InterceptorsTest {
             loader)
         .ttl(Duration.ofNanos(1))
         .maxStaleness(Duration.ofMinutes(1))
-        .loadTimeout(Duration.ofMinutes(2))
-        .build();
+        .loadTimeout(Duration.ofMinutes(2));
   }
 
   @Test

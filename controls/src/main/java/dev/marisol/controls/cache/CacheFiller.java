@@ -35,6 +35,7 @@ final class CacheFiller<K, V> {
   private final boolean isPaced;
   private final ToLongFunction<? super V> ttlNanos;
   private final double ttlJitter;
+  private final long maxStalenessNanos;
   private final @Nullable ToLongFunction<? super V> currentAtNanos;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -61,6 +62,7 @@ final class CacheFiller<K, V> {
     this.isPaced = builder.isPaced;
     this.ttlNanos = Objects.requireNonNull(builder.ttlNanos);
     this.ttlJitter = builder.ttlJitter;
+    this.maxStalenessNanos = builder.maxStalenessNanos;
     this.currentAtNanos = builder.currentAtNanos;
     this.scheduler = builder.scheduler;
     this.random = builder.random;
@@ -133,7 +135,10 @@ final class CacheFiller<K, V> {
     BacklogSource.Call call =
         failsAtDeadline || !isPaced ? backlog.recordStart() : recordBoundedCall(backlog, context);
     CompletionStage<V> load =
-        Stages.startIsolated(context.deadline(), () -> startLoad(key, context));
+        Stages.startIsolated(
+            scheduler,
+            getCancellationDelayNanos(context.deadline()),
+            () -> startLoad(key, context));
     if (load instanceof QueuedLoad<V> queued) {
       queued.setStartListener(() -> startNanos.set(floors.dateLoad(key)));
     }
@@ -172,6 +177,13 @@ final class CacheFiller<K, V> {
           recorded.completeExceptionally(failure);
         });
     return recorded;
+  }
+
+  /** A value that misses {@code deadline} can still serve later reads, until it is too stale. */
+  private long getCancellationDelayNanos(Deadline deadline) {
+    return deadline.getTimeoutNanos() == Deadline.NEVER
+        ? Deadline.NEVER
+        : Math.max(deadline.getRemainingNanos(), maxStalenessNanos);
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.marisol.controls.cache;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
@@ -17,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class CacheRead<K, V> {
   /** The longest that a caller waits for a refresh while it could have the expired entry. */
   private static final long MAX_REFRESH_WAIT_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Allows for a variation in a replica's lag between two loads. */
+  private static final long REPLICA_WAIT_MARGIN_NANOS = MILLISECONDS.toNanos(10);
 
   /** What all reads of one cache share. */
   record Shared<K, V>(
@@ -52,6 +54,9 @@ final class CacheRead<K, V> {
   /** The same for the key's latest value. */
   private long minOrderedNanos;
 
+  /** Whether that time is only an upper bound, and the read has not yet waited for a replica. */
+  private boolean mayWaitForReplica;
+
   CacheRead(
       Shared<K, V> shared,
       K key,
@@ -77,9 +82,9 @@ final class CacheRead<K, V> {
     isStarted = true;
     invalidationNanos = shared.bound().floors().getInvalidationNanos(key);
     minOrderedNanos = shared.bound().floors().getMinOrderedNanos(key);
+    mayWaitForReplica = shared.bound().floors().isSkewed(key, minOrderedNanos);
     Stages.subscribe(
-        // A deadline would cost a timer that outlasts each hit.
-        Stages.startIsolated(Deadline.NONE, () -> lookup.apply(context)),
+        Stages.startIsolated(() -> lookup.apply(context)),
         this::onLookup,
         result::completeExceptionally);
     return result;
@@ -170,13 +175,40 @@ final class CacheRead<K, V> {
         shared
             .filler()
             .fill(key, loadContext, callerContext.deadline().getTimeoutNanos(), isCoalesced),
-        entry -> completeIfFresh(new Result<>(entry, false)),
+        this::onLoad,
         failure -> {
           boolean isStaleAbsence =
               failure instanceof NoSuchElementException
                   && shared.scheduler().nanoTime() - startNanos > shared.bound().maxNanos();
           onFailure.accept(isStaleAbsence ? new StaleValueException() : failure);
         });
+  }
+
+  /**
+   * A replica's value may be later than that of another process although clock skew dates it
+   * earlier. The order is certain once the replica has advanced by the difference.
+   */
+  private void onLoad(CacheEntry<V> entry) {
+    long waitNanos = minOrderedNanos - entry.currentAtNanos() + REPLICA_WAIT_MARGIN_NANOS;
+    if (mayWaitForReplica
+        && !isOrdered(entry)
+        && entry.ageNanos() <= shared.bound().maxNanos()
+        && waitNanos < callerContext.deadline().getRemainingNanos()
+        && waitNanos < context.deadline().getRemainingNanos()) {
+      mayWaitForReplica = false;
+      Stages.runIfIncomplete(result, shared.scheduler(), waitNanos, this::reloadFromReplica);
+    } else {
+      completeIfFresh(new Result<>(entry, false));
+    }
+  }
+
+  private void reloadFromReplica() {
+    try {
+      repeatLoad(new StaleValueException());
+    } catch (RuntimeException | Error failure) {
+      // A timer has no caller, and the coalescer would keep this read forever.
+      result.completeExceptionally(failure);
+    }
   }
 
   /** Returns a new value if a refresh supplies one promptly, and {@code expired} otherwise. */

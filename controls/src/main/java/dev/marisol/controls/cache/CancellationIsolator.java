@@ -1,7 +1,8 @@
 package dev.marisol.controls.cache;
 
-import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext.Scope;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detaches a thread from a framework's own cancellation, so that the end of one caller does not
@@ -10,8 +11,8 @@ import dev.marisol.controls.RequestContext.Scope;
  */
 public interface CancellationIsolator {
   /**
-   * Work that this thread starts until the scope is closed is cancelled at {@code deadline}, and
-   * not with its request.
+   * Work that this thread starts until the scope is closed is not cancelled with its request. It is
+   * cancelled when {@code timeout} completes, or never if that is null.
    */
-  Scope isolateThread(Deadline deadline);
+  Scope isolateThread(@Nullable CompletionStage<?> timeout);
 }

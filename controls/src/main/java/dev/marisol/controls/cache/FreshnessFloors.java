@@ -88,6 +88,11 @@ final class FreshnessFloors<K> {
     return latestValues.getFloorNanos(key) - STORE_RESOLUTION_NANOS;
   }
 
+  /** Returns whether {@code minOrderedNanos} comes from the upper bound of a skewed date. */
+  boolean isSkewed(K key, long minOrderedNanos) {
+    return skewedValues.getFloorNanos(key) + 1 - minOrderedNanos >= 0;
+  }
+
   long getInvalidationNanos(K key) {
     return invalidations.getFloorNanos(key);
   }

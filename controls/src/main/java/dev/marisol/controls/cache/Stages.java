@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Callbacks on stages that, unlike {@code whenComplete}, never build a stack trace. */
 final class Stages {
@@ -57,22 +58,38 @@ final class Stages {
   }
 
   /** As {@link #start}, for work that the cancellation of the current request must not end. */
+  static <T> CompletionStage<T> startIsolated(Supplier<? extends CompletionStage<T>> action) {
+    return callIsolated(null, () -> start(action), 0);
+  }
+
+  /**
+   * As {@link #startIsolated(Supplier)}. The framework cancels the work if it is incomplete after
+   * {@code timeoutNanos}, which may be {@link Deadline#NEVER}.
+   */
   static <T> CompletionStage<T> startIsolated(
-      Deadline deadline, Supplier<? extends CompletionStage<T>> action) {
-    return callIsolated(deadline, () -> start(action), 0);
+      Scheduler scheduler, long timeoutNanos, Supplier<? extends CompletionStage<T>> action) {
+    if (ISOLATORS.isEmpty() || timeoutNanos == Deadline.NEVER) {
+      return startIsolated(action);
+    }
+    CompletableFuture<Boolean> timeout = new CompletableFuture<>();
+    Timer timer = scheduler.schedule(timeoutNanos, () -> timeout.complete(true));
+    CompletionStage<T> stage = callIsolated(timeout, () -> start(action), 0);
+    subscribe(stage, value -> timer.cancel(), failure -> timer.cancel());
+    return stage;
   }
 
-  /** Runs {@code action} outside the framework's deadline of the work that has just ended. */
+  /** Runs {@code action} outside the framework's cancellation of the work that has just ended. */
   static <T> void runIsolated(Supplier<T> action) {
-    var unused = callIsolated(Deadline.NONE, action, 0);
+    var unused = callIsolated(null, action, 0);
   }
 
-  private static <T> T callIsolated(Deadline deadline, Supplier<T> action, int isolatorIndex) {
+  private static <T> T callIsolated(
+      @Nullable CompletionStage<?> timeout, Supplier<T> action, int isolatorIndex) {
     if (isolatorIndex == ISOLATORS.size()) {
       return action.get();
     }
-    try (Scope unused = ISOLATORS.get(isolatorIndex).isolateThread(deadline)) {
-      return callIsolated(deadline, action, isolatorIndex + 1);
+    try (Scope unused = ISOLATORS.get(isolatorIndex).isolateThread(timeout)) {
+      return callIsolated(timeout, action, isolatorIndex + 1);
     }
   }
 

@@ -3,8 +3,8 @@ package dev.marisol.controls.cache;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ShedException;
@@ -30,6 +30,7 @@ class ClockSkewTest {
   private final Map<String, String> server = new HashMap<>();
   private int loadCount;
   private boolean isServerDown;
+  private Duration replicaLag = Duration.ofMillis(1500);
   private final LookAsideCache<String, String> cache = createCache(createStore(0), MAX_STALENESS);
   private final CacheEntry<String> oldEntry =
       new CacheEntry<>("old", clock, clock.nanoTime(), clock.nanoTime() + MAX_STALENESS.toNanos());
@@ -183,26 +184,61 @@ class ClockSkewTest {
     assertThat(cache.get("a")).isEqualTo("load 1");
   }
 
+  /** The other process's value may be as late as 500 ms before the start, given the skew. */
   @Test
-  @ExpectedToFail(
-      value = "Another process's value counts as current until the latest date that skew allows",
-      withExceptions = AssertionError.class)
   void replicaWithAConstantLagDoesNotFailAMiss() {
+    var read = startMissOnALaggingReplica(RequestContext.DEFAULT);
+
+    clock.advance(Duration.ofMillis(290));
+    assertThat(read).isNotDone();
+    clock.advance(Duration.ofMillis(20));
+
+    assertThat(read).isCompletedWithValueMatching(entry -> entry.value().equals("load 3"));
+  }
+
+  @Test
+  void replicaThatFallsFurtherBehindFailsAMissAfterOneReload() {
+    var read = startMissOnALaggingReplica(RequestContext.DEFAULT);
+
+    replicaLag = replicaLag.plusMillis(100);
+    clock.advance(Duration.ofSeconds(5));
+
+    assertStaleValueFailure(read);
+    assertThat(loadCount).isEqualTo(3);
+  }
+
+  @Test
+  void missDoesNotWaitForAReplicaPastItsDeadline() {
+    Deadline deadline = Deadline.of(clock, clock.nanoTime(), Duration.ofMillis(900).toNanos());
+
+    assertStaleValueFailure(
+        startMissOnALaggingReplica(RequestContext.DEFAULT.withDeadline(deadline)));
+  }
+
+  private static void assertStaleValueFailure(CompletableFuture<?> read) {
+    assertThat(read)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withCauseInstanceOf(StaleValueException.class);
+  }
+
+  /** Reads after 700 ms, when the value that the reader took from another process has expired. */
+  private CompletableFuture<CacheEntry<String>> startMissOnALaggingReplica(RequestContext context) {
     LookAsideCache<String, String> reader = createReplicaCache();
     createReplicaCache().get("a");
     clock.advance(Duration.ofMillis(100));
-    reader.get("a");
+    assertThat(reader.get("a")).isEqualTo("load 1");
     clock.advance(Duration.ofMillis(600));
-
-    assertThatCode(() -> reader.get("a")).doesNotThrowAnyException();
+    return reader.getAsync("a", context);
   }
 
   private LookAsideCache<String, String> createReplicaCache() {
-    return LookAsideCache.builder(createStore(0), (key, context) -> completedFuture("row"))
+    return LookAsideCache.builder(
+            createStore(0), (key, context) -> completedFuture("load " + ++loadCount))
         .ttl(Duration.ofMillis(500))
         .maxStaleness(Duration.ofSeconds(10))
         .expiry(Expiry.STRICT)
-        .currentAtNanos(value -> clock.nanoTime() - Duration.ofMillis(1500).toNanos())
+        .currentAtNanos(value -> clock.nanoTime() - replicaLag.toNanos())
         .scheduler(clock)
         .build();
   }
