@@ -26,3 +26,17 @@ and after a session's lookup the rule would exempt the handler.
 
 A model tester found that each 429 after a remember-me login lacked the rotated cookie, so the rider's next login got 401. Jetty's `reset` restores a new session's cookie, and
 `ProblemWriter` then skipped every `Set-Cookie`. It now sets each kept header to all of its earlier values. The test is `ProblemWriterTest`, which failed before. No cost is known.
+
+## Lookups outside `ProviderManager`
+
+A model tester suspected this from the code. A token filter that calls `loadUserByUsername` and ignores its exceptions answered 1,463 of 3,000 valid requests with 401 at twice the capacity.
+A provider without a manager failed likewise, and a shed logout left its remember-me tokens valid.
+
+**Cause.** The exemption named three classes.
+
+**Fix.** `UnshedCallers` also matches every implementation of `authenticate`, `loadUserByUsername`, `autoLogin` and `logout` of Spring Security's interfaces, lambdas included. Other methods of those classes are still shed.
+The same load now gives no 401.
+
+**Tests.** `DataSourceGatesTest.lookupOfAProviderWithoutAManagerIsNotShed`, `onlyTheLookupOfAUserServiceIsNotShed` and `logoutRemovesTheRememberMeTokens` failed before.
+
+**Cost.** Those queries are not limited, also if a handler makes them. The gate cannot recognize a filter's own query, so that filter must let `ShedException` pass.

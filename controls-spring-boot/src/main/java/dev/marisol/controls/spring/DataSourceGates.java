@@ -12,7 +12,6 @@ import java.lang.reflect.Modifier;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
@@ -25,7 +24,6 @@ import org.springframework.aop.support.DelegatingIntroductionInterceptor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.InfrastructureProxy;
-import org.springframework.util.ClassUtils;
 
 /**
  * Gives each {@link DataSource} bean a gate. Threads without a request context, such as migrations
@@ -38,19 +36,6 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
     @Override
     Object getWrappedObject();
   }
-
-  /**
-   * The classes whose queries go to the pool if they are shed. Spring Security would answer that
-   * with 401, and Spring Session saves after the handler's commit. See
-   * journal/shed-in-authentication.md.
-   */
-  private static final List<String> UNSHED_CALLERS =
-      Stream.of(
-              "org.springframework.security.authentication.ProviderManager",
-              "org.springframework.security.web.authentication.rememberme.AbstractRememberMeServices",
-              "org.springframework.session.jdbc.JdbcIndexedSessionRepository")
-          .filter(name -> ClassUtils.isPresent(name, DataSourceGates.class.getClassLoader()))
-          .toList();
 
   private final ObjectProvider<AdmissionProperties> properties;
   private final List<AdmissionMetrics> metrics = new CopyOnWriteArrayList<>();
@@ -102,25 +87,11 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
           DataSource.class.getMethod("getConnection", call.getMethod().getParameterTypes()),
           call.getArguments());
     } catch (ShedException shed) {
-      if (hasUnshedCaller()) {
+      if (UnshedCallers.isOnStack()) {
         return call.proceed();
       }
       throw shed;
     }
-  }
-
-  private static boolean hasUnshedCaller() {
-    return !UNSHED_CALLERS.isEmpty()
-        && StackWalker.getInstance()
-            .walk(frames -> frames.anyMatch(DataSourceGates::isUnshedCaller));
-  }
-
-  /** Nested classes count too: with {@code FlushMode.IMMEDIATE}, a session saves itself. */
-  private static boolean isUnshedCaller(StackWalker.StackFrame frame) {
-    String className = frame.getClassName();
-    int nestedIndex = className.indexOf('$');
-    return UNSHED_CALLERS.contains(
-        nestedIndex < 0 ? className : className.substring(0, nestedIndex));
   }
 
   @Override

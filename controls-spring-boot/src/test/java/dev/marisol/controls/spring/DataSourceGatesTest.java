@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
+import org.springframework.core.InfrastructureProxy;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
@@ -33,7 +34,10 @@ import org.springframework.security.authentication.dao.DaoAuthenticationProvider
 import org.springframework.security.core.Authentication;
 import org.springframework.security.core.userdetails.User;
 import org.springframework.security.core.userdetails.UserDetails;
+import org.springframework.security.core.userdetails.UserDetailsService;
 import org.springframework.security.web.authentication.rememberme.AbstractRememberMeServices;
+import org.springframework.security.web.authentication.rememberme.JdbcTokenRepositoryImpl;
+import org.springframework.security.web.authentication.rememberme.PersistentTokenBasedRememberMeServices;
 import org.springframework.session.FlushMode;
 import org.springframework.session.Session;
 import org.springframework.session.SessionRepository;
@@ -54,6 +58,62 @@ class DataSourceGatesTest {
           assertThat(
                   manager.authenticate(new UsernamePasswordAuthenticationToken("ana", "password")))
               .matches(authentication -> authentication.isAuthenticated());
+        });
+  }
+
+  @Test
+  void lookupOfAProviderWithoutAManagerIsNotShed() {
+    runAfterTheDeadline(
+        gated ->
+            assertThat(
+                    new DaoAuthenticationProvider(name -> loadUser(gated, name))
+                        .authenticate(new UsernamePasswordAuthenticationToken("ana", "password")))
+                .matches(authentication -> authentication.isAuthenticated()));
+  }
+
+  /** A token filter calls this service itself, and usually answers any failure with 401. */
+  @Test
+  void onlyTheLookupOfAUserServiceIsNotShed() {
+    runAfterTheDeadline(
+        gated -> {
+          var users =
+              new UserDetailsService() {
+                @Override
+                public UserDetails loadUserByUsername(String name) {
+                  return findProfile(name);
+                }
+
+                UserDetails findProfile(String name) {
+                  return loadUser(gated, name);
+                }
+              };
+          UserDetailsService lambda = name -> loadUser(gated, name);
+
+          assertThat(users.loadUserByUsername("ana").getUsername()).isEqualTo("ana");
+          assertThat(lambda.loadUserByUsername("ana").getUsername()).isEqualTo("ana");
+          assertThatThrownBy(() -> users.findProfile("ana")).isInstanceOf(ShedException.class);
+        });
+  }
+
+  @Test
+  void logoutRemovesTheRememberMeTokens() {
+    runAfterTheDeadline(
+        gated -> {
+          JdbcTemplate pool =
+              new JdbcTemplate((DataSource) ((InfrastructureProxy) gated).getWrappedObject());
+          pool.execute(JdbcTokenRepositoryImpl.CREATE_TABLE_SQL);
+          pool.update("insert into persistent_logins values ('ana', 'series', 'token', now())");
+          JdbcTokenRepositoryImpl tokens = new JdbcTokenRepositoryImpl();
+          tokens.setDataSource(gated);
+
+          new PersistentTokenBasedRememberMeServices("key", name -> loadUser(gated, name), tokens)
+              .logout(
+                  createMock(
+                      HttpServletRequest.class, Map.of("getContextPath", "", "isSecure", true)),
+                  createMock(HttpServletResponse.class, Map.of()),
+                  new UsernamePasswordAuthenticationToken("ana", "password"));
+
+          assertThat(pool.queryForList("select * from persistent_logins")).isEmpty();
         });
   }
 

@@ -1,8 +1,10 @@
 package dev.marisol.controls.spring.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.controls.ContextHeaders;
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.client.Call;
 import dev.marisol.controls.client.Client;
 import dev.marisol.controls.client.Outcome;
@@ -78,6 +80,17 @@ final class OriginClient implements Client<HttpCall, HttpReply> {
             .method(request.method(), body)
             .uri(URI.create(origin + uri.getRawPath() + query));
     ContextHeaders.writeContext(call.context(), attempt::setHeader);
+    request
+        .headers()
+        .firstValue(ContextHeaders.TIMEOUT_HEADER)
+        .filter(millis -> isShorterTimeout(millis, call.context().deadline()))
+        .ifPresent(millis -> attempt.setHeader(ContextHeaders.TIMEOUT_HEADER, millis));
     return attempt.build();
+  }
+
+  private static boolean isShorterTimeout(String millis, Deadline deadline) {
+    return millis.matches("[0-9]+")
+        && ContextHeaders.parseNumber(ContextHeaders.TIMEOUT_HEADER, millis)
+            < NANOSECONDS.toMillis(deadline.getRemainingNanos());
   }
 }

@@ -372,6 +372,25 @@ class FailoverRequestFactoryTest {
     assertThat(servers.stream().flatMap(server -> server.requests.stream())).hasSizeLessThan(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"250, 250, 250", "90000, 1000, 50000", "soon, 1000, 50000"})
+  void timeoutHeaderIsTheShorterOfTheRequestsAndTheDeadline(
+      String header, long minMillis, long maxMillis) throws IOException {
+    Server server = new Server(200);
+
+    try (RequestContext.Scope unused = attachTimeout(Duration.ofSeconds(50))) {
+      createClient(server)
+          .get()
+          .header(ContextHeaders.TIMEOUT_HEADER, header)
+          .retrieve()
+          .toBodilessEntity();
+    }
+
+    assertThat(server.requests.get(0).get(ContextHeaders.TIMEOUT_HEADER))
+        .singleElement()
+        .satisfies(sent -> assertThat(Long.parseLong(sent)).isBetween(minMillis, maxMillis));
+  }
+
   @Test
   void ownTimeoutAppliesWithoutADeadline() throws IOException {
     var factory = FailoverRequestFactory.builder(budget).timeout(Duration.ofMillis(100)).build();
