@@ -19,7 +19,6 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -29,9 +28,13 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.eclipse.jetty.ee10.servlet.AsyncContextEvent;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.thread.ScheduledExecutorScheduler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,19 +44,36 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class AdmissionFilterTest {
-  /** Jetty loses a timeout that fires before the scheduling thread has stored its task. */
-  private static final long ASYNC_TIMEOUT_MILLIS = 1000;
+  private static final long ASYNC_TIMEOUT_MILLIS = 10;
 
   private final WorkerGate gate =
       WorkerGate.builder()
           .limit(ConcurrencyLimit.ofFixed(1))
           .abandonedWorkTimeout(Duration.ofMillis(50))
           .build();
-  private final Server server =
-      new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  private final Server server = createServer();
   private final HttpClient client = HttpClient.newHttpClient();
   private final BlockingQueue<AsyncContext> suspended = new LinkedBlockingQueue<>();
   private final BlockingQueue<RequestContext> seenContexts = new LinkedBlockingQueue<>();
+
+  /**
+   * Jetty loses a timeout that fires before the scheduling thread has stored its task. That thread
+   * holds the request's lock until then, and {@code getState} waits for it.
+   */
+  private static final class OrderedTimeoutScheduler extends ScheduledExecutorScheduler {
+    @Override
+    public Task schedule(Runnable task, long delay, TimeUnit unit) {
+      return super.schedule(
+          () -> {
+            if (task instanceof AsyncContextEvent event) {
+              var unused = event.getServletRequestState().getState();
+            }
+            task.run();
+          },
+          delay,
+          unit);
+    }
+  }
 
   private final class ContextRecorder implements AsyncListener {
     @Override
@@ -97,6 +117,14 @@ class AdmissionFilterTest {
         default -> response.setStatus(200);
       }
     }
+  }
+
+  private static Server createServer() {
+    Server server = new Server(null, new OrderedTimeoutScheduler(), null);
+    ServerConnector connector = new ServerConnector(server);
+    connector.setHost(InetAddress.getLoopbackAddress().getHostAddress());
+    server.addConnector(connector);
+    return server;
   }
 
   @BeforeEach
@@ -170,6 +198,35 @@ class AdmissionFilterTest {
     assertThat(sendRequest(path).get().statusCode()).isEqualTo(expectedStatus);
 
     assertOneRequestWasAdmittedAndReleased();
+  }
+
+  @Test
+  void requestThatTimedOutKeepsItsWorkerForTheAbandonedWorkTimeout() throws Exception {
+    BlockingQueue<Runnable> timers = new LinkedBlockingQueue<>();
+    Scheduler scheduler =
+        new Scheduler() {
+          @Override
+          public long nanoTime() {
+            return System.nanoTime();
+          }
+
+          @Override
+          public Timer schedule(long delayNanos, Runnable task) {
+            timers.add(task);
+            return () -> {};
+          }
+        };
+    WorkerGate fixed =
+        WorkerGate.builder().limit(ConcurrencyLimit.ofFixed(1)).scheduler(scheduler).build();
+    server.stop();
+    startServer(fixed);
+
+    sendRequest("/async-timeout").get();
+    Runnable timeout = timers.take();
+
+    assertThat(fixed.getRunningCount()).isEqualTo(1);
+    timeout.run();
+    assertThat(fixed.getRunningCount()).isZero();
   }
 
   @Test
