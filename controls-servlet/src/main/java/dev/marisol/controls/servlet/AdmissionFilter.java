@@ -130,6 +130,9 @@ public final class AdmissionFilter extends HttpFilter {
     ShedReason reason = permit.getShedReason();
     if (reason == null) {
       runAdmitted(request, response, chain, admission.context(), permit);
+    } else if (request.getDispatcherType() == DispatcherType.INCLUDE) {
+      // An include cannot set the status, so the shed would become part of a successful page.
+      throw new ShedException(reason);
     } else {
       shedResponder.sendResponse(request, response, reason);
     }

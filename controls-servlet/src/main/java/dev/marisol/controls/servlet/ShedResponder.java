@@ -2,6 +2,7 @@ package dev.marisol.controls.servlet;
 
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
@@ -25,13 +26,16 @@ public interface ShedResponder {
 
   /**
    * Replaces what a handler has written with the shed response, and returns true. Returns false if
-   * {@code failure} was not caused by a {@link ShedException}, or {@code response} is committed.
+   * {@code failure} was not caused by a {@link ShedException}, {@code response} is committed, or
+   * {@code request} is an include, which cannot set the status.
    */
   default boolean tryReplaceResponse(
       HttpServletRequest request, HttpServletResponse response, Throwable failure)
       throws IOException {
     ShedReason reason = ShedException.findReason(failure);
-    if (reason == null || response.isCommitted()) {
+    if (reason == null
+        || response.isCommitted()
+        || request.getDispatcherType() == DispatcherType.INCLUDE) {
       return false;
     }
     ProblemWriter.discardBody(response);

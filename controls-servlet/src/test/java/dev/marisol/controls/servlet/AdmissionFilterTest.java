@@ -9,11 +9,14 @@ import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
 import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.Permit;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.admission.WorkerGate;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -96,8 +99,11 @@ class AdmissionFilterTest {
   private final class TestServlet extends HttpServlet {
     @Override
     protected void doGet(HttpServletRequest request, HttpServletResponse response)
-        throws IOException {
+        throws IOException, ServletException {
       seenContexts.add(RequestContext.getCurrent());
+      if (request.getDispatcherType() == DispatcherType.INCLUDE) {
+        throw new ShedException(ShedReason.QUEUE_FULL);
+      }
       switch (request.getRequestURI()) {
         case "/suspend" -> suspended.add(request.startAsync());
         case "/subscribe" -> {
@@ -112,6 +118,11 @@ class AdmissionFilterTest {
         case "/async-throw" -> {
           request.startAsync().setTimeout(ASYNC_TIMEOUT_MILLIS);
           throw new IOException("planned failure");
+        }
+        case "/page" -> {
+          response.getOutputStream().print("<p>");
+          request.getRequestDispatcher("/fragment").include(request, response);
+          response.getOutputStream().print("</p>");
         }
         case "/throw" -> throw new IOException("planned failure");
         default -> response.setStatus(200);
@@ -133,6 +144,10 @@ class AdmissionFilterTest {
   }
 
   private void startServer(WorkerGate serverGate) throws Exception {
+    startServer(serverGate, "/*");
+  }
+
+  private void startServer(WorkerGate serverGate, String filteredPath) throws Exception {
     AdmissionFilter filter =
         new AdmissionFilter(
             serverGate,
@@ -140,7 +155,9 @@ class AdmissionFilterTest {
             request ->
                 request.getRequestURI().equals("/healthz") ? Priority.EXEMPT : Priority.NORMAL);
     ServletContextHandler handler = new ServletContextHandler();
-    handler.addFilter(filter, "/*", EnumSet.allOf(DispatcherType.class)).setAsyncSupported(true);
+    handler
+        .addFilter(filter, filteredPath, EnumSet.allOf(DispatcherType.class))
+        .setAsyncSupported(true);
     handler.addServlet(new TestServlet(), "/*").setAsyncSupported(true);
     server.setHandler(handler);
     server.start();
@@ -175,6 +192,26 @@ class AdmissionFilterTest {
         .isEqualTo("{\"status\":429,\"code\":\"shed\",\"detail\":\"deadline_expired\"}");
     assertThat(seenContexts).isEmpty();
     assertThat(sendRequest("/healthz").get().statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void shedInAnIncludeReplacesTheWholePage() throws Exception {
+    HttpResponse<String> shed = sendRequest("/page").get();
+
+    assertThat(shed.statusCode()).isEqualTo(429);
+    assertThat(shed.body())
+        .isEqualTo("{\"status\":429,\"code\":\"shed\",\"detail\":\"queue_full\"}");
+  }
+
+  @Test
+  void refusedIncludeFailsAPageOutsideTheFilter() throws Exception {
+    server.stop();
+    startServer(gate, "/fragment");
+
+    HttpResponse<String> response = sendRequest("/page", "Request-Timeout-Ms", "0").get();
+
+    assertThat(response.statusCode()).isEqualTo(500);
+    assertThat(gate.getShedCount(ShedReason.DEADLINE_EXPIRED)).isEqualTo(1);
   }
 
   @Test

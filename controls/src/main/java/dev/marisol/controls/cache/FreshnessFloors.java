@@ -17,7 +17,7 @@ final class FreshnessFloors<K> {
   /** {@link KeyValueCacheStore} dates an entry up to this much earlier than its load did. */
   private static final long STORE_RESOLUTION_NANOS = MILLISECONDS.toNanos(5);
 
-  private record Floor(Object key, long currentAtNanos) {}
+  private record SharingKey(Object key, long invalidationNanos, long latestValueNanos) {}
 
   private final NanoClock clock;
   private final long noFloorNanos;
@@ -101,10 +101,16 @@ final class FreshnessFloors<K> {
     return getInvalidationNanos(key) - timeNanos > 0;
   }
 
-  /** Returns a key under which only reads with the same floor share their work. */
+  /**
+   * Returns a key under which only reads with the same floors share their work. The later floor
+   * would not suffice: that of a value can be in the future, and hide an invalidation.
+   */
   Object getSharingKey(K key) {
-    long floorNanos = getFloorNanos(key);
-    return floorNanos == noFloorNanos ? key : new Floor(key, floorNanos);
+    long invalidationNanos = invalidations.getFloorNanos(key);
+    long latestValueNanos = latestValues.getFloorNanos(key);
+    return invalidationNanos == noFloorNanos && latestValueNanos == noFloorNanos
+        ? key
+        : new SharingKey(key, invalidationNanos, latestValueNanos);
   }
 
   private long getFloorNanos(K key) {

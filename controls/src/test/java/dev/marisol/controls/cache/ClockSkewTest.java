@@ -10,6 +10,7 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ShedException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +134,40 @@ class ClockSkewTest {
     clock.advance(Duration.ofMillis(500));
 
     assertThat(reader.get("a")).isEqualTo("new");
+  }
+
+  /** A fast load after another process's value raises the key's floor to 5 ms in the future. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 4, 6})
+  void readAfterAnInvalidationDoesNotJoinAnEarlierLoad(int delayMillis) {
+    List<CompletableFuture<String>> loads = new ArrayList<>();
+    LookAsideCache<String, String> reader =
+        LookAsideCache.<String, String>builder(
+                createStore(0),
+                (key, context) -> {
+                  loads.add(new CompletableFuture<>());
+                  return loads.get(loads.size() - 1);
+                })
+            .ttl(MAX_STALENESS)
+            .maxStaleness(MAX_STALENESS)
+            .scheduler(clock)
+            .build();
+    createStore(0).put("a", oldEntry);
+    clock.advance(Duration.ofMillis(100));
+    assertThat(reader.get("a")).isEqualTo("old");
+    reader.invalidate("a");
+    var unusedFirst = reader.getAsync("a", RequestContext.DEFAULT);
+    loads.get(0).complete("first change");
+    reader.invalidate("a");
+    var unusedSecond = reader.getAsync("a", RequestContext.DEFAULT);
+    clock.advance(Duration.ofMillis(delayMillis));
+
+    reader.invalidate("a");
+    var read = reader.getAsync("a", RequestContext.DEFAULT);
+    loads.get(1).complete("second change");
+    loads.forEach(load -> load.complete("third change"));
+
+    assertThat(read).isCompletedWithValueMatching(entry -> entry.value().equals("third change"));
   }
 
   /** A gRPC call has the load's deadline, and its timer may run before the cache's. */
