@@ -9,3 +9,8 @@ Found by a model tester. `sweep` found a safe load and exited 0, as the manual s
 **Test.** `OwnServiceIT.sweepWritesItsOwnExitStatusAlthoughARunFailed`.
 
 **Cost.** None known.
+
+## No file without a finished run
+
+A model tester noticed that a sweep whose first `reset` fails exits 3 with no `result.json`, since the file took its top level from the first run.
+It is now written with an empty `runs`, beside a `junit.xml` with one error. The test is `OwnServiceIT.sweepWritesItsExitStatusAlthoughNoRunFinished`.

@@ -52,4 +52,30 @@ No shipped scenario changes its size on 2, 3, 4 or 8 cores.
 
 **A TTL action.** The same tester found that the TTL of a `set` action is converted by the factor that was fitted to `cache.ttl`, and was not compared. With `train_skew: 1.2`, 5 s and then 30 s, the reduced chain
 passed a slowdown that collapses the original. The utilizations are now also compared at each such TTL, without the faults. That scenario exits 2 on three cores, and its reduction for four
-collapses in simulation. The test is `usesNoReductionThatChangesTheHitRatioAfterATtlAction`. The cost is that the default chain with a TTL set to 5 s no longer fits two cores. A converted TTL still moves the time of expiry.
+collapses in simulation. The test is `usesNoReductionThatChangesTheHitRatioAfterATtlAction`. The cost is that the default chain with a TTL set to 5 s no longer fits two cores.
+
+## The booking node's tolerance
+
+A model that reviewed the factor of 1.25, and a model tester, each found that it admits false passes. It assumed that gateways spread the load over all booking nodes.
+
+- Only `admission` reports a backlog, so with `coalescing` or `near-cache` alone calls stay at a busy home node. With `train_skew: 1`, `booking.capacity: 50000` and a surge to 85% of it,
+  `off-with-coalescing` collapsed on eight nodes (95,792 lost at scale 0.2) and `industry` lost 1,728. Both lost nothing on two nodes. `on`, `off` and `off-with-coalescing+admission` lost nothing on eight.
+- Calls are spread only within a cell of eight nodes, and the last two cells overlap. With controls off, four of 12 nodes get 1.5 times the mean. That chain collapsed at 82% of its capacity, and lost nothing on three nodes.
+
+**Fix.** Sizing and `sweep` know the control sets, also those of variants and actions. If one keeps calls at their home node, that node has the tolerance of every other: 5% or 3 points.
+The load of round robin within cells is always compared with that tolerance. Dropping the factor for all sets would again refuse the default chain with a `booking.capacity`.
+
+**Tests.** `MachineSizingTest.refusesAnotherLoadOfAHomeNodeThatGatewaysDoNotBypass` and `usesNoReductionThatMergesUnevenCellsOfBookingNodes`.
+
+**Cost.** Those sets need `--simulate` or a larger machine if the booking tier has a capacity. `validate` sizes for `off` and `on`.
+
+## Expiry against a later fault
+
+The same tester suspected that a converted TTL moves a wave of expiry. With `train_skew: 1.1`, a TTL of 5 s became 8.6 s. After a `flush` at 2 s, a slowdown at 7 s cost the original 4,885 requests
+and a fifth of it 172, where 977 were due. With the slowdown at 5 s the losses were 693 and 259.
+
+**Fix.** If a fault ends one TTL or more after the start of another fault or an action, a reduction may change the TTL by only 5% and 1.5 s. The TTL cannot stay as it is, since the hit ratio would fall.
+
+**Test.** The two cases with a slowdown at 32 s in `refusesAKeyWhoseEffectTheReductionWouldChange`.
+
+**Cost.** Such a scenario needs a larger machine; no shipped one does on 2, 3, 4 or 8 cores. A shift within the tolerance, or against a rate profile, remains.

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
@@ -49,22 +50,20 @@ final class OverrideOptions {
   }
 
   Scenario resolveForServing(ScenarioDocument document, PrintWriter out) {
-    return sizeForMachine(document, MachineSizing::shrinkToServe, out).resolve();
-  }
-
-  Scenario resolveForMachine(ScenarioDocument document, PrintWriter out) {
-    return sizeForMachine(document, out).resolve();
+    return shrinkDocument(document, MachineSizing::shrinkToServe, out).resolve();
   }
 
   /**
    * Returns the scenario to run on this machine's processes. Unless the scale was given, a scenario
    * that is too large is shrunk, and one line on {@code out} says so.
    */
-  ScenarioDocument sizeForMachine(ScenarioDocument document, PrintWriter out) {
-    return sizeForMachine(document, MachineSizing::shrinkToFit, out);
+  ScenarioDocument sizeForMachine(
+      ScenarioDocument document, List<ControlSet> controlSets, PrintWriter out) {
+    return shrinkDocument(
+        document, (full, machine) -> MachineSizing.shrinkToFit(full, machine, controlSets), out);
   }
 
-  private ScenarioDocument sizeForMachine(
+  private ScenarioDocument shrinkDocument(
       ScenarioDocument document,
       BiFunction<ScenarioDocument, Machine, Optional<ScenarioDocument>> shrinker,
       PrintWriter out) {

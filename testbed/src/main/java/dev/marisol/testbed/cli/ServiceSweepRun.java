@@ -103,17 +103,25 @@ final class ServiceSweepRun {
               axis,
               List.of(new Panel(ServiceSpec.CONTROLS.name(), safeLoad)),
               sweep.getSamples()));
-      if (!finishedRuns.isEmpty()) {
-        ResultCommands.publishSweepRuns(finishedRuns, path, ExitStatus.INVALID);
-      }
+      publishResults(path, ExitStatus.INVALID);
     }
-    if (!finishedRuns.isEmpty() && !sweep.isInvalid()) {
-      ResultCommands.publishSweepRuns(finishedRuns, path, getExitStatus());
+    if (!sweep.isInvalid()) {
+      publishResults(path, getExitStatus());
     }
     out.println();
     sweep.getSamples().forEach(sample -> out.println(describeSample(sample)));
     out.printf("%n%s%n", describeSafeLoad());
     return getExitStatus();
+  }
+
+  private void publishResults(Path directory, int exitStatus) throws IOException {
+    if (finishedRuns.isEmpty()) {
+      Scenario scenario = document.resolve();
+      ResultCommands.publishEmptySweep(
+          scenario.name(), scenario.seed(), scenario.scale(), directory, exitStatus);
+    } else {
+      ResultCommands.publishSweepRuns(finishedRuns, directory, exitStatus);
+    }
   }
 
   private int getExitStatus() {

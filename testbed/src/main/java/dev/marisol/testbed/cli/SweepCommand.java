@@ -122,7 +122,9 @@ final class SweepCommand implements Callable<Integer> {
     int jobCount = batch.getJobCount();
     if (confirmsBoundary || randomPointCount > 0) {
       // Refuses a scenario that this machine cannot run before the map is simulated.
-      scenarioOptions.getOverrides().sizeForMachine(document, new PrintWriter(Writer.nullWriter()));
+      scenarioOptions
+          .getOverrides()
+          .sizeForMachine(document, controlSets, new PrintWriter(Writer.nullWriter()));
     }
     try (LockedDirectory directory =
         LockedDirectory.acquire(output.createDirectory(scenario.name() + "-sweep"))) {
@@ -168,7 +170,11 @@ final class SweepCommand implements Callable<Integer> {
             simulation,
             plan,
             new RunClassifier(new ProcessRunner(), directory, false),
-            document -> scenarioOptions.getOverrides().resolveForMachine(document, out));
+            document ->
+                scenarioOptions
+                    .getOverrides()
+                    .sizeForMachine(document, controlSets, out)
+                    .resolve());
     int status = confirmPoints(map, confirmer, directory);
     out.println("Map: " + directory.resolve(MapFiles.HTML_FILE));
     return ExitStatus.combine(

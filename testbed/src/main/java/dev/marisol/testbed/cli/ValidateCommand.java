@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Durations;
 import dev.marisol.testbed.scenario.IrreducibleScenarioException;
@@ -13,6 +14,7 @@ import dev.marisol.testbed.scenario.Trigger;
 import dev.marisol.testbed.scenario.Variant;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.commons.lang3.StringUtils;
 import picocli.CommandLine.Command;
@@ -75,7 +77,9 @@ final class ValidateCommand implements Callable<Integer> {
   /** A scenario that cannot be reduced enough is still valid, since it can be simulated. */
   private ScenarioDocument sizeForMachine(ScenarioDocument document, PrintWriter out) {
     try {
-      return scenarioOptions.getOverrides().sizeForMachine(document, out);
+      return scenarioOptions
+          .getOverrides()
+          .sizeForMachine(document, List.of(ControlSet.OFF, ControlSet.ON), out);
     } catch (IrreducibleScenarioException e) {
       out.println("Warning: " + e.getMessage() + ".");
       return document;

@@ -21,6 +21,16 @@ final class JUnitFile {
 
   /** An incomplete series gets a further suite with an error, so that it cannot pass. */
   static void writeFile(Path file, List<LabelledRun> runs, boolean isComplete) throws IOException {
+    writeSuites(file, runs.get(0).result().run().scenario(), runs, isComplete);
+  }
+
+  /** Writes only the suite with that error, for a command that finished no run. */
+  static void writeEmptyFile(Path file, String scenario) throws IOException {
+    writeSuites(file, scenario, List.of(), false);
+  }
+
+  private static void writeSuites(
+      Path file, String scenario, List<LabelledRun> runs, boolean isComplete) throws IOException {
     try (Writer writer = Files.newBufferedWriter(file)) {
       XMLStreamWriter xml = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(writer);
       xml.writeStartDocument("UTF-8", "1.0");
@@ -31,7 +41,7 @@ final class JUnitFile {
       }
       if (!isComplete) {
         document.writeSuite(
-            runs.get(0).result().run().scenario(),
+            scenario,
             List.of(
                 new Assertion(
                     "all_runs",

@@ -54,6 +54,17 @@ public final class ResultCommands {
         outputDirectory);
   }
 
+  /**
+   * Writes {@code result.json} and {@code junit.xml} of a sweep in which no run reached its end.
+   */
+  public static void publishEmptySweep(
+      String scenario, long seed, double scale, Path outputDirectory, int exitStatus)
+      throws IOException {
+    ResultFile.writeEmptyFile(
+        outputDirectory.resolve("result.json"), scenario, seed, scale, exitStatus);
+    JUnitFile.writeEmptyFile(outputDirectory.resolve("junit.xml"), scenario);
+  }
+
   private static List<LabelledRun> checkFinishedRuns(List<Path> runDirectories) throws IOException {
     List<LabelledRun> runs = new ArrayList<>();
     for (RunFinder.FoundRun found : RunFinder.findRuns(runDirectories)) {

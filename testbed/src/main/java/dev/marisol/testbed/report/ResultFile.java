@@ -25,21 +25,41 @@ final class ResultFile {
   private ResultFile() {}
 
   static void writeFile(Path file, List<LabelledRun> runs, int exitStatus) throws IOException {
+    writeRoot(file, describeSetup(runs.get(0).result().run()), runs, exitStatus);
+  }
+
+  /** Writes the file of a command on a user's own service that finished no run. */
+  static void writeEmptyFile(Path file, String scenario, long seed, double scale, int exitStatus)
+      throws IOException {
+    writeRoot(file, describeSetup(scenario, seed, scale, 0, false), List.of(), exitStatus);
+  }
+
+  private static void writeRoot(
+      Path file, Map<String, Object> setup, List<LabelledRun> runs, int exitStatus)
+      throws IOException {
     Map<String, @Nullable Object> root = new LinkedHashMap<>();
     root.put("format_version", FORMAT_VERSION);
-    putDescription(root, runs.get(0).result().run());
+    root.putAll(setup);
     root.put("exit_status", exitStatus);
     root.put(
         "runs", runs.stream().map(run -> describeRun(run, Ranking.getRank(run, runs))).toList());
     ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), root);
   }
 
-  private static void putDescription(Map<String, @Nullable Object> entry, RunDescription run) {
-    entry.put("scenario", run.scenario());
-    entry.put("seed", run.seed());
-    entry.put("scale", run.scale());
-    entry.put("node_count", run.nodes().size());
-    entry.put("simulated", run.simulated());
+  private static Map<String, Object> describeSetup(RunDescription run) {
+    return describeSetup(
+        run.scenario(), run.seed(), run.scale(), run.nodes().size(), run.simulated());
+  }
+
+  private static Map<String, Object> describeSetup(
+      String scenario, long seed, double scale, int nodeCount, boolean isSimulated) {
+    Map<String, Object> entry = new LinkedHashMap<>();
+    entry.put("scenario", scenario);
+    entry.put("seed", seed);
+    entry.put("scale", scale);
+    entry.put("node_count", nodeCount);
+    entry.put("simulated", isSimulated);
+    return entry;
   }
 
   private static Map<String, @Nullable Object> describeRun(LabelledRun run, int rank) {
@@ -81,7 +101,7 @@ final class ResultFile {
     entry.put("label", run.label());
     entry.put("variant", run.notes().variant());
     entry.put("rank", rank);
-    putDescription(entry, result.run());
+    entry.putAll(describeSetup(result.run()));
     entry.put(
         "trigger",
         describePeriod("trigger", result.trigger().startNanos(), result.trigger().endNanos()));

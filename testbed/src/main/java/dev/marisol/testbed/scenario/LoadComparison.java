@@ -26,9 +26,8 @@ final class LoadComparison {
   private static final double IMBALANCE_TOLERANCE = 0.15;
 
   /**
-   * The factor by which the busiest booking node may become busier or less busy. Gateways either
-   * ignore a key's home node or move calls away from a busy one, so the prediction overstates that
-   * node's load.
+   * The factor by which the busiest home node may become busier or less busy, if gateways ignore a
+   * key's home node or move calls away from a busy one. See {@link #keepsHomeLoad} for the others.
    */
   private static final double MAX_BOOKING_IMBALANCE_RATIO = 1.25;
 
@@ -60,6 +59,22 @@ final class LoadComparison {
     return Optional.empty();
   }
 
+  /** Returns whether the busiest booking node is as busy if every call goes to its home node. */
+  static boolean keepsHomeLoad(Scenario full, Scenario reduced) {
+    KeyTables fullTables = new KeyTables(full);
+    KeyTables reducedTables = new KeyTables(reduced);
+    double factor = reduced.scale() / full.scale();
+    return collectRates(full).entrySet().stream()
+        .allMatch(
+            phase ->
+                isSameLoad(
+                    new Phase(full, new DemandSampler(full, fullTables, phase.getKey()))
+                        .predictUpperTier(Tier.BOOKING, phase.getValue().getMax()),
+                    new Phase(reduced, new DemandSampler(reduced, reducedTables, phase.getKey()))
+                        .predictUpperTier(Tier.BOOKING, phase.getValue().getMax() * factor),
+                    computeSlowdownFactor(full, Tier.BOOKING)));
+  }
+
   /** Returns the range of the rate for each combination of load changes that occurs. */
   private static Map<OfferedLoad.Mix, DoubleSummaryStatistics> collectRates(Scenario scenario) {
     OfferedLoad load = OfferedLoad.fromScenario(scenario);
@@ -81,6 +96,10 @@ final class LoadComparison {
             expected.predictUpperTier(Tier.CACHE, rate),
             actual.predictUpperTier(Tier.CACHE, rate * factor),
             computeSlowdownFactor(expected.scenario(), Tier.CACHE))
+        && isSameLoad(
+            expected.predictBookingCells(rate),
+            actual.predictBookingCells(rate * factor),
+            computeSlowdownFactor(expected.scenario(), Tier.BOOKING))
         && isSameBookingLoad(
             expected.predictUpperTier(Tier.BOOKING, rate),
             actual.predictUpperTier(Tier.BOOKING, rate * factor),
@@ -88,7 +107,7 @@ final class LoadComparison {
   }
 
   /** Returns the largest product of simultaneous slowdowns in {@code tier}, at least 1. */
-  private static double computeSlowdownFactor(Scenario scenario, Tier tier) {
+  static double computeSlowdownFactor(Scenario scenario, Tier tier) {
     List<Fault.Slowdown> slowdowns =
         scenario.faults().stream()
             .filter(Fault.Slowdown.class::isInstance)
@@ -144,6 +163,13 @@ final class LoadComparison {
               rate
                   * (demands.getBookingShare(key) * bookingCost
                       + demands.getReadShare(key) * missRatioOfKey.applyAsDouble(key)));
+    }
+
+    TierLoad predictBookingCells(double rate) {
+      return scenario.getCapacity(Tier.BOOKING) == 0
+          ? new TierLoad(0, 0)
+          : TierLoad.predictCellLoad(
+              scenario, key -> rate * (demands.getReadShare(key) + demands.getBookingShare(key)));
     }
 
     /** Predicts the booking or the cache tier, of which only the former serves bookings. */

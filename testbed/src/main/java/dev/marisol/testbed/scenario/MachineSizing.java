@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import java.util.Arrays;
 import java.util.List;
@@ -23,22 +24,29 @@ public final class MachineSizing {
    * none does. It has the hit ratio and the keys per request of {@code document}. Returns empty if
    * {@code document} fits as it is or cannot be shrunk.
    *
+   * @param controlSets those with which the scenario will run
    * @throws ScenarioException if the document sets node counts that the memory cannot hold
    * @throws IrreducibleScenarioException if a key keeps the scenario so large that it would exhaust
    *     {@code machine}
    */
+  public static Optional<ScenarioDocument> shrinkToFit(
+      ScenarioDocument document, Machine machine, List<ControlSet> controlSets) {
+    return shrinkToFit(document, machine, controlSets, true);
+  }
+
+  /** Sizes {@code document} for runs with controls off and on. */
   public static Optional<ScenarioDocument> shrinkToFit(ScenarioDocument document, Machine machine) {
-    return shrinkToFit(document, machine, true);
+    return shrinkToFit(document, machine, List.of(ControlSet.OFF, ControlSet.ON));
   }
 
   /** As {@link #shrinkToFit}, with the nearest hit ratio, for a chain that gets no verdict. */
   public static Optional<ScenarioDocument> shrinkToServe(
       ScenarioDocument document, Machine machine) {
-    return shrinkToFit(document, machine, false);
+    return shrinkToFit(document, machine, List.of(), false);
   }
 
   private static Optional<ScenarioDocument> shrinkToFit(
-      ScenarioDocument document, Machine machine, boolean isJudged) {
+      ScenarioDocument document, Machine machine, List<ControlSet> controlSets, boolean isJudged) {
     if (ResourceEstimate.of(document.resolve()).fits(machine)) {
       return Optional.empty();
     }
@@ -64,18 +72,18 @@ public final class MachineSizing {
           SmallForms.findForm(document)
               .orElseThrow(
                   () -> new IrreducibleScenarioException(limitingKey.get(), estimate, machine));
-      return shrinkToFit(form, machine, isJudged);
+      return shrinkToFit(form, machine, controlSets, isJudged);
     }
     if (smallest == null) {
       return Optional.empty();
     }
     ScenarioDocument restored = shrinker.restoreHitRatio(smallest);
     Optional<Field> distortedKey =
-        isJudged ? shrinker.findDistortedKey(restored) : Optional.empty();
+        isJudged ? shrinker.findDistortedKey(restored, controlSets) : Optional.empty();
     if (distortedKey.isEmpty()) {
       return Optional.of(restored);
     }
-    Optional<ScenarioDocument> alternative = findAlternative(shrinker, machine);
+    Optional<ScenarioDocument> alternative = findAlternative(shrinker, machine, controlSets);
     ResourceEstimate fullEstimate = ResourceEstimate.of(document.resolve());
     if (alternative.isEmpty() && fullEstimate.exhaustsMachine(machine)) {
       throw new IrreducibleScenarioException(distortedKey.get(), fullEstimate, machine);
@@ -88,7 +96,7 @@ public final class MachineSizing {
    * smallest one that keeps it and does not exhaust {@code machine}.
    */
   private static Optional<ScenarioDocument> findAlternative(
-      ScenarioShrinker shrinker, Machine machine) {
+      ScenarioShrinker shrinker, Machine machine, List<ControlSet> controlSets) {
     ScenarioDocument alternative = null;
     for (double factor : listFactors(shrinker)) {
       ScenarioDocument candidate = shrinker.shrinkChain(factor);
@@ -97,7 +105,7 @@ public final class MachineSizing {
         continue;
       }
       ScenarioDocument restored = shrinker.restoreHitRatio(candidate);
-      if (shrinker.findDistortedKey(restored).isEmpty()) {
+      if (shrinker.findDistortedKey(restored, controlSets).isEmpty()) {
         alternative = restored;
         if (estimate.fits(machine)) {
           break;

@@ -1,9 +1,12 @@
 package dev.marisol.testbed.scenario;
 
+import dev.marisol.services.settings.Control;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +43,20 @@ public final class ScenarioShrinker {
 
   /** The share by which rounding the trains may change the keys per request. */
   private static final double TRAIN_COUNT_TOLERANCE = 0.05;
+
+  /**
+   * A shard that serves fewer queries within the rider's timeout cannot predict a query's wait, so
+   * admitted queries time out by chance. See journal/sizing-slowed-small-shards.md.
+   */
+  private static final double MIN_QUERIES_PER_TIMEOUT = 30;
+
+  /** The share by which a reduction may lower the capacity of such a shard. */
+  private static final double SHARD_CAPACITY_TOLERANCE = 0.05;
+
+  /** The share of a TTL by which its conversion may move expiry relative to a later fault. */
+  private static final double MAX_EXPIRY_SHIFT_SHARE = 0.05;
+
+  private static final long MAX_EXPIRY_SHIFT_MILLIS = 1500;
 
   private final ScenarioDocument document;
   private final Scenario original;
@@ -177,10 +194,13 @@ public final class ScenarioShrinker {
 
   /**
    * Returns the key for which {@code shrunk}, or one of its variants, has another hit ratio, other
-   * keys per request or other hot spots than the original.
+   * keys per request, other hot spots or slower shards than the original.
+   *
+   * @param controlSets those of the runs, except for a variant that has its own
    */
-  Optional<Field> findDistortedKey(ScenarioDocument shrunk) {
-    Optional<Field> key = findDistortedKey(document, shrunk.resolve(), MISS_RATIO_TOLERANCE);
+  Optional<Field> findDistortedKey(ScenarioDocument shrunk, List<ControlSet> controlSets) {
+    Optional<Field> key =
+        findDistortedKey(document, shrunk.resolve(), MISS_RATIO_TOLERANCE, controlSets);
     List<Variant> variants = Variant.readVariants(document);
     List<Variant> shrunkVariants;
     try {
@@ -190,13 +210,95 @@ public final class ScenarioShrinker {
       return key;
     }
     for (int index = 0; index < variants.size() && key.isEmpty(); index++) {
+      ControlSet ownControls = variants.get(index).controls();
       key =
           findDistortedKey(
               variants.get(index).document(),
               shrunkVariants.get(index).document().resolve(),
-              VARIANT_MISS_RATIO_TOLERANCE);
+              VARIANT_MISS_RATIO_TOLERANCE,
+              ownControls == null ? controlSets : List.of(ownControls));
     }
     return key;
+  }
+
+  private static Optional<Field> findDistortedKey(
+      ScenarioDocument source,
+      Scenario reduced,
+      double missRatioTolerance,
+      List<ControlSet> controlSets) {
+    Scenario full = source.resolve();
+    Field root = source.getRootField();
+    return findDistortedKey(source, reduced, missRatioTolerance)
+        .or(
+            () ->
+                keepsHomeLoad(full, reduced, controlSets)
+                    ? Optional.empty()
+                    : Optional.of(root.get("booking").get("capacity")))
+        .or(() -> findKeyOfSlowShards(root, full, reduced));
+  }
+
+  /** Returns the key that leaves a shard of {@code reduced} too few queries per timeout, if any. */
+  private static Optional<Field> findKeyOfSlowShards(Field root, Scenario full, Scenario reduced) {
+    double capacity = getShardCapacity(reduced);
+    if (capacity >= (1 - SHARD_CAPACITY_TOLERANCE) * getShardCapacity(full)) {
+      return Optional.empty();
+    }
+    double queryCount = capacity * reduced.rider().calls().timeout().toMillis() / 1000;
+    if (queryCount < MIN_QUERIES_PER_TIMEOUT) {
+      return Optional.of(root.get("rider").get("timeout"));
+    }
+    return queryCount / LoadComparison.computeSlowdownFactor(reduced, Tier.STORE)
+            < MIN_QUERIES_PER_TIMEOUT
+        ? Optional.of(root.get("faults"))
+        : Optional.empty();
+  }
+
+  private static double getShardCapacity(Scenario scenario) {
+    return scenario.store().capacity() / scenario.topology().storeShards();
+  }
+
+  /**
+   * Returns whether the busiest booking node is as busy in {@code reduced} as in {@code full}, with
+   * those of {@code controlSets} and of the actions' sets that keep calls at a busy home node.
+   */
+  public static boolean keepsHomeLoad(
+      Scenario full, Scenario reduced, List<ControlSet> controlSets) {
+    Stream<ControlSet> switchedSets =
+        full.actions().stream()
+            .filter(Action.SetControls.class::isInstance)
+            .map(action -> ((Action.SetControls) action).controls());
+    return full.getCapacity(Tier.BOOKING) == 0
+        || Stream.concat(controlSets.stream(), switchedSets)
+            .noneMatch(ScenarioShrinker::keepsCallsAtHomeNode)
+        || LoadComparison.keepsHomeLoad(full, reduced);
+  }
+
+  /** Only {@code admission} reports the backlog for which a gateway bypasses a key's home node. */
+  private static boolean keepsCallsAtHomeNode(ControlSet controls) {
+    return (controls.has(Control.COALESCING) || controls.has(Control.NEAR_CACHE))
+        && (!controls.has(Control.ADMISSION) || controls.peer() != null);
+  }
+
+  /**
+   * Returns whether a fault of {@code full} meets another part of a wave of expiry with {@code
+   * reducedTtl} than with {@code ttl}. Entries that were filled together, after any other fault or
+   * action, expire together.
+   */
+  private static boolean shiftsExpiry(Scenario full, Duration ttl, Duration reducedTtl) {
+    if (Math.abs(reducedTtl.toMillis() - ttl.toMillis())
+        <= Math.min((double) MAX_EXPIRY_SHIFT_MILLIS, MAX_EXPIRY_SHIFT_SHARE * ttl.toMillis())) {
+      return false;
+    }
+    Duration shorterTtl = ttl.compareTo(reducedTtl) < 0 ? ttl : reducedTtl;
+    for (Fault fault : full.faults()) {
+      if (Stream.concat(
+              full.faults().stream().filter(other -> !other.equals(fault)).map(Fault::at),
+              full.actions().stream().map(Action::at))
+          .anyMatch(start -> start.plus(shorterTtl).compareTo(fault.getEnd()) <= 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Optional<Field> findDistortedKey(
@@ -218,11 +320,15 @@ public final class ScenarioShrinker {
               ? skew
               : root.get("cache").get("change_feed"));
     }
+    if (shiftsExpiry(full, full.cache().ttl(), reduced.cache().ttl())) {
+      return Optional.of(root.get("faults"));
+    }
     for (int index = 0; index < full.actions().size(); index++) {
       if (full.actions().get(index) instanceof Action.SetKey expected
           && expected.key().equals("cache.ttl")
           && reduced.actions().get(index) instanceof Action.SetKey actual
-          && !keepsUtilization(expected.chain(), actual.chain())) {
+          && (shiftsExpiry(full, expected.chain().cache().ttl(), actual.chain().cache().ttl())
+              || !keepsUtilization(expected.chain(), actual.chain()))) {
         return Optional.of(root.get("actions"));
       }
     }
@@ -232,7 +338,9 @@ public final class ScenarioShrinker {
 
   /** Returns whether each tier is as busy in {@code reduced} as in {@code full}, at any time. */
   public static boolean keepsUtilization(Scenario full, Scenario reduced) {
-    return !hasCostlyPolls(full) && LoadComparison.findDistortedPhase(full, reduced).isEmpty();
+    return !hasCostlyPolls(full)
+        && !shiftsExpiry(full, full.cache().ttl(), reduced.cache().ttl())
+        && LoadComparison.findDistortedPhase(full, reduced).isEmpty();
   }
 
   /** The change feed's polls do not fall with the scale, so they take more of a smaller store. */

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.scenario;
 
+import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -15,6 +16,26 @@ record TierLoad(double meanUtilization, double maxUtilization) {
 
   /** Predicts {@code tier} if each key causes {@code rateOfKey} requests/s at its home node. */
   static TierLoad predictLoad(Scenario scenario, Tier tier, IntToDoubleFunction rateOfKey) {
+    return fromRates(sumHomeRates(scenario, tier, rateOfKey), scenario.getCapacity(tier));
+  }
+
+  /** Predicts the booking tier if gateways spread each key's requests over its home node's cell. */
+  static TierLoad predictCellLoad(Scenario scenario, IntToDoubleFunction rateOfKey) {
+    double[] homeRates = sumHomeRates(scenario, Tier.BOOKING, rateOfKey);
+    int cellSize = Math.min(EndpointSelector.MAX_CELL_SIZE, homeRates.length);
+    double[] rates = new double[homeRates.length];
+    for (int homeIndex = 0; homeIndex < homeRates.length; homeIndex++) {
+      // The last cell overlaps its predecessor, unless the node count is a multiple of cellSize.
+      int cellStart = Math.min(homeIndex - homeIndex % cellSize, homeRates.length - cellSize);
+      for (int index = cellStart; index < cellStart + cellSize; index++) {
+        rates[index] += homeRates[homeIndex] / cellSize;
+      }
+    }
+    return fromRates(rates, scenario.getCapacity(Tier.BOOKING));
+  }
+
+  private static double[] sumHomeRates(
+      Scenario scenario, Tier tier, IntToDoubleFunction rateOfKey) {
     Topology topology = scenario.topology();
     double[] rates =
         new double[tier == Tier.STORE ? topology.storeShards() : topology.countNodes(tier)];
@@ -28,7 +49,10 @@ record TierLoad(double meanUtilization, double maxUtilization) {
           };
       rates[homeIndex] += rateOfKey.applyAsDouble(key);
     }
-    double capacity = scenario.getCapacity(tier);
+    return rates;
+  }
+
+  private static TierLoad fromRates(double[] rates, double capacity) {
     return new TierLoad(
         Arrays.stream(rates).sum() / capacity,
         Arrays.stream(rates).max().orElseThrow() * rates.length / capacity);

@@ -113,9 +113,10 @@ public record SweepPlan(
   private boolean keepsUtilization(SweepPlan reduced) {
     for (double xValue : x.listValues(CHECKED_VALUE_COUNT)) {
       for (double yValue : y.listValues(CHECKED_VALUE_COUNT)) {
-        if (!ScenarioShrinker.keepsUtilization(
-            createPoint(xValue, yValue, 1).resolve(),
-            reduced.createPoint(xValue, yValue, 1).resolve())) {
+        Scenario fullPoint = createPoint(xValue, yValue, 1).resolve();
+        Scenario reducedPoint = reduced.createPoint(xValue, yValue, 1).resolve();
+        if (!ScenarioShrinker.keepsUtilization(fullPoint, reducedPoint)
+            || !ScenarioShrinker.keepsHomeLoad(fullPoint, reducedPoint, controls)) {
           return false;
         }
       }

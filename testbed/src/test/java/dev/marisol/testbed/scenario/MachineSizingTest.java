@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.marisol.checker.events.RunDescription.Limits;
+import dev.marisol.services.settings.ControlSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +146,50 @@ class MachineSizingTest {
         .isPresent();
   }
 
+  /** Two of these 14 nodes are in both cells, so round robin gives them 1.75 times the mean. */
+  @Test
+  void usesNoReductionThatMergesUnevenCellsOfBookingNodes() {
+    ScenarioShrinker shrinker =
+        new ScenarioShrinker(
+            ScenarioDocument.parse(
+                "{topology: {booking_nodes: 14}, workload: {train_skew: 0.3}, booking: {capacity: 60000}}",
+                "test.yaml"));
+
+    assertThat(shrinker.keepsStoreLoad(shrinker.restoreHitRatio(shrinker.shrinkChain(0.25))))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "off-with-coalescing | seed: 1",
+        "on-without-admission | seed: 1",
+        "industry | seed: 1",
+        "off | variants: [{name: near, controls: off-with-near-cache}]",
+        "off | actions: [{at: 9s, type: set_controls, controls: off-with-coalescing}]"
+      })
+  void refusesAnotherLoadOfAHomeNodeThatGatewaysDoNotBypass(String controls, String key) {
+    ScenarioDocument document =
+        ScenarioDocument.parse("{booking: {capacity: 50000}, " + key + "}", "test.yaml");
+    Machine machine = new Machine(3, 64 * GIBIBYTE);
+
+    assertThatThrownBy(
+            () -> MachineSizing.shrinkToFit(document, machine, ControlSet.parseAll(controls)))
+        .hasMessageStartingWith("test.yaml:1: booking.capacity would have another effect");
+  }
+
+  @Test
+  void reducesFaultsThatAreLessThanOneTtlApart() {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            "faults: [{at: 2s, type: flush, target: cache},"
+                + " {at: 20s, type: slowdown, target: store, factor: 10, duration: 5s}]",
+            "test.yaml");
+
+    assertThat(shrinkToCores(document, 2).resolve().scale()).isEqualTo(0.06);
+  }
+
   @Test
   void usesNoReductionThatChangesTheHitRatioAfterATtlAction() {
     String yaml =
@@ -225,6 +270,10 @@ class MachineSizingTest {
         "workload.train_skew | {inventory: {days: 1}, workload: {train_skew: 1.25, booking_share: 0}}",
         "workload.train_skew | {inventory: {days: 1}, workload: {train_skew: 1.25}, cache: {capacity: 300000}, topology: {store_shards: 1}}",
         "faults | faults: [{at: 6s, type: release, day: 119, share: 0.9, booking_share: 0.5, duration: 9s}]",
+        "faults | faults: [{at: 5s, type: slowdown, target: store, factor: 30, duration: 5s}]",
+        "rider.timeout | rider: {timeout: 40ms}",
+        "faults | faults: [{at: 2s, type: flush, target: cache}, {at: 32s, type: slowdown, target: store, factor: 3, duration: 1s}]",
+        "faults | {actions: [{at: 2s, type: restart, target: cache, duration: 1s}], faults: [{at: 32s, type: slowdown, target: store, factor: 3, duration: 1s}]}",
         "store.poll_cost | store: {poll_cost: 3}",
         "faults.0.skew | faults: [{at: 9s, type: surge, factor: 2, skew: 2, duration: 1s}]",
         "gateway.cpu | gateway: {cpu: 0.3}",

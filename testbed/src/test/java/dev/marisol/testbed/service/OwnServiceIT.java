@@ -277,6 +277,15 @@ class OwnServiceIT {
   }
 
   @Test
+  void sweepWritesItsExitStatusAlthoughNoRunFinished() throws Exception {
+    startScenario("sweep", "--allow-commands", "--set=service.reset=[sh, -c, 'exit 7']");
+
+    assertExit(3, "The sweep ended at an invalid run");
+    assertThat(readResult().get("exit_status").asInt()).isEqualTo(3);
+    assertThat(readResult().get("runs")).isEmpty();
+  }
+
+  @Test
   void failedStartCommandEndsTheRunAfterItsStop() throws Exception {
     startRun("--allow-commands", "--set=faults.0.start=[sh, -c, 'touch broken; exit 7']");
 
