@@ -63,3 +63,8 @@ A model tester's two requests each held a permit of `WorkerGate(2)` from `acquir
 
 A failed attempt recorded that permit as the thread's. But a thread may hand its permits to other work, and it then passed the gate without any limit: 12 tests of `WorkerGateTest` failed.
 The gate cannot see a handoff, so the caller must say which it is, with `CurrentPermit.attach` (`threadThatCalledAcquireNeedsNoSecondPermit`, expected to fail).
+
+A second attempt lent a thread's last permit from `acquire` only to its own `runCall`, and under a fixed limit only after a stall of 1 s. The two requests then took 1.2 s, against 30 s and one shed.
+But two threads that had handed their permits to jobs of 2 s then ran 4 jobs at once in that gate of 2, against 2. It was not kept, since `attach` avoids the deadlock and nothing would avoid the excess.
+
+No rule can do both. In each program the gate sees `acquire` and then `runCall` from the same thread, with the permit open. A handoff is an assignment to a field, which it cannot observe.

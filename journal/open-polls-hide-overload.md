@@ -76,6 +76,9 @@ Three attempts did not count the polls as the cause of a restored limit. Slow wo
 | They never do, and a delayed route prevents a lift | 45 |
 | The same, but they do at a second return within 10 s | 7 |
 
+A fourth attempt lifted a restored limit again after 10 s if no other route was delayed, and doubled that time at each return. Polls were then shed 14 s after the slowdown in 7 of 36 seeds, against 30.
+But each lift lets slow work build a backlog. In 108 overloads of 12 to 30 reports/s after a lift, 84% of the checkouts were answered, against 92%, and 5 runs were below half, against none. It was not kept.
+
 ## Three kinds of polls never moved
 
 A model tester ran 500 polls beside a healthy route whose first requests were fast, or whose latency is exponential. In a third route's overload, 3,648 to 11,430 polls were shed, and thousands of requests timed out.
@@ -98,3 +101,6 @@ Ignoring every dip let slow work pass for steady: 19 of 60 such overloads got no
 Found by a model in simulation. When the reports above rise from 7 to 9 requests/s for a capacity of 8, under half of the checkouts are answered in 29 of 36 seeds.
 The second queue was suspected, but without it that happens in 29 as well. The backlog grows by one request a second, so the checkouts time out before a detector has evidence.
 The repair would be a limit without evidence, which [harmed healthy services](late-detection.md#slowdowns). `slightOverloadOfASlowRouteDoesNotStarveACriticalRouteOfItsPool` is expected to fail.
+
+A second attempt set a provisional limit once a critical route was repeatedly delayed while background work held most workers. With 36 seeds of that test, 97% of the checkouts were answered, against 67%.
+But it also acts on unrelated routes. After a slowdown of 1 s in a critical route, healthy reports on another resource were shed in 15 of 36 seeds (1,402 of 25,717 requests), against none. It was not kept.
