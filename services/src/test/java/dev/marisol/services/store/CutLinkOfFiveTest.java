@@ -12,32 +12,22 @@ class CutLinkOfFiveTest {
   private final SimulatedShard shard = new SimulatedShard(1, 5);
 
   @BeforeEach
-  void cutLinkBetweenFollowers() {
+  void waitForFirstLeader() {
     assertThat(shard.waitForLeader()).isZero();
-    cutLink(1, 2);
   }
 
   @Test
   void replacesLeaderThatReachesOnlyThoseTwo() {
-    restartBeyondListedPredecessors();
-    IntStream.of(3, 4).forEach(replica -> cutLink(0, replica));
+    restartWhileConnectedOnlyTo(0);
+    IntStream.of(3, 4).forEach(replica -> shard.cutLink(0, replica));
     shard.waitUntil("another leader", 5000, () -> shard.findLeader() > 0);
     shard.bookSeats(shard.waitForLeader(), 1, 1);
   }
 
-  /** A transfer skips the pre-vote. A leader would append an entry of its term. */
   @Test
   void votesOfThoseTwoElectNoLeaderUntilTheyAcceptEachOther() {
-    restartBeyondListedPredecessors();
-    shard.getNode(4).kill();
-    shard.runForMillis(200);
-    long term = shard.getTerm(0);
-    shard.blockLink(3, 1);
-    shard.transferLeadership(0, 3);
-    shard.waitUntil("a candidate", 1000, () -> shard.getTerm(3) > term);
-    shard.getNode(0).kill();
-    shard.healLink(3, 1);
-    shard.runForMillis(3000);
+    restartWhileConnectedOnlyTo(3);
+    long term = requestVotesOfThoseTwo();
     assertThat(shard.getTerm(1)).isEqualTo(term + 1);
     assertThat(shard.readHistory(3).position().term()).isEqualTo(term);
     shard.healLinks();
@@ -46,18 +36,75 @@ class CutLinkOfFiveTest {
   }
 
   @Test
+  void threeReplicasServeOnceLinksReturn() {
+    restartBeyondListedPredecessors();
+    requestVotesOfThoseTwo();
+    shard.healLinks();
+    shard.bookSeats(shard.waitForLeader(), 1, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only one replica can confirm the opening, which names only 8 predecessors",
+      withExceptions = AssertionError.class)
+  void threeReplicasServeOnceLinksReturnIfFirstReachedOnlyOne() {
+    restartWhileConnectedOnlyTo(3);
+    requestVotesOfThoseTwo();
+    shard.healLinks();
+    shard.bookSeats(shard.waitForLeader(), 1, 1);
+  }
+
+  @Test
+  void threeReplicasServeOnceLinksReturnAfterOneMissedRestart() {
+    shard.isolate(1);
+    shard.restart(2, files -> files);
+    shard.runForMillis(2000);
+    IntStream.of(0, 4).forEach(replica -> shard.getNode(replica).kill());
+    shard.runForMillis(3000);
+    shard.healLinks();
+    shard.bookSeats(shard.waitForLeader(), 1, 1);
+  }
+
+  @Test
   void servesAfterFourthReplicaStopsAndFifthRestarts() {
+    shard.cutLink(1, 2);
     shard.restart(2, files -> files);
     shard.runForMillis(2000);
     assertServesAfterKillAndRestart();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An incarnation names only 8 predecessors, and replica 1 accepts an earlier one",
-      withExceptions = AssertionError.class)
   void servesAfterThatIfFirstReplicaMissedTenRestarts() {
     restartBeyondListedPredecessors();
+    assertServesAfterKillAndRestart();
+  }
+
+  /** A replica that cannot write begins an incarnation every second. */
+  @Test
+  void servesAfterThatIfSecondReplicaHadFullDisk() {
+    shard.cutLink(1, 2);
+    shard.getDisk(2).setCapacityBytes(shard.getDisk(2).getUsedBytes());
+    shard.bookSeats(0, 10, 5);
+    shard.runForMillis(12_000);
+    shard.getDisk(2).setCapacityBytes(Long.MAX_VALUE);
+    shard.runForMillis(3000);
+    assertServesAfterKillAndRestart();
+    shard.healLinks();
+    shard.runForMillis(3000);
+    shard.bookSeats(shard.waitForLeader(), 2, 1);
+  }
+
+  /** No predecessor list names the incarnation that only replica 1 has accepted. */
+  @Test
+  void servesAfterThatIfOnlyFirstReplicaSawPreviousRestart() {
+    IntStream.of(0, 3, 4).forEach(replica -> shard.cutLink(2, replica));
+    shard.restart(2, files -> files);
+    shard.runForMillis(2000);
+    shard.getNode(2).kill();
+    shard.healLinks();
+    shard.cutLink(1, 2);
+    shard.start(2);
+    shard.runForMillis(2000);
     assertServesAfterKillAndRestart();
   }
 
@@ -68,8 +115,31 @@ class CutLinkOfFiveTest {
     shard.bookSeats(shard.waitForLeader(), 1, 1);
   }
 
-  /** Replica 1 then cannot accept replica 2 from a relayed opening. */
+  /**
+   * Leaves replicas 1 to 3 running, with replica 3 as a candidate, and returns the previous term. A
+   * transfer skips the pre-vote. A leader would append an entry of its term.
+   */
+  private long requestVotesOfThoseTwo() {
+    shard.getNode(4).kill();
+    shard.runForMillis(200);
+    long term = shard.getTerm(0);
+    shard.blockLink(3, 1);
+    shard.transferLeadership(0, 3);
+    shard.waitUntil("a candidate", 1000, () -> shard.getTerm(3) > term);
+    shard.getNode(0).kill();
+    shard.healLink(3, 1);
+    shard.runForMillis(3000);
+    return term;
+  }
+
+  /** Replica 1 then has the confirmation of {@code peer} alone, and cannot accept replica 2. */
+  private void restartWhileConnectedOnlyTo(int peer) {
+    IntStream.of(0, 3, 4).filter(other -> other != peer).forEach(other -> shard.cutLink(1, other));
+    restartBeyondListedPredecessors();
+  }
+
   private void restartBeyondListedPredecessors() {
+    shard.cutLink(1, 2);
     shard.getNode(1).pause();
     for (int restartCount = 0; restartCount < 10; restartCount++) {
       shard.restart(2, files -> files);
@@ -78,10 +148,5 @@ class CutLinkOfFiveTest {
     shard.getNode(1).resume();
     shard.runForMillis(2000);
     shard.bookSeats(0, 0, 1);
-  }
-
-  private void cutLink(int first, int second) {
-    shard.blockLink(first, second);
-    shard.blockLink(second, first);
   }
 }

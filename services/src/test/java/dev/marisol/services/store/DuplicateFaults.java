@@ -113,7 +113,9 @@ final class DuplicateFaults {
     // original.
     if (members.stream().anyMatch(Machine::isUndecided)) {
       assertAmbiguousLogs(members.stream().map(Machine::readHistory).toList());
-      members.stream().filter(member -> member.index < spareCount).forEach(Machine::restartEmpty);
+      members.stream()
+          .filter(member -> member.index < spareCount && member.hasConflict())
+          .forEach(Machine::restartEmpty);
     }
     int expectedCount = machines.stream().mapToInt(Machine::countBookings).max().orElseThrow() + 1;
     assertThat(
@@ -251,6 +253,10 @@ final class DuplicateFaults {
 
     boolean isUndecided() {
       return replica != null && replica.getConflict() == DirectoryConflict.UNDECIDED;
+    }
+
+    boolean hasConflict() {
+      return replica != null && replica.getConflict() != DirectoryConflict.NONE;
     }
 
     void restartEmpty() {

@@ -3,20 +3,14 @@ package dev.marisol.services.store;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.marisol.runtime.Environment;
-import dev.marisol.runtime.Message;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.settings.Topology;
-import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.replication.Replica;
-import dev.marisol.services.store.replication.ReplicaTiming;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,14 +46,15 @@ class DuplicateOfFiveTest {
   @Test
   void replacedMachineAndWitnessCommitNoBooking() {
     shard.healLink(1, 0);
-    assertThat(sendRequest(0, SimulatedShard.createRequest(0)))
+    assertThat(shard.callWithoutInvariants(0, SimulatedShard.createRequest(0)))
         .isNotInstanceOf(BookingResult.class);
     assertOtherSideSellsSeat();
   }
 
   @Test
   void replacedMachineAndWitnessConfirmNoRead() {
-    assertThat(sendRequest(0, new ReadBooking(0, "id-1"))).isNotInstanceOf(BookingResult.class);
+    assertThat(shard.callWithoutInvariants(0, new ReadBooking(0, "id-1")))
+        .isNotInstanceOf(BookingResult.class);
     assertOtherSideSellsSeat();
   }
 
@@ -69,31 +64,13 @@ class DuplicateOfFiveTest {
     }
     SimulatedNode machine = shard.world.getNode(NEW_MACHINE_NODE);
     machine.setBlockedDestinations(Set.of(topology.getStoreIndex(0, 0)));
-    Environment.Replication environment = machine.startWithReplication().replication();
-    Replica replacement =
-        new Replica(
-            ReplicaIdentity.of(topology, SimulatedShard.INVENTORY, topology.getStoreIndex(0, 1)),
-            topology,
-            environment,
-            new SplittableRandom(1),
-            SimulatedShard.SNAPSHOT_INTERVAL,
-            () -> new ReplicaTiming(0),
-            status -> {});
-    environment.loop().execute(replacement::start);
+    Replica replacement = shard.startDuplicate(1, NEW_MACHINE_NODE);
     shard.waitUntil("an open gate", 2000, () -> replacement.findSyncNanos().isPresent());
   }
 
   private void assertOtherSideSellsSeat() {
     assertThat(shard.world.runUntil(() -> shard.findLeader() > 2, SECONDS.toNanos(5))).isTrue();
-    assertThat(sendRequest(shard.findLeader(), SimulatedShard.createRequest(1)))
+    assertThat(shard.callWithoutInvariants(shard.findLeader(), SimulatedShard.createRequest(1)))
         .isInstanceOf(BookingResult.class);
-  }
-
-  /** Runs without the shard's invariants, which take the replaced machine for replica 1. */
-  private Object sendRequest(int replica, Message request) {
-    List<Object> outcomes = new ArrayList<>();
-    shard.send(replica, request, SimulatedShard.CALL_TIMEOUT_NANOS, outcomes::add);
-    shard.world.runUntil(() -> !outcomes.isEmpty(), SECONDS.toNanos(2));
-    return outcomes.get(0);
   }
 }

@@ -24,17 +24,22 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.History;
+import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.RaftInvariants;
+import dev.marisol.services.store.replication.Replica;
+import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.services.store.replication.ReplicationCodec;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -139,6 +144,27 @@ final class SimulatedShard {
     services[replica] = service;
   }
 
+  /** Starts a second, empty machine of {@code replica} on the unused node {@code nodeIndex}. */
+  Replica startDuplicate(int replica, int nodeIndex) throws IOException {
+    Environment.Replication environment =
+        world.getNode(nodeIndex).startWithReplication().replication();
+    Replica duplicate =
+        new Replica(
+            ReplicaIdentity.of(topology, INVENTORY, getNodeIndex(replica)),
+            topology,
+            environment,
+            new SplittableRandom(1),
+            snapshotInterval,
+            () -> new ReplicaTiming(0),
+            status -> {});
+    environment.loop().execute(duplicate::start);
+    return duplicate;
+  }
+
+  boolean hasOpenGate(int replica) {
+    return services[replica].getReplica().findSyncNanos().isPresent();
+  }
+
   /** Kills the replica, passes its files through {@code damage} and starts it again. */
   void restart(int replica, UnaryOperator<Map<String, byte[]>> damage) {
     getNode(replica).kill();
@@ -193,6 +219,11 @@ final class SimulatedShard {
   void blockLink(int sender, int receiver) {
     blockedNodes.get(sender).add(getNodeIndex(receiver));
     getNode(sender).setBlockedDestinations(blockedNodes.get(sender));
+  }
+
+  void cutLink(int first, int second) {
+    blockLink(first, second);
+    blockLink(second, first);
   }
 
   /**
@@ -340,6 +371,14 @@ final class SimulatedShard {
 
   Object call(int replica, Message request) {
     return callAll(replica, List.of(request)).get(0);
+  }
+
+  /** As {@link #call}, without the invariants, which know only one machine of each replica. */
+  Object callWithoutInvariants(int replica, Message request) {
+    List<Object> outcomes = new ArrayList<>();
+    send(replica, request, CALL_TIMEOUT_NANOS, outcomes::add);
+    world.runUntil(() -> !outcomes.isEmpty(), SECONDS.toNanos(2));
+    return outcomes.get(0);
   }
 
   /** Books any seat for each rider in {@code [firstRider, firstRider + count)}. */

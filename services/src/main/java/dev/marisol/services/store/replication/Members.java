@@ -112,6 +112,7 @@ final class Members {
   /** Sends {@code probe}, and tells a replier that cannot be accepted to start over. */
   void sendProbe(Member member, Probe probe, Consumer<ProbeReply> onReply) {
     long sequence = probeCount++;
+    List<UnconfirmedOpening> openings = membership.listUnconfirmedOpenings();
     call(
         member,
         probe,
@@ -121,6 +122,7 @@ final class Members {
           if (membership.tryAcceptReply(member, reply)) {
             unverifiedSequences.computeIfPresent(
                 member, (unused, first) -> sequence < first ? first : null);
+            openings.forEach(opening -> membership.confirmOpening(opening, member, reply));
             onReply.accept(reply);
           } else {
             send(member, new Superseded(reply.incarnation()));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,12 +19,15 @@ import java.util.stream.Stream;
  * <p>A replica accepts an incarnation that replies at the member's address from its start-up gate.
  * That supersedes the previous one for good. A gate opens only once a majority has accepted it (see
  * {@link StartupGate}), so every earlier incarnation has then lost its majority, as all replicas of
- * a majority must accept each other (see {@link Quorum}).
+ * a majority must accept each other (see {@link Quorum}). With five replicas, a witness of the gate
+ * may not have seen an earlier one, so the gate's probes name those that the others have
+ * superseded.
  *
  * <p>An incarnation that has passed its gate without this replica may be an earlier one, which no
  * running process remembers. So it is accepted only if its gate knew of this process and of the
  * accepted incarnation as superseded, or provisionally by a process that knows none and whose own
- * gate compares views. Any other must start over. None of this needs a disk.
+ * gate compares views. An {@link UnconfirmedOpening} can make up for the accepted incarnation. Any
+ * other must start over. None of this needs a disk.
  */
 final class Membership {
   private static final int MAX_SHARED_INCARNATIONS_PER_MEMBER = 8;
@@ -42,7 +46,14 @@ final class Membership {
   /** Of the latest incarnation of each member that has replied after its gate opened. */
   private final Map<Member, GateOpening> openings = new HashMap<>();
 
+  /** Each is removed when another incarnation of its member is accepted. */
+  private final Map<Member, UnconfirmedOpening> unconfirmedOpenings = new LinkedHashMap<>();
+
   private final RecentIncarnations superseded = new RecentIncarnations();
+
+  /** From the probes of gates. Views omit them, as they would evict more recent incarnations. */
+  private final RecentIncarnations reportedByGates = new RecentIncarnations();
+
   private final RecentIncarnations ownIncarnations = new RecentIncarnations();
   private Incarnation ownIncarnation;
   private List<Incarnation> acceptedAtOpening = List.of();
@@ -87,7 +98,8 @@ final class Membership {
   }
 
   boolean isSuperseded(Incarnation incarnation) {
-    return superseded.hasIncarnation(incarnation.member(), incarnation.id());
+    return superseded.hasIncarnation(incarnation.member(), incarnation.id())
+        || reportedByGates.hasIncarnation(incarnation.member(), incarnation.id());
   }
 
   void supersedeIncarnation(Incarnation incarnation) {
@@ -132,15 +144,64 @@ final class Membership {
         : openings.values().stream().filter(opening -> isCurrent(opening.incarnation())).toList();
   }
 
-  /** Accepts the incarnation of a relayed {@code opening} if its own reply would be accepted. */
+  /**
+   * Returns the superseded incarnations of this member's other processes, which may still run. With
+   * three replicas, no majority has a replica that missed a gate.
+   */
+  List<Long> listSupersededDuplicates() {
+    if (acceptedIds.length <= 3) {
+      return List.of();
+    }
+    List<Long> ids =
+        superseded
+            .streamLatest(self, Integer.MAX_VALUE)
+            .map(Incarnation::id)
+            .filter(id -> !ownIncarnations.hasIncarnation(self, id))
+            .toList();
+    int maxCount = MAX_SHARED_INCARNATIONS_PER_MEMBER * acceptedIds.length;
+    return ids.subList(Math.max(0, ids.size() - maxCount), ids.size());
+  }
+
+  /** Refuses the incarnations {@code ids} of the member of {@code sender}, if that is current. */
+  void refuseDuplicates(Incarnation sender, List<Long> ids) {
+    if (isCurrent(sender)) {
+      ids.forEach(id -> reportedByGates.addIncarnation(sender.member(), id));
+    }
+  }
+
+  /**
+   * Accepts the incarnation of a relayed {@code opening} if its own reply would be accepted. If the
+   * opening only fails to name the accepted incarnation, it awaits confirmation.
+   */
   void acceptRelayedOpening(GateOpening opening) {
     Incarnation incarnation = opening.incarnation();
-    if (listOthers().contains(incarnation.member())
-        && !isSuperseded(incarnation)
-        && succeedsAcceptedIncarnation(opening)) {
-      provisionalPredecessors.replace(incarnation.member(), opening.predecessors());
-      acceptIncarnation(incarnation);
-      opening.predecessors().forEach(this::supersedeIncarnation);
+    Member member = incarnation.member();
+    if (!listOthers().contains(member) || isSuperseded(incarnation) || isCurrent(incarnation)) {
+      return;
+    }
+    if (succeedsAcceptedIncarnation(opening)) {
+      acceptOpening(opening);
+    } else if (getAccepted(member).id() != NONE && hasOpenedAfterThisProcess(opening)) {
+      unconfirmedOpenings.merge(
+          member,
+          new UnconfirmedOpening(opening),
+          (previous, latest) -> previous.getOpening().equals(opening) ? previous : latest);
+    }
+  }
+
+  List<UnconfirmedOpening> listUnconfirmedOpenings() {
+    return unconfirmedOpenings.values().stream()
+        .filter(unconfirmed -> !isSuperseded(unconfirmed.getOpening().incarnation()))
+        .toList();
+  }
+
+  /** {@code reply} must answer a probe that was sent after {@code unconfirmed} was listed. */
+  void confirmOpening(UnconfirmedOpening unconfirmed, Member sender, ProbeReply reply) {
+    if (listUnconfirmedOpenings().contains(unconfirmed)) {
+      unconfirmed.recordReply(sender, reply);
+      if (unconfirmed.countConfirmations(this::isCurrent) >= acceptedIds.length / 2) {
+        acceptOpening(unconfirmed.getOpening());
+      }
     }
   }
 
@@ -208,7 +269,14 @@ final class Membership {
         .toList();
   }
 
+  private void acceptOpening(GateOpening opening) {
+    provisionalPredecessors.replace(opening.incarnation().member(), opening.predecessors());
+    acceptIncarnation(opening.incarnation());
+    opening.predecessors().forEach(this::supersedeIncarnation);
+  }
+
   private void acceptIncarnation(Incarnation incarnation) {
+    unconfirmedOpenings.remove(incarnation.member());
     Incarnation previous = getAccepted(incarnation.member());
     if (previous.id() != NONE) {
       supersedeIncarnation(previous);

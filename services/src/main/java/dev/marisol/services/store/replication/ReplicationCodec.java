@@ -88,10 +88,11 @@ public final class ReplicationCodec implements MessageCodec {
       writeBatch(suffix.entries(), LogEntryFormat::writeEntry, output);
     } else if (message instanceof Probe probe) {
       output.writeByte(PROBE).writeByte(probe.sender()).writeLong(probe.incarnation());
-      output.writeInt(probe.requiredTerm());
+      output.writeLong(probe.acceptedId()).writeInt(probe.requiredTerm());
       writeBatch(probe.checkpoints(), (index, buffer) -> buffer.writeLong(index), output);
       writeBatch(probe.currentIncarnations(), Incarnation::writeTo, output);
       writeBatch(probe.openings(), GateOpening::writeTo, output);
+      writeBatch(probe.supersededDuplicates(), (id, buffer) -> buffer.writeLong(id), output);
     } else if (message instanceof ProbeReply reply) {
       reply.sender().writeTo(output.writeByte(PROBE_REPLY));
       reply.history().writeTo(output.writeInt(reply.term()));
@@ -143,10 +144,12 @@ public final class ReplicationCodec implements MessageCodec {
           new Probe(
               input.readByte(),
               input.readLong(),
+              input.readLong(),
               input.readInt(),
               readBatch(ByteBuf::readLong, input),
               readBatch(Incarnation::readFrom, input),
-              readBatch(GateOpening::readFrom, input));
+              readBatch(GateOpening::readFrom, input),
+              readBatch(ByteBuf::readLong, input));
       case PROBE_REPLY ->
           new ProbeReply(
               IncarnationVector.readFrom(input),

@@ -66,18 +66,23 @@ sealed interface ReplicationMessage extends Message {
    * A request of the start-up gate.
    *
    * @param incarnation unique to one start of the sender
+   * @param acceptedId the incarnation of the receiver's member that the sender accepted last
    * @param requiredTerm a receiver whose {@link ProbeReply#knownTerm} is lower must start over
    * @param checkpoints the log indexes at which the reply should have ledger hashes
    * @param currentIncarnations the sender's. A receiver that has another probes that member
    * @param openings of those incarnations, for a receiver that cannot reach them
+   * @param supersededDuplicates incarnations of the sender's member that the receiver must refuse.
+   *     Empty once the sender's gate has opened
    */
   record Probe(
       int sender,
       long incarnation,
+      long acceptedId,
       int requiredTerm,
       List<Long> checkpoints,
       List<Incarnation> currentIncarnations,
-      List<GateOpening> openings)
+      List<GateOpening> openings,
+      List<Long> supersededDuplicates)
       implements ReplicationMessage {}
 
   /**

@@ -2,6 +2,7 @@ package dev.marisol.services.store.replication;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.InitialDirectory;
@@ -42,8 +43,9 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>In both cases, those members must also have accepted this incarnation at one instant, which a
- * second reply from each shows. Those that have passed their gates must accept each other. See
- * {@link Membership}.
+ * second reply from each shows. The probe for it names the incarnations of this member that any
+ * first reply listed as superseded. Members that have passed their gates must accept each other.
+ * See {@link Membership}.
  */
 final class StartupGate {
   private static final long ABSENCE_NANOS = SECONDS.toNanos(1);
@@ -80,7 +82,13 @@ final class StartupGate {
   private final Map<Member, Prober> probers = new HashMap<>();
   private final RecentIncarnations probeSenders = new RecentIncarnations();
 
+  /** The incarnations whose start {@link #firstConfirmationRound} follows. */
+  private final RecentIncarnations deferrals = new RecentIncarnations();
+
   private long nextRound;
+
+  /** The first round whose replies count as second replies. See {@link #deferConfirmation}. */
+  private long firstConfirmationRound;
 
   /** The first round that began after every member's incarnation was known. */
   private long firstStableRound;
@@ -138,6 +146,9 @@ final class StartupGate {
   void probeUnverifiedMembers() {
     Set<Member> members = new LinkedHashSet<>(context.members().listUnverified());
     members.addAll(exclusion.listMembersToProbe());
+    if (!membership.listUnconfirmedOpenings().isEmpty()) {
+      members.addAll(context.members().getOthers());
+    }
     if (!members.isEmpty()) {
       probeMembers(members);
     }
@@ -147,15 +158,20 @@ final class StartupGate {
     long round = nextRound++;
     Set<Long> checkpoints = listCheckpointsOfOthers();
     checkpoints.addAll(directory.readHistory(Set.of()).listCheckpoints());
-    Probe probe =
-        new Probe(
-            context.identity().replica(),
-            incarnation,
-            requiredTerm,
-            List.copyOf(checkpoints),
-            membership.listCurrent(),
-            membership.listOpenings());
+    List<Incarnation> currentIncarnations = membership.listCurrent();
+    List<GateOpening> openings = membership.listOpenings();
+    List<Long> duplicates = coldStartTerm < 0 ? membership.listSupersededDuplicates() : List.of();
     for (Member member : members) {
+      Probe probe =
+          new Probe(
+              context.identity().replica(),
+              incarnation,
+              membership.getAccepted(member).id(),
+              requiredTerm,
+              List.copyOf(checkpoints),
+              currentIncarnations,
+              openings,
+              duplicates);
       context.members().sendProbe(member, probe, reply -> recordReply(member, reply, round));
     }
   }
@@ -168,6 +184,9 @@ final class StartupGate {
       latestReplies.computeIfPresent(
           member, (unused, received) -> isOutdated(member, received) ? null : received);
     }
+    deferConfirmation(probe);
+    membership.refuseDuplicates(
+        new Incarnation(member, probe.incarnation()), probe.supersededDuplicates());
     probe.openings().forEach(membership::acceptRelayedOpening);
     context.members().verifySender(new Incarnation(member, probe.incarnation()));
     probe.currentIncarnations().forEach(context.members()::verifySender);
@@ -262,6 +281,26 @@ final class StartupGate {
     return replicaMask;
   }
 
+  /**
+   * The sender of {@code probe} may accept this incarnation in place of one whose gate it has
+   * witnessed. So the instant of acceptance must follow the start of that one, or of the sender if
+   * it knows none. A gate with a later instant then finds this incarnation among the latest
+   * superseded ones, however many restarts came before. With three replicas, no majority has a
+   * replica that missed a gate.
+   */
+  private void deferConfirmation(Probe probe) {
+    if (context.identity().replicaCount() <= 3 || probe.acceptedId() == incarnation) {
+      return;
+    }
+    boolean isNew =
+        probe.acceptedId() == IncarnationVector.NONE
+            ? deferrals.addIncarnation(new Member(probe.sender()), probe.incarnation())
+            : deferrals.addIncarnation(membership.getOwnIncarnation().member(), probe.acceptedId());
+    if (isNew) {
+      firstConfirmationRound = nextRound;
+    }
+  }
+
   private void recordReply(Member member, ProbeReply reply, long round) {
     ReceivedReply previous = latestReplies.get(member);
     boolean isNew = previous == null || previous.reply().incarnation() != reply.incarnation();
@@ -312,7 +351,8 @@ final class StartupGate {
             : context.members().getOthers().size();
     return requiredCount == 0
         || replies.stream()
-            .anyMatch(last -> countAcceptances(replies, last.acceptedRound()) >= requiredCount);
+            .map(last -> Math.max(last.acceptedRound(), firstConfirmationRound))
+            .anyMatch(round -> countAcceptances(replies, round) >= requiredCount);
   }
 
   private static long countAcceptances(List<ReceivedReply> replies, long round) {
