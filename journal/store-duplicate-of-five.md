@@ -45,14 +45,22 @@ Both of the tester's scripts now book every request on real processes. A probe a
 Taking an incarnation over from any peer that has superseded one's own choice was rejected on paper. Let the leader accept machine Z in its gate and then X, while two others accept X and then Z,
 and the last replica only Z. If that one took X over from the leader, the three would be a majority beside Z's.
 
-**Open.** A replica that has missed more than 8 restarts cannot use the relayed opening, so the outage remains while the link is cut (`servesAfterThatIfFirstReplicaMissedTenRestarts`, expected to fail).
-A longer list would only move the bound, since a replica that cannot write restarts every second. The other tests of `CutLinkOfFiveTest` use this state to keep two followers in disagreement.
+## An opening that names no accepted predecessor
 
-## The link's return does not end that outage
+Found by a model tester, on real processes. The outage remained if the opening's predecessors lacked the incarnation that the cut-off follower accepts:
 
-A model tester cut the link between two followers, filled the disk of one for 12 s, killed a third replica and restarted a fourth. Each second of the full disk counts as a restart. When the link returned, the
-follower was told that it is superseded and entered its gate too, so only the killed replica's return ended the outage. No booking was lost, and no fix was tried.
-Since acceptance is relayed, `CutLinkOfFiveTest.votesOfThoseTwoElectNoLeaderUntilTheyAcceptEachOther` starts the stopped replicas before it expects service. It used to heal only the link.
+- It had missed over 8 restarts. A full disk of 12 s is enough, since a replica that cannot write restarts every second. When the link returned, the refused replica entered its gate too, so only the killed replica's return ended the outage.
+- It alone had seen the previous restart.
 
-The same tester found a second way in. A replica restarts while it reaches only one follower, and again after their link is cut. Its list of predecessors then lacks the incarnation that the follower accepted, so
-the relay fails. Neither case has a test yet, and no test fails if `acceptRelayedOpening` skips `hasOpenedAfterThisProcess`.
+No booking was lost. A longer list would only move the first bound.
+
+**Fix.** The follower then probes the three others, and accepts the opening once two of them reply that they accept it. `UnconfirmedOpening` has the safety argument, which also led to [a double sale](store-concurrent-gates-of-five.md).
+
+**Tests.** Three tests of `CutLinkOfFiveTest` (`servesAfterThatIf...`) fail without the fix. `threeReplicasServeOnceLinksReturn` again requires service after only the links have returned, which had been dropped when openings were first relayed.
+The tests of the vote rule and of the quorum check now keep two followers in disagreement by leaving one a single peer, and each still fails without its rule.
+`MembershipTest` fails if one confirmation suffices, or if a relayed opening skips the check of its predecessors or `hasOpenedAfterThisProcess`.
+
+**Cost.** Until it has two confirmations, the follower probes all others every 25 ms.
+
+**Open.** If the follower reaches only one of the three others from then on, it gets one confirmation. Its link's return then sends the refused replica to its gate, so the shard waits for a fourth replica
+(`threeReplicasServeOnceLinksReturnIfFirstReachedOnlyOne`, expected to fail). One confirmation cannot suffice: that peer may be the one that missed a later gate, of which the follower was a witness, and they would form a majority with the replaced machine.

@@ -20,6 +20,7 @@ No rule can both open the first shard and keep that booking, because the disks a
 | A later term without that booking | The shard's, with acknowledged bookings | A copy's |
 | An empty one | Held the later term | Held the booking |
 
+`MigrationTest.version1DisksWithDeposedLeaderEqualThoseWithForeignDirectory` runs both histories, and finds their files equal byte for byte.
 An old disk or an unfinished election in place of the empty disk has the same twin. So all of them wait, with unchanged files and a message that names both repairs.
 
 | option | result |

@@ -115,6 +115,35 @@ class MigrationTest {
     assertOpensAsVersion1(createDisksWithDeposedLeaderAndLostDisk());
   }
 
+  /**
+   * With replica 1's disk lost, no rule can open the deposed leader's shard without erasing an
+   * acknowledged booking of the original. A snapshot erases the vote records of replica 2.
+   */
+  @Test
+  void version1DisksWithDeposedLeaderEqualThoseWithForeignDirectory() {
+    SimulatedShard deposed = new SimulatedShard(1, 3);
+    deposed.bookSeats(deposed.waitForLeader(), 0, 30);
+    deposeLeader(deposed);
+
+    SimulatedShard original = new SimulatedShard(1, 3);
+    original.bookSeats(original.waitForLeader(), 0, 30);
+    original.runForMillis(200);
+    List<Map<String, byte[]>> backup = original.copyDisks();
+    original.bookSeats(0, BOOKING_COUNT, 1);
+
+    SimulatedShard copy = new SimulatedShard(1, 3);
+    copy.restartAll(backup);
+    copy.waitUntil("open gates", 1000, () -> IntStream.range(0, 3).allMatch(copy::hasOpenGate));
+    copy.getNode(0).kill();
+
+    for (SimulatedShard shard : List.of(deposed, copy)) {
+      shard.bookSeats(shard.waitForLeader(), 30, BOOKING_COUNT - 30);
+      shard.runForMillis(200);
+    }
+    assertSameVersion1Files(deposed, original, 0);
+    assertSameVersion1Files(deposed, copy, 2);
+  }
+
   @Test
   void repairOpensVersion1ShardWithDeposedLeaderAndLostDisk() {
     SimulatedShard upgraded = new SimulatedShard(2, 3);
@@ -232,6 +261,14 @@ class MigrationTest {
     assertThat(DirectoryConflict.fromCode(upgraded.getMetric(0, Metric.STORE_DIRECTORY_CONFLICT)))
         .isEqualTo(DirectoryConflict.NONE);
     upgraded.waitForLeader();
+  }
+
+  private static void assertSameVersion1Files(
+      SimulatedShard first, SimulatedShard second, int replica) {
+    assertThat(Version1Files.convertFiles(first.getDisk(replica).copyFiles()))
+        .containsKeys("bookings.log", "raft.log")
+        .usingRecursiveComparison()
+        .isEqualTo(Version1Files.convertFiles(second.getDisk(replica).copyFiles()));
   }
 
   private static int getLogVersion(SimulatedShard shard, int replica) {
