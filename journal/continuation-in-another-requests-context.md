@@ -12,3 +12,15 @@ so it could wait for its own worker.
 `RetryExecutorTest.continuationRunsInTheContextOfItsCaller` and `TomcatTest.asynchronousDispatchDoesNotWaitForItsOwnWorker`.
 
 **Cost.** A few allocations for each future; not measured.
+
+## gRPC's context
+
+A model tester called a stub in a callback of `acquireAsync`. At half of the capacity, 202 of 1,502 calls were cancelled.
+
+**Cause.** The callback ran in the `io.grpc.Context` of the call that freed the permit, with its cancellation and values.
+
+**Fix.** `RequestFuture` also restores the context of each `CancellationIsolator`. The tester's script now has no failure.
+
+**Test.** `InterceptorsTest.callbacksHaveTheGrpcContextOfTheirOwnCall` failed before.
+
+**Cost.** A call that a callback starts ends with its own server call, as it does if the future was already complete.

@@ -27,3 +27,6 @@ so a stream that its loader opened stays open. The tester's script now answers e
 The last two replace `sharedLoadHasItsOwnDeadline`, which demanded the cause of this bug.
 
 **Cost.** A hung call stays open for `maxStaleness`, and its server gets no deadline without a `PropagationInterceptor`.
+
+**Without coalescing** the timers still raced, and a model tester got 500 for 67 of 450 reads of a paused source. `get` now throws `ShedException` for a transient failure past its deadline, and all 450 get 429.
+`ClockSkewTest.loaderThatTimesOutAtItsCallersDeadlineGivesAShedWithoutCoalescing` failed before. No cost is known.

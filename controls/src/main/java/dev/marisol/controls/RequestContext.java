@@ -61,14 +61,17 @@ public record RequestContext(Deadline deadline, Priority priority, boolean isRet
    * scope is closed.
    */
   public static Supplier<Scope> captureRequest() {
-    RequestContext context = getCurrent();
-    Supplier<Scope> permits = CurrentPermit.capturePermits();
+    return nestScopes(getCurrent()::attach, CurrentPermit.capturePermits());
+  }
+
+  /** Returns a function that opens {@code outer} and then {@code inner}, and closes in reverse. */
+  static Supplier<Scope> nestScopes(Supplier<Scope> outer, Supplier<Scope> inner) {
     return () -> {
-      Scope contextScope = context.attach();
-      Scope permitScope = permits.get();
+      Scope outerScope = outer.get();
+      Scope innerScope = inner.get();
       return () -> {
-        permitScope.close();
-        contextScope.close();
+        innerScope.close();
+        outerScope.close();
       };
     };
   }

@@ -5,6 +5,7 @@ import dev.marisol.controls.cache.CancellationIsolator;
 import io.grpc.Context;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a cache's shared work the values of the current gRPC context, but not its cancellation. */
@@ -15,9 +16,18 @@ public final class ContextIsolator implements CancellationIsolator {
   @Override
   public Scope isolateThread(@Nullable CompletionStage<?> timeout) {
     Context forked = Context.current().fork();
-    Context isolated = timeout == null ? forked : addTimeout(forked, timeout);
-    Context previous = isolated.attach();
-    return () -> isolated.detach(previous);
+    return attachContext(timeout == null ? forked : addTimeout(forked, timeout));
+  }
+
+  @Override
+  public Supplier<Scope> captureContext() {
+    Context context = Context.current();
+    return () -> attachContext(context);
+  }
+
+  private static Scope attachContext(Context context) {
+    Context previous = context.attach();
+    return () -> context.detach(previous);
   }
 
   /**

@@ -535,6 +535,34 @@ class InterceptorsTest {
         .isGreaterThanOrEqualTo(Duration.ofMillis(300));
   }
 
+  @Test
+  void callbacksHaveTheGrpcContextOfTheirOwnCall() throws Exception {
+    Context.Key<String> user = Context.key("user");
+    Context first = Context.current().withValue(user, "first");
+    Context second = Context.current().withValue(user, "second");
+    CompletableFuture<String> load = new CompletableFuture<>();
+    LookAsideCache<String, String> cache = createCache((key, context) -> load);
+    Permit holder = gate.acquire(RequestContext.DEFAULT);
+    var unused = first.call(() -> cache.getAsync("a", RequestContext.DEFAULT));
+    CompletableFuture<Context> permitContext =
+        second.call(
+            () -> gate.acquireAsync(RequestContext.DEFAULT).thenApply(permit -> Context.current()));
+    CompletableFuture<Context> readContext =
+        second.call(
+            () ->
+                cache.getAsync("a", RequestContext.DEFAULT).thenApply(entry -> Context.current()));
+
+    first.run(
+        () -> {
+          holder.close();
+          load.complete("value");
+          assertThat(Context.current()).isSameAs(first);
+        });
+
+    assertThat(permitContext).isCompletedWithValue(second);
+    assertThat(readContext).isCompletedWithValue(second);
+  }
+
   /** A loader may open a stream that outlasts its load. */
   @Test
   void contextOfAFinishedLoadIsNotCancelledOrPassedToItsCallers() {

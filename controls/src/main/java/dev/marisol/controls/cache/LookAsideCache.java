@@ -89,6 +89,13 @@ public final class LookAsideCache<K, V> {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted while waiting for a cache lookup");
     } catch (ExecutionException failure) {
+      // Without coalescing the loader has this deadline too, and its timer may run first.
+      if (!isCoalescing
+          && context.deadline().isExpired()
+          && !(failure.getCause() instanceof ShedException)
+          && !shared.filler().mayMeanAbsence(Objects.requireNonNull(failure.getCause()))) {
+        throw new ShedException(ShedReason.DEADLINE_EXPIRED);
+      }
       throw failure.getCause() instanceof RuntimeException unchecked
           ? unchecked
           : new CompletionException(failure.getCause());

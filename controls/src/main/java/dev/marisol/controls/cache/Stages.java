@@ -6,9 +6,7 @@ import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext.Scope;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
-import java.util.List;
 import java.util.Objects;
-import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -18,11 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Callbacks on stages that, unlike {@code whenComplete}, never build a stack trace. */
 final class Stages {
-  private static final List<CancellationIsolator> ISOLATORS =
-      ServiceLoader.load(CancellationIsolator.class, Stages.class.getClassLoader()).stream()
-          .map(ServiceLoader.Provider::get)
-          .toList();
-
   private Stages() {}
 
   /**
@@ -68,7 +61,7 @@ final class Stages {
    */
   static <T> CompletionStage<T> startIsolated(
       Scheduler scheduler, long timeoutNanos, Supplier<? extends CompletionStage<T>> action) {
-    if (ISOLATORS.isEmpty() || timeoutNanos == Deadline.NEVER) {
+    if (CancellationIsolator.INSTALLED.isEmpty() || timeoutNanos == Deadline.NEVER) {
       return startIsolated(action);
     }
     CompletableFuture<Boolean> timeout = new CompletableFuture<>();
@@ -85,10 +78,10 @@ final class Stages {
 
   private static <T> T callIsolated(
       @Nullable CompletionStage<?> timeout, Supplier<T> action, int isolatorIndex) {
-    if (isolatorIndex == ISOLATORS.size()) {
+    if (isolatorIndex == CancellationIsolator.INSTALLED.size()) {
       return action.get();
     }
-    try (Scope unused = ISOLATORS.get(isolatorIndex).isolateThread(timeout)) {
+    try (Scope unused = CancellationIsolator.INSTALLED.get(isolatorIndex).isolateThread(timeout)) {
       return callIsolated(timeout, action, isolatorIndex + 1);
     }
   }

@@ -3,6 +3,7 @@ package dev.marisol.controls.cache;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -194,6 +196,33 @@ class ClockSkewTest {
         .failsWithin(Duration.ZERO)
         .withThrowableThat()
         .withCauseInstanceOf(ShedException.class);
+  }
+
+  @Test
+  void loaderThatTimesOutAtItsCallersDeadlineGivesAShedWithoutCoalescing() {
+    LookAsideCache<String, String> reader =
+        LookAsideCache.<String, String>builder(
+                new FakeCacheStore(),
+                (key, context) -> {
+                  clock.advance(Duration.ofNanos(context.deadline().getRemainingNanos()));
+                  return key.equals("absent")
+                      ? completedFuture(null)
+                      : failedFuture(new TimeoutException());
+                })
+            .ttl(MAX_STALENESS)
+            .maxStaleness(MAX_STALENESS)
+            .coalescing(false)
+            .pacing(false)
+            .scheduler(clock)
+            .build();
+
+    Map.of("a", ShedException.class, "absent", NoSuchElementException.class)
+        .forEach(
+            (key, failureType) ->
+                RequestContext.DEFAULT
+                    .withDeadline(clock.createDeadline(Duration.ofSeconds(1)))
+                    .runTask(
+                        () -> assertThatThrownBy(() -> reader.get(key)).isInstanceOf(failureType)));
   }
 
   @Test
