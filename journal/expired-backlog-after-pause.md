@@ -80,4 +80,37 @@ and then dates a request at its arrival. `BacklogHold` now also requires a send 
 The test is `ConnectionLimitsTest.refusesBookingOfALongPauseThatArrivesLateWithItsSendTime`, which failed before.
 
 Refusing a whole backlog has a cost, which the same tester measured. With half of 1,500 requests/s bookings, a 5 s timeout and a pause of 1.2 s, about 800 immediate retries were refused after
-up to 100 ms, against none. No more bookings were lost. That is open and has no test, since the simulation has no HTTP/2 backlog.
+up to 100 ms, against none. No more bookings were lost.
+
+## The retries of a refused backlog were refused late
+
+**Cause.** That cost. The riders of 900 refused bookings retried at once, the retry budget denied most of them, and those refusals queued behind each other.
+
+**Fix.** A request that was sent after the pause follows the pause's resets in the client's queue, so it marks the backlog's end. A booking of the pause that has `Request-Sent-Ms`, and a
+`Request-Timeout-Ms` that has not passed, now waits for such a request and for the acknowledgement. It gets 503 if that takes 1 s. Any other booking is refused at once, as before. So is one on a connection that is newer than the pause.
+
+| real processes | before | after |
+|---|--:|--:|
+| Late failures in the tester's scenario, one number for each run | 670, 0, 89 | 0, 0, 0 |
+| Its exempt late failures | 845, 845, 859 | 4, 1, 5 |
+
+The JDK's client, with a declared timeout of 8 s and resets after 3 s, had 0 of 1,500 reset bookings saved in six pauses of 5 or 7 s, on links of 3 MB/s to 1 GB/s.
+
+**Tests.** `ConnectionLimitsTest.holdsUnexpiredBookingsOfALongPauseUntilALaterRequestShowsItsEnd`, `refusesUnexpiredBookingsOfALongPauseThatNoLaterRequestFollows` and `refusesAtOnceABookingThatMayHaveFollowedALongPause`.
+
+**Cost.** If no request follows, the refusal comes 1 s later. The rule assumes that a client sends no new request ahead of an earlier reset, and that the connection's send times are of one clock.
+
+**Still open.** A pause of 3 s in the same scenario overflows the socket, so the riders [reset the connection](reset-after-a-long-pause.md) and retry all its bookings at once. On a busy host, 85 to 1,339 of those retries
+were refused late in three runs, and 1,545 in one run before the fix.
+
+## Bookings after a pause were refused as its backlog
+
+Found by a model tester. A connection was idle for most of a pause, and 85 of 176 bookings that it sent after the resume got 503.
+
+**Cause.** The backlog's first send time was taken as the start of the pause on the client's clock.
+
+**Fix.** The last send time before the pause relates the two clocks. The backlog's first serves only on a connection that has none, where no earlier time is safe to assume.
+
+**Test.** `ConnectionLimitsTest.executesBookingThatFollowsALongPauseWhoseBacklogCameLate`.
+
+**Cost.** One more parse of the header for each HTTP/2 request.

@@ -12,7 +12,8 @@ import java.util.function.Consumer;
  * Holds the writes of an HTTP/2 connection until the backlog of a stall has been read, since any
  * part of it may reset them. A backlog can continue in the client's buffers, so they wait for the
  * acknowledgement of a PING. That may overtake the client's own queue, which a long pause can fill,
- * so the writes of such a backlog are refused. See journal/expired-backlog-after-pause.md.
+ * so the writes of such a backlog also wait for a request that was sent after the pause, or else
+ * are refused. See journal/expired-backlog-after-pause.md.
  */
 final class BacklogHold {
   /** More than the requests of a full socket take. */
@@ -31,6 +32,7 @@ final class BacklogHold {
 
   private record HeldRequest(
       long pingNumber,
+      long minLaterRequestCount,
       long expiryNanos,
       long heapBytes,
       Runnable dispatch,
@@ -48,13 +50,20 @@ final class BacklogHold {
 
   private long readNanos;
   private boolean isPausePingDue;
+  private boolean hasSpannedPause;
+
+  /** Counts the requests whose send time has shown that they follow a long pause's resets. */
+  private long laterRequestCount;
 
   // The latest long pause.
   private long pausePingNumber;
+  private long pauseStartNanos;
   private long pauseEndNanos;
   private long refusalEndNanos;
-  private long pauseMillis;
-  private long firstSentMillis = -1;
+
+  // The latest send time before that pause, or else the first in it, and its time on this clock.
+  private long anchorMillis = -1;
+  private long anchorNanos;
 
   BacklogHold(EventLoop loop, ServerConnection connection, Http2FrameWriter writer) {
     this.loop = loop;
@@ -70,6 +79,7 @@ final class BacklogHold {
   void recordRead() {
     long gapNanos = loop.nanoTime() - readNanos;
     readNanos += gapNanos;
+    hasSpannedPause |= gapNanos > MIN_LONG_PAUSE_NANOS;
     // A pause can begin after a read has left the socket. Its backlog is then in the next read.
     isPausePingDue =
         connection.getInputDelayNanos() > MIN_LONG_PAUSE_NANOS
@@ -83,8 +93,7 @@ final class BacklogHold {
         isPausePingDue = false;
         pausePingNumber = sentPingCount;
         pauseEndNanos = pingNanos;
-        pauseMillis = NANOSECONDS.toMillis(connection.getInputDelayNanos());
-        firstSentMillis = -1;
+        pauseStartNanos = pingNanos - connection.getInputDelayNanos();
         while (!requests.isEmpty()) {
           removeOldestRequest().responder().accept(ReplyProblem.PAUSE_BACKLOG_RESPONSE);
         }
@@ -99,33 +108,68 @@ final class BacklogHold {
         refusalEndNanos = loop.nanoTime() + CLIENT_FLUSH_NANOS;
       }
       acknowledgedPingNumber = pingNumber;
-      while (!requests.isEmpty() && requests.element().pingNumber() <= pingNumber) {
-        loop.execute(removeOldestRequest().dispatch());
-      }
+      dispatchReleasedRequests();
+    }
+  }
+
+  private void dispatchReleasedRequests() {
+    while (!requests.isEmpty()
+        && requests.element().pingNumber() <= acknowledgedPingNumber
+        && requests.element().minLaterRequestCount() <= laterRequestCount) {
+      loop.execute(removeOldestRequest().dispatch());
     }
   }
 
   /**
-   * Returns whether {@code request}, dated {@code startNanos}, may be of a long pause's backlog.
-   * Only its client's send time can show that it is not. Must be called for each request.
+   * Must be called for each request, whose estimated start is {@code startNanos}.
+   *
+   * @return whether it may be of a long pause's backlog, which only its send time can rule out
    */
-  boolean mayBeFromLongPause(Request request, long startNanos) {
-    return (acknowledgedPingNumber < pausePingNumber || loop.nanoTime() - refusalEndNanos < 0)
-        && (request.sentMillis() == null
-            || maySendTimeBeInPause(request.sentMillis())
-            || startNanos - pauseEndNanos < 0);
+  boolean recordRequest(Request request, long startNanos) {
+    long sentMillis = parseSentMillis(request);
+    boolean isInRefusalPeriod =
+        acknowledgedPingNumber < pausePingNumber || loop.nanoTime() - refusalEndNanos < 0;
+    if (sentMillis >= 0 && (!isInRefusalPeriod || anchorMillis < 0)) {
+      anchorMillis = sentMillis;
+      anchorNanos = isInRefusalPeriod ? pauseStartNanos : startNanos;
+    }
+    if (!isInRefusalPeriod) {
+      return false;
+    }
+    // The estimated start of a request that arrives late is its arrival, so that does not suffice.
+    if (sentMillis < 0
+        || sentMillis - anchorMillis < NANOSECONDS.toMillis(pauseEndNanos - anchorNanos)
+        || startNanos - pauseEndNanos < 0) {
+      return true;
+    }
+    laterRequestCount++;
+    dispatchReleasedRequests();
+    return false;
   }
 
   /**
-   * The estimated start of a request that arrives late is its arrival, so that does not suffice.
+   * Returns whether {@code request} was sent in the pause, and has a timeout that has not passed.
+   * One that was sent later, or on a new connection, may wait in vain, and is owed a quick refusal.
    */
-  private boolean maySendTimeBeInPause(CharSequence sentText) {
+  boolean canWaitForLaterRequest(Request request, long startNanos) {
     try {
-      long sentMillis = RequestCodec.parseSentMillis(sentText);
-      firstSentMillis = firstSentMillis < 0 ? sentMillis : firstSentMillis;
-      return sentMillis - firstSentMillis < pauseMillis;
-    } catch (ProblemException reportedByHandler) {
+      return hasSpannedPause
+          && startNanos - pauseEndNanos < 0
+          && request.sentMillis() != null
+          && request.timeoutMillis() != null
+          && RequestCodec.decodeContext(request, startNanos).deadline().getExpiryNanos()
+              > loop.nanoTime();
+    } catch (ProblemException reportedForTheRetry) {
       return false;
+    }
+  }
+
+  /** Returns -1 if {@code request} has no valid send time. */
+  private static long parseSentMillis(Request request) {
+    try {
+      return request.sentMillis() == null ? -1 : RequestCodec.parseSentMillis(request.sentMillis());
+    } catch (ProblemException reportedByHandler) {
+      return -1;
     }
   }
 
@@ -134,17 +178,25 @@ final class BacklogHold {
   }
 
   /**
-   * Runs {@code dispatch} once the latest PING is acknowledged. If the hold exceeds its time or
-   * size first, {@code responder} gets a refusal instead.
+   * Runs {@code dispatch} once the latest PING is acknowledged and, if {@code mayBeFromLongPause},
+   * a request that was sent after that pause has followed. If the hold exceeds its time or size
+   * first, {@code responder} gets a refusal instead.
    */
-  void addRequest(Request request, Runnable dispatch, Consumer<Response> responder) {
+  void addRequest(
+      Request request,
+      boolean mayBeFromLongPause,
+      Runnable dispatch,
+      Consumer<Response> responder) {
     if (heldBytes >= MAX_HELD_BYTES) {
-      responder.accept(ReplyProblem.UNACKNOWLEDGED_PING_RESPONSE);
+      responder.accept(getRefusal(sentPingCount));
       return;
     }
     long heapBytes = request.estimateHeapBytes();
     long expiryNanos = loop.nanoTime() + MAX_HOLD_NANOS;
-    requests.add(new HeldRequest(sentPingCount, expiryNanos, heapBytes, dispatch, responder));
+    long minLaterRequestCount = laterRequestCount + (mayBeFromLongPause ? 1 : 0);
+    requests.add(
+        new HeldRequest(
+            sentPingCount, minLaterRequestCount, expiryNanos, heapBytes, dispatch, responder));
     heldBytes += heapBytes;
     scheduleExpiry();
   }
@@ -171,8 +223,16 @@ final class BacklogHold {
     isExpiryScheduled = false;
     long nowNanos = loop.nanoTime();
     while (!requests.isEmpty() && nowNanos - requests.element().expiryNanos() >= 0) {
-      removeOldestRequest().responder().accept(ReplyProblem.UNACKNOWLEDGED_PING_RESPONSE);
+      HeldRequest expired = removeOldestRequest();
+      expired.responder().accept(getRefusal(expired.pingNumber()));
     }
+    dispatchReleasedRequests();
     scheduleExpiry();
+  }
+
+  private Response getRefusal(long pingNumber) {
+    return acknowledgedPingNumber < pingNumber
+        ? ReplyProblem.UNACKNOWLEDGED_PING_RESPONSE
+        : ReplyProblem.PAUSE_BACKLOG_RESPONSE;
   }
 }

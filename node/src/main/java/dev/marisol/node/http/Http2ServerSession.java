@@ -431,11 +431,12 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     hasRecentRequest = true;
     exchange.isHead = request.isHead();
     long startNanos = connection.estimateStartNanos(request, isLastFrame);
-    if (hold.mayBeFromLongPause(request, startNanos) && !request.isRead()) {
+    boolean mayBeFromLongPause = hold.recordRequest(request, startNanos) && !request.isRead();
+    if (mayBeFromLongPause && !hold.canWaitForLaterRequest(request, startNanos)) {
       dispatcher.refuseRequest(ReplyProblem.PAUSE_BACKLOG_RESPONSE, exchange);
       return;
     }
-    boolean isHeld = hold.isActive() && !request.isRead();
+    boolean isHeld = mayBeFromLongPause || (hold.isActive() && !request.isRead());
     if (!isHeld && connection.getInputDelayNanos() == 0) {
       dispatcher.dispatch(request, startNanos, /* isHttp1= */ false, exchange);
       return;
@@ -448,7 +449,11 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
           }
         };
     if (isHeld) {
-      hold.addRequest(request, dispatch, refusal -> dispatcher.refuseRequest(refusal, exchange));
+      hold.addRequest(
+          request,
+          mayBeFromLongPause,
+          dispatch,
+          refusal -> dispatcher.refuseRequest(refusal, exchange));
     } else {
       loop.execute(dispatch);
     }

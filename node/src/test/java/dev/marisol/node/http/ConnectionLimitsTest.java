@@ -2,6 +2,7 @@ package dev.marisol.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,7 @@ class ConnectionLimitsTest {
 
   @AutoClose private final TestGateway gateway = new TestGateway();
   private final AtomicLong shedCount = new AtomicLong();
+  private final long originNanos = System.nanoTime();
   private final List<Socket> sockets = new ArrayList<>();
   private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
 
@@ -285,20 +287,126 @@ class ConnectionLimitsTest {
     assertThat(methods.take()).isEqualTo("POST");
   }
 
-  private static String createTimedRequest(int streamId, String method, int sentMillis) {
+  /** Refusing them would make all their riders retry at once. */
+  @Test
+  void holdsUnexpiredBookingsOfALongPauseUntilALaterRequestShowsItsEnd() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    write(socket, createPing(1, /* isAck= */ true) + createTimedRequest(9, "GET", 10_500));
+    assertThat(methods.take()).isEqualTo("GET");
+    assertThat(methods.poll(100, MILLISECONDS)).isNull();
+    write(socket, decodeHex("00000403000000000300000008") + createTimedRequest(11, "GET", 99_000));
+
+    assertThat(List.of(methods.take(), methods.take())).containsOnly("GET", "POST");
+    assertThat(methods.poll(100, MILLISECONDS)).isNull();
+    assertThat(shedCount).hasValue(1);
+  }
+
+  @Test
+  void refusesUnexpiredBookingsOfALongPauseThatNoLaterRequestFollows() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    write(socket, createPing(1, /* isAck= */ true));
+
+    assertThat(methods.poll(1200, MILLISECONDS)).isNull();
+    readUntil(socket, "may have been reset");
+    gateway.loop.runAndWait(() -> {});
+    assertThat(shedCount).hasValue(3);
+  }
+
+  @Test
+  void executesBookingThatFollowsALongPauseWhoseBacklogCameLate() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = connectRider(methods);
+    write(socket, createTimedRequest(3, "GET", readClientMillis()));
+    methods.take();
+    pauseLoop();
+    Thread.sleep(1100);
+    writeLargeBacklog(socket, createTimedRequest(5, "PUT", readClientMillis()));
+    resumed.complete(true);
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    Thread.sleep(300);
+    write(
+        socket,
+        createTimedRequest(7, "POST", readClientMillis()) + createPing(1, /* isAck= */ true));
+
+    assertThat(methods.poll(3, SECONDS)).isEqualTo("POST");
+  }
+
+  private int readClientMillis() {
+    return (int) NANOSECONDS.toMillis(System.nanoTime() - originNanos);
+  }
+
+  /** The pause lasted longer than the send times of its backlog span. */
+  @Test
+  void refusesAtOnceABookingThatMayHaveFollowedALongPause() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = connectRider(methods);
+    pauseLoop();
+    Thread.sleep(1100);
+    writeLargeBacklog(socket, createTimedRequest(3, "GET", 10_000));
+    resumed.complete(true);
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    Thread.sleep(500);
+    write(
+        socket,
+        createTimedRequest(5, "PUT", 10_500, encodeHeader("request-timeout-ms", 60_000))
+            + decodeHex("000008060000000000")
+            + PING_PAYLOAD);
+    readUntil(socket, PING_PAYLOAD);
+
+    assertThat(shedCount).hasValue(1);
+  }
+
+  /** Returns PUT on stream 3 and POST on stream 5 with time left, and an expired DELETE. */
+  private static String createBookingsWithTimeouts() {
+    String longTimeout = encodeHeader("request-timeout-ms", 60_000);
+    return createTimedRequest(3, "PUT", 10_000, longTimeout)
+        + createTimedRequest(5, "POST", 10_000, longTimeout)
+        + createTimedRequest(7, "DELETE", 10_000, encodeHeader("request-timeout-ms", 100));
+  }
+
+  private static String createTimedRequest(
+      int streamId, String method, int sentMillis, String... otherHeaders) {
     String block =
         decodeHex("02%02x".formatted(method.length()))
             + method
-            + decodeHex("8684000f")
-            + "request-sent-ms"
-            + decodeHex("05")
-            + sentMillis;
+            + decodeHex("8684")
+            + encodeHeader("request-sent-ms", sentMillis)
+            + String.join("", otherHeaders);
     return decodeHex("%06x0105%08x".formatted(block.length(), streamId)) + block;
+  }
+
+  private static String encodeHeader(String name, int value) {
+    return decodeHex("00%02x".formatted(name.length()))
+        + name
+        + decodeHex("%02x".formatted(String.valueOf(value).length()))
+        + value;
   }
 
   /** Sends PUT on stream 3 and POST on stream 5 during a pause of {@code pauseMillis}. */
   private Socket sendBookingsInLargeBacklog(BlockingQueue<String> methods, long pauseMillis)
       throws Exception {
+    return sendLargeBacklog(
+        methods,
+        pauseMillis,
+        decodeHex("000007010500000003" + "0203505554" + "8684")
+            + decodeHex("000003010500000005" + "838684"));
+  }
+
+  private Socket sendLargeBacklog(BlockingQueue<String> methods, long pauseMillis, String requests)
+      throws Exception {
+    Socket socket = connectRider(methods);
+    pauseLoop();
+    writeLargeBacklog(socket, requests);
+    Thread.sleep(pauseMillis);
+    resumed.complete(true);
+    return socket;
+  }
+
+  private Socket connectRider(BlockingQueue<String> methods) throws Exception {
     InetSocketAddress address =
         gateway.listen(
             new HttpHandler() {
@@ -316,16 +424,15 @@ class ConnectionLimitsTest {
     Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
     socket.setTcpNoDelay(true);
     methods.take();
-    pauseLoop();
+    return socket;
+  }
+
+  private static void writeLargeBacklog(Socket socket, String requests) throws IOException {
     write(
         socket,
         decodeHex("000006040000000000" + "00040000ffff")
-            + decodeHex("000007010500000003" + "0203505554" + "8684")
-            + decodeHex("000003010500000005" + "838684")
+            + requests
             + (decodeHex("004000ff0000000000") + "a".repeat(16_384)).repeat(2));
-    Thread.sleep(pauseMillis);
-    resumed.complete(true);
-    return socket;
   }
 
   private static String createPing(long payload, boolean isAck) {
