@@ -11,3 +11,15 @@ The same load now gives 8,192 times 201 and 2,808 times 503 (real processes, one
 **Test.** `ConnectionReserveTest`, which timed out without the fix.
 
 **Cost.** Up to 1,024 more descriptors. Where the limit on open files decides, a ninth fewer requests can wait.
+
+## Under a `delay` fault
+
+Found by a model tester. With a `delay` on the gateway, connections past the limit were still closed without a reply.
+
+**Cause.** The fault holds a response in the gateway, so each delayed refusal kept a connection of the reserve. On a slow network it would have left, and its connection could be closed.
+
+**Fix.** While over half of the reserve is in use, the responses to new HTTP/1.1 requests skip the injected delay. Those are refusals and health checks.
+
+**Test.** `ConnectionReserveTest.shedsExcessRequestsWithAReplyWhileResponsesAreDelayed`, which got a reset without the fix.
+
+**Cost.** Those refusals arrive sooner than they would over a slow link.

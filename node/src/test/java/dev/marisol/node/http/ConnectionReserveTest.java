@@ -3,6 +3,7 @@ package dev.marisol.node.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.protocol.Refusal;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -56,6 +57,28 @@ class ConnectionReserveTest {
     gateway.loop.runAndWait(() -> firstCall.responder().reply(Refusal.SHED));
     sendRequest(READ_PATH);
     gateway.answerCall(Refusal.SHED);
+  }
+
+  /** The first refusal is delayed, and holds one of the two reserved connections. */
+  @Test
+  void shedsExcessRequestsWithAReplyWhileResponsesAreDelayed() throws Exception {
+    gateway.loop.runAndWait(
+        () -> gateway.faults.setConditions(LinkConditions.ofDelay(Long.MAX_VALUE)));
+    for (int index = 0; index < MAX_EXECUTING_COUNT; index++) {
+      sendRequest(READ_PATH);
+      gateway.calls.take();
+    }
+    List<Socket> excessSockets = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      excessSockets.add(sendRequest(READ_PATH));
+      Thread.sleep(50);
+    }
+    assertThat(excessSockets.get(0).getInputStream().available()).isZero();
+    gateway.loop.runAndWait(() -> gateway.faults.setConditions(LinkConditions.HEALTHY));
+
+    for (Socket socket : excessSockets) {
+      assertThat(readStatusLine(socket)).contains("503");
+    }
   }
 
   private Socket sendRequest(String path) throws IOException {

@@ -19,6 +19,7 @@ final class TestGateway implements AutoCloseable {
   static final ShadowTrains SHADOW_TRAINS = ShadowTrains.deriveFrom("token");
 
   final NettyEventLoop loop = NettyEventLoop.start("test", new PollSchedule(400_000, List.of(0L)));
+  final NetworkFaults faults = new NetworkFaults(loop);
   final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   final RiderApi api =
       new RiderApi(
@@ -37,8 +38,7 @@ final class TestGateway implements AutoCloseable {
   }
 
   InetSocketAddress listen(HttpHandler handler, long requestTimeoutNanos, ConnectionTable table) {
-    HttpServer server =
-        new HttpServer(loop, new NetworkFaults(loop), handler, requestTimeoutNanos, table);
+    HttpServer server = new HttpServer(loop, faults, handler, requestTimeoutNanos, table);
     return server.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).join();
   }
 
