@@ -54,6 +54,10 @@ public final class ConnectionAdmission {
   public void recordAccept(long waitNanos) {
     long nowNanos = loop.nanoTime();
     long elapsedNanos = nowNanos - lateAtNanos;
+    if (elapsedNanos - waitNanos > 2 * MAX_CHECK_NANOS) {
+      // It arrived long after the late one was accepted, so the two did not wait in one queue.
+      lateWaitNanos = NOT_LATE;
+    }
     if (waitNanos <= getLimitNanos(nowNanos) || isClosed) {
       // One short wait proves nothing, since it counts from the client's last data.
       lateWaitNanos = elapsedNanos > 2 * getCheckIntervalNanos() ? NOT_LATE : lateWaitNanos;

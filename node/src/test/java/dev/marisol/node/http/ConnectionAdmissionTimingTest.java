@@ -45,6 +45,23 @@ class ConnectionAdmissionTimingTest implements ConnectionAdmission.Listener {
   }
 
   @Test
+  void forgetsALateConnectionOfAnEarlierPause() {
+    acceptAfter(0, 600);
+    acceptAfter(1001, 800);
+    acceptAfter(100, 700);
+
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void closesOnGrowingWaitsAcrossAStallThatTheQueueOutlasted() {
+    acceptAfter(0, 600);
+    acceptAfter(1000, 1500);
+
+    assertThat(events).containsExactly("close");
+  }
+
+  @Test
   void appliesAnEighthOfTheLimitJustAfterReopening() {
     acceptAfter(0, 500);
     acceptAfter(100, 600);
