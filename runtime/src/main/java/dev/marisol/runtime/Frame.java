@@ -8,6 +8,9 @@ public sealed interface Frame {
   /** The {@code callId} of a request that expects no reply. */
   long ONE_WAY = 0;
 
+  /** The {@code receivedAtNanos} of a reply whose request was not late. */
+  long NOT_LATE = Long.MIN_VALUE;
+
   Message message();
 
   /**
@@ -33,6 +36,13 @@ public sealed interface Frame {
    * The reply to a call.
    *
    * @param backlogNanos the queue delay that the server predicts for new work
+   * @param receivedAtNanos the server's estimate of the caller's clock when the request was read,
+   *     or {@link #NOT_LATE}
    */
-  record Reply(long callId, long backlogNanos, Message message) implements Frame {}
+  record Reply(long callId, long backlogNanos, long receivedAtNanos, Message message)
+      implements Frame {
+    public Reply(long callId, long backlogNanos, Message message) {
+      this(callId, backlogNanos, NOT_LATE, message);
+    }
+  }
 }

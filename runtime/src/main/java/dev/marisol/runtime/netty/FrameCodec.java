@@ -9,6 +9,7 @@ final class FrameCodec {
   private static final byte FIRST_REQUEST = 0;
   private static final byte RETRIED_REQUEST = 1;
   private static final byte REPLY = 2;
+  private static final byte LATE_REQUEST_REPLY = 3;
 
   private final MessageCodec messageCodec;
 
@@ -26,7 +27,14 @@ final class FrameCodec {
           .writeLong(request.timeoutNanos())
           .writeByte(request.priority());
     } else if (frame instanceof Frame.Reply reply) {
-      output.writeByte(REPLY).writeLong(reply.callId()).writeLong(reply.backlogNanos());
+      boolean isLate = reply.receivedAtNanos() != Frame.NOT_LATE;
+      output
+          .writeByte(isLate ? LATE_REQUEST_REPLY : REPLY)
+          .writeLong(reply.callId())
+          .writeLong(reply.backlogNanos());
+      if (isLate) {
+        output.writeLong(reply.receivedAtNanos());
+      }
     }
     messageCodec.encode(frame.message(), output);
   }
@@ -47,11 +55,25 @@ final class FrameCodec {
                   messageCodec.decode(input));
           case REPLY ->
               new Frame.Reply(input.readLong(), input.readLong(), messageCodec.decode(input));
+          case LATE_REQUEST_REPLY ->
+              new Frame.Reply(
+                  input.readLong(),
+                  input.readLong(),
+                  readReceiveTime(input),
+                  messageCodec.decode(input));
           default -> throw new IllegalArgumentException("unknown frame kind " + kind);
         };
     if (input.isReadable()) {
       throw new IllegalArgumentException(input.readableBytes() + " bytes follow the message");
     }
     return frame;
+  }
+
+  private static long readReceiveTime(ByteBuf input) {
+    long receivedAtNanos = input.readLong();
+    if (receivedAtNanos == Frame.NOT_LATE) {
+      throw new IllegalArgumentException("the reply to a late request has no receivedAtNanos");
+    }
+    return receivedAtNanos;
   }
 }

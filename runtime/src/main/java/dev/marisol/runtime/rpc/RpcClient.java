@@ -36,6 +36,11 @@ public final class RpcClient implements Caller {
 
     /** Called after {@link #onDisconnected} if the server's host refused the attempt. */
     default void onRefused() {}
+
+    /** Returns whether the server drops expired calls, so that it must date them correctly. */
+    default boolean enforcesDeadlines() {
+      return false;
+    }
   }
 
   private enum State {
@@ -77,7 +82,12 @@ public final class RpcClient implements Caller {
         environment.transport(),
         environment.random(),
         nodeIndex,
-        new Listener() {});
+        new Listener() {
+          @Override
+          public boolean enforcesDeadlines() {
+            return true;
+          }
+        });
   }
 
   /** Returns whether the last connection or connection attempt failed. */
@@ -175,6 +185,9 @@ public final class RpcClient implements Caller {
       public void onFrame(Frame frame) {
         if (frame instanceof Frame.Reply reply) {
           completeCall(reply);
+          if (showsClockStall(reply) && listener.enforcesDeadlines()) {
+            opened.close();
+          }
         } else {
           opened.close();
         }
@@ -190,6 +203,16 @@ public final class RpcClient implements Caller {
         }
       }
     };
+  }
+
+  /**
+   * No request is read after its reply has arrived. So this node's clock has stood still, and the
+   * server takes every call on this connection to be late by as much. See
+   * journal/stalled-clock-expired-requests.md.
+   */
+  private boolean showsClockStall(Frame.Reply reply) {
+    return reply.receivedAtNanos() != Frame.NOT_LATE
+        && reply.receivedAtNanos() - loop.nanoTime() > TransitEstimator.MAX_ERROR_NANOS;
   }
 
   /** {@code requests} are the latest calls, in order. Only the earlier ones were written. */

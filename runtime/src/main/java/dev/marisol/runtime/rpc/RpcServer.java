@@ -44,7 +44,12 @@ public final class RpcServer {
         return;
       }
       long nowNanos = clock.nanoTime();
-      long sentAtNanos = nowNanos - transit.estimateDelayNanos(request.sentAtNanos(), nowNanos);
+      long delayNanos = transit.estimateDelayNanos(request.sentAtNanos(), nowNanos);
+      long sentAtNanos = nowNanos - delayNanos;
+      long receivedAtNanos =
+          delayNanos > TransitEstimator.MAX_ERROR_NANOS
+              ? request.sentAtNanos() + delayNanos
+              : Frame.NOT_LATE;
       long deadlineNanos =
           request.timeoutNanos() == Frame.NO_TIMEOUT
               ? Deadline.NEVER
@@ -60,12 +65,12 @@ public final class RpcServer {
       handler.handle(
           request.message(),
           context,
-          reply -> sendReply(callId, reply.shiftTimes(clockOffsetNanos)));
+          reply -> sendReply(callId, receivedAtNanos, reply.shiftTimes(clockOffsetNanos)));
     }
 
-    private void sendReply(long callId, Message reply) {
+    private void sendReply(long callId, long receivedAtNanos, Message reply) {
       if (callId != Frame.ONE_WAY) {
-        connection.send(new Frame.Reply(callId, backlogNanos.getAsLong(), reply));
+        connection.send(new Frame.Reply(callId, backlogNanos.getAsLong(), receivedAtNanos, reply));
       }
     }
 

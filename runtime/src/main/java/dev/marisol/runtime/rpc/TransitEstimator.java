@@ -1,5 +1,6 @@
 package dev.marisol.runtime.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
@@ -9,6 +10,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * one, and the receiver does not learn its pause as the offset.
  */
 public final class TransitEstimator {
+  /** More than two clocks drift apart in the two windows for which their offset is remembered. */
+  static final long MAX_ERROR_NANOS = MILLISECONDS.toNanos(50);
+
   private static final long WINDOW_NANOS = SECONDS.toNanos(30);
 
   private long windowSentAtNanos;

@@ -33,7 +33,9 @@ class FrameCodecTest {
                 Arbitraries.of(true, false),
                 messages)
             .as(Frame.Request::new),
-        Combinators.combine(longs, longs, messages).as(Frame.Reply::new));
+        Combinators.combine(
+                longs, longs, Arbitraries.oneOf(longs, Arbitraries.just(Frame.NOT_LATE)), messages)
+            .as(Frame.Reply::new));
   }
 
   @Property(seed = "1")

@@ -119,6 +119,11 @@ public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Lis
   }
 
   @Override
+  public final boolean enforcesDeadlines() {
+    return true;
+  }
+
+  @Override
   public void onReplyReceived(long backlogNanos) {
     backlog.recordBacklog(backlogNanos);
     replies.recordReply(nodeIndex);

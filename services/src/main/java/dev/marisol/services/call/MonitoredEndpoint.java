@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.routing.FailureDetector;
 import dev.marisol.controls.routing.Health;
-import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
@@ -18,9 +17,6 @@ import dev.marisol.services.tier.Metrics;
 final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target {
   /** On a slow link a call ends this early, so that its rider gets a refusal and not a timeout. */
   private static final long REFUSAL_MARGIN_NANOS = MILLISECONDS.toNanos(10);
-
-  /** More than two clocks drift apart in the minute for which a node remembers their offset. */
-  private static final long MAX_TRANSIT_ERROR_NANOS = MILLISECONDS.toNanos(50);
 
   private final Metrics metrics;
   private final Observer observer;
@@ -140,16 +136,12 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
     @Override
     public void onReply(Message reply) {
       openProbeCount--;
-      transitNanos = reply instanceof Pong pong ? pong.transitNanos() : 0;
+      // After a stall of this node's clock, the other's estimate exceeds the round trip.
+      transitNanos =
+          reply instanceof Pong pong && pong.transitNanos() <= loop.nanoTime() - sentNanos
+              ? pong.transitNanos()
+              : 0;
       onReply.run();
-      Connection connection = client.findConnection();
-      if (connection != null
-          && transitNanos - (loop.nanoTime() - sentNanos) > MAX_TRANSIT_ERROR_NANOS) {
-        // No transit exceeds its round trip, so this node's clock has stood still. The other would
-        // take every request on this connection to be late by as much.
-        transitNanos = 0;
-        connection.close();
-      }
     }
 
     @Override

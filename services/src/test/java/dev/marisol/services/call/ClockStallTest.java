@@ -13,7 +13,9 @@ import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.Transport;
 import dev.marisol.runtime.rpc.CallFailure;
+import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.runtime.rpc.RpcServer;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.Refusal;
@@ -26,7 +28,6 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A caller's clock stands still for 5 s, as in a suspended virtual machine. */
 class ClockStallTest {
@@ -40,24 +41,46 @@ class ClockStallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the pings of failover tell a stalled clock from a delayed link",
-      withExceptions = AssertionError.class)
   void requestsAreFreshAgainWithinThreeSecondsWithoutFailover() {
     assertRequestsAreFreshAfterStall(null);
+  }
+
+  /** A relay of the change feed is polled through such a client. */
+  @Test
+  void requestsOfAPlainClientAreFreshAgainWithinThreeSeconds() {
+    startServer();
+    assertCallsAreFreshAfterStall(new RpcClient(world.getNode(0).start(), 1));
+  }
+
+  @Test
+  void lateRequestsOfAPausedServerKeepTheirAgeAndConnection() {
+    startServer();
+    RpcClient client = new RpcClient(world.getNode(0).start(), 1);
+    sendRequests(client, 10);
+    Connection connection = client.findConnection();
+    world.getNode(1).pause();
+    sendRequests(client, 100);
+    world.getNode(1).resume();
+    sendRequests(client, 100);
+
+    assertThat(requestAgesNanos).hasSize(210).anyMatch(age -> age > MILLISECONDS.toNanos(450));
+    assertThat(client.findConnection()).isNotNull().isSameAs(connection);
   }
 
   private void assertRequestsAreFreshAfterStall(@Nullable FailoverTimes failover) {
     startServer();
     Environment caller = world.getNode(0).start();
-    Endpoint endpoint =
+    assertCallsAreFreshAfterStall(
         new EndpointFactory(
                 caller,
                 QueueDelayLimit.DEFAULT,
                 new Metrics(),
                 failover,
                 new RecentReplies(caller.loop(), 2))
-            .createEndpoint(1, new Endpoint.Observer() {});
+            .createEndpoint(1, new Endpoint.Observer() {}));
+  }
+
+  private void assertCallsAreFreshAfterStall(Caller endpoint) {
     sendRequests(endpoint, 200);
     clockLagNanos = SECONDS.toNanos(5);
     sendRequests(endpoint, 600);
@@ -68,7 +91,7 @@ class ClockStallTest {
   }
 
   /** Sends one request every 5 ms. */
-  private void sendRequests(Endpoint endpoint, int requestCount) {
+  private void sendRequests(Caller endpoint, int requestCount) {
     for (int index = 0; index < requestCount; index++) {
       endpoint.call(
           new ReadAvailability(0),
@@ -97,7 +120,12 @@ class ClockStallTest {
             new Transport() {
               @Override
               public void listen(Function<Connection, ConnectionHandler> acceptor) {
-                server.transport().listen(acceptor.andThen(LaggingClockHandler::new));
+                server
+                    .transport()
+                    .listen(
+                        connection ->
+                            new LaggingClockHandler(
+                                acceptor.apply(new LaggingClockConnection(connection))));
               }
 
               @Override
@@ -116,6 +144,33 @@ class ClockStallTest {
 
     @Override
     public void onFailure(CallFailure failure) {}
+  }
+
+  /** Converts the time in each reply back from the lagging clock. */
+  private final class LaggingClockConnection implements Connection {
+    private final Connection next;
+
+    LaggingClockConnection(Connection next) {
+      this.next = next;
+    }
+
+    @Override
+    public void send(Frame frame) {
+      Frame.Reply reply = (Frame.Reply) frame;
+      next.send(
+          reply.receivedAtNanos() == Frame.NOT_LATE
+              ? reply
+              : new Frame.Reply(
+                  reply.callId(),
+                  reply.backlogNanos(),
+                  reply.receivedAtNanos() + clockLagNanos,
+                  reply.message()));
+    }
+
+    @Override
+    public void close() {
+      next.close();
+    }
   }
 
   /** Subtracts {@code clockLagNanos} from the send time of each request. */
