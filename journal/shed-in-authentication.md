@@ -40,3 +40,15 @@ The same load now gives no 401.
 **Tests.** `DataSourceGatesTest.lookupOfAProviderWithoutAManagerIsNotShed`, `onlyTheLookupOfAUserServiceIsNotShed` and `logoutRemovesTheRememberMeTokens` failed before.
 
 **Cost.** Those queries are not limited, also if a handler makes them. The gate cannot recognize a filter's own query, so that filter must let `ShedException` pass.
+
+## A shed while a form was bound
+
+A model tester bound a form with an entity, which Spring Data loads. In an overload, 2,172 of 3,999 valid requests got 400.
+
+**Cause.** The binder keeps a converter's exception as a field error, and `ShedExceptionResolver` searched only causes.
+
+**Fix.** It also searches the errors of a `BindException`. The tester's script now gets 429 for every shed. A handler that takes the `BindingResult` still answers by itself, since no exception is thrown.
+
+**Test.** `DataSourceGatesTest.shedWhileAFormIsBoundIsNotInvalidInput` failed before.
+
+**Cost.** None is known.

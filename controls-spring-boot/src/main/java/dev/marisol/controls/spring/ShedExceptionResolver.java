@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import org.springframework.core.Ordered;
+import org.springframework.validation.BindException;
 import org.springframework.web.servlet.HandlerExceptionResolver;
 import org.springframework.web.servlet.ModelAndView;
 
@@ -20,10 +21,28 @@ record ShedExceptionResolver(ShedResponder responder) implements HandlerExceptio
       @Nullable Object handler,
       Exception failure) {
     try {
-      return responder.tryReplaceResponse(request, response, failure) ? new ModelAndView() : null;
+      return responder.tryReplaceResponse(request, response, findBindingShed(failure))
+          ? new ModelAndView()
+          : null;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Returns the shed of a converter, which a binder keeps as a field's error and not as a cause, or
+   * else {@code failure}.
+   */
+  private static Throwable findBindingShed(Exception failure) {
+    if (!(failure instanceof BindException binding)) {
+      return failure;
+    }
+    return binding.getAllErrors().stream()
+        .filter(error -> error.contains(Throwable.class))
+        .map(error -> error.unwrap(Throwable.class))
+        .filter(source -> ShedException.findReason(source) != null)
+        .findFirst()
+        .orElse(failure);
   }
 
   @Override

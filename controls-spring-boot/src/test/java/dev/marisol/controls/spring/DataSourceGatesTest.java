@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -13,15 +14,21 @@ import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.springframework.beans.MutablePropertyValues;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.core.InfrastructureProxy;
+import org.springframework.core.convert.support.DefaultConversionService;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
@@ -43,6 +50,8 @@ import org.springframework.session.Session;
 import org.springframework.session.SessionRepository;
 import org.springframework.session.jdbc.JdbcIndexedSessionRepository;
 import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.validation.BindException;
+import org.springframework.validation.DataBinder;
 
 class DataSourceGatesTest {
   @EnableConfigurationProperties(AdmissionProperties.class)
@@ -92,6 +101,39 @@ class DataSourceGatesTest {
           assertThat(users.loadUserByUsername("ana").getUsername()).isEqualTo("ana");
           assertThat(lambda.loadUserByUsername("ana").getUsername()).isEqualTo("ana");
           assertThatThrownBy(() -> users.findProfile("ana")).isInstanceOf(ShedException.class);
+        });
+  }
+
+  /** A form with an entity, which a converter loads. */
+  public static final class Form {
+    public @Nullable UserDetails user;
+    public int seatCount;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"user, true", "seatCount, false"})
+  void shedWhileAFormIsBoundIsNotInvalidInput(String fieldName, boolean isShed) {
+    runAfterTheDeadline(
+        gated -> {
+          DefaultConversionService converters = new DefaultConversionService();
+          converters.addConverter(String.class, UserDetails.class, name -> loadUser(gated, name));
+          DataBinder binder = new DataBinder(new Form());
+          binder.initDirectFieldAccess();
+          binder.setConversionService(converters);
+          binder.bind(new MutablePropertyValues(Map.of(fieldName, "ana")));
+          List<ShedReason> reasons = new ArrayList<>();
+
+          new ShedExceptionResolver((request, response, reason) -> reasons.add(reason))
+              .resolveException(
+                  createMock(HttpServletRequest.class, Map.of()),
+                  createMock(
+                      HttpServletResponse.class,
+                      Map.of("isCommitted", false, "getHeaderNames", List.of())),
+                  null,
+                  new BindException(binder.getBindingResult()));
+
+          assertThat(binder.getBindingResult().getErrorCount()).isEqualTo(1);
+          assertThat(reasons).hasSize(isShed ? 1 : 0);
         });
   }
 

@@ -13,6 +13,11 @@ public interface BacklogSource {
   /** Returns the time that a new call would wait before the server starts on it. */
   long getBacklogNanos();
 
+  /** Returns whether the server itself refuses the calls that it has no room for. */
+  default boolean hasAdmissionControl() {
+    return false;
+  }
+
   /** Notes that this process has started a call to the server. */
   default Call recordStart() {
     return isAnswered -> {};

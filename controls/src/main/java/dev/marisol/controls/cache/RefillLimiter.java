@@ -12,14 +12,14 @@ import dev.marisol.controls.admission.QueueDelayLimit;
  */
 public record RefillLimiter(QueueDelayLimit limit, BacklogSource backlog) {
   /**
-   * Returns whether the server may have room. Critical calls, and those too old to refuse promptly,
-   * are left for the server to decide.
+   * Returns whether the server may have room. Critical calls are left for the server to decide. So
+   * are those too old to refuse promptly, if it has admission control.
    */
   public boolean hasHeadroom(Priority priority, Deadline deadline) {
     long backlogNanos = backlog.getBacklogNanos();
     return backlogNanos == 0
         || priority.isCritical()
-        || limit.isOverdue(priority, deadline)
+        || (backlog.hasAdmissionControl() && limit.isOverdue(priority, deadline))
         || backlogNanos <= limit.getLimitNanos(priority, deadline, 0);
   }
 }

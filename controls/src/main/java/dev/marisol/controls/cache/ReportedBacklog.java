@@ -30,6 +30,11 @@ public final class ReportedBacklog implements BacklogSource {
   }
 
   @Override
+  public boolean hasAdmissionControl() {
+    return true;
+  }
+
+  @Override
   public long getBacklogNanos() {
     return hasReport ? Math.max(0, drainedAtNanos - clock.nanoTime()) : 0;
   }

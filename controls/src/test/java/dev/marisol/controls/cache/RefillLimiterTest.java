@@ -27,6 +27,26 @@ class RefillLimiterTest {
     assertThat(limiter.hasHeadroom(Priority.BACKGROUND, Deadline.NONE)).isTrue();
   }
 
+  @Test
+  void leavesAnOverdueCallOnlyToAServerWithAdmissionControl() {
+    Deadline deadline = clock.createDeadline(Duration.ofSeconds(2));
+    MeasuredBacklog measured = new MeasuredBacklog(clock);
+    for (int index = 0; index < 44; index++) {
+      BacklogSource.Call call = measured.recordStart();
+      clock.advance(Duration.ofMillis(10));
+      if (index < 4) {
+        call.recordEnd(true);
+      }
+    }
+    backlog.recordBacklog(measured.getBacklogNanos());
+
+    assertThat(limiter.hasHeadroom(Priority.NORMAL, deadline)).isTrue();
+    assertThat(
+            new RefillLimiter(QueueDelayLimit.DEFAULT, measured)
+                .hasHeadroom(Priority.NORMAL, deadline))
+        .isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0.2, 750, 1_500, 5_000, 45_000})
   void pacesCallsToTheServerRateWithinOnePercent(double serverRate) {

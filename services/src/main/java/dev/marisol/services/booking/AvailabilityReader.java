@@ -140,9 +140,17 @@ final class AvailabilityReader implements RequestHandler {
   }
 
   private static BacklogSource toBacklogSource(ShardClient shard) {
-    return () -> {
-      Endpoint leader = shard.findLeader();
-      return leader == null ? 0 : leader.getBacklogNanos();
+    return new BacklogSource() {
+      @Override
+      public long getBacklogNanos() {
+        Endpoint leader = shard.findLeader();
+        return leader == null ? 0 : leader.getBacklogNanos();
+      }
+
+      @Override
+      public boolean hasAdmissionControl() {
+        return true;
+      }
     };
   }
 
