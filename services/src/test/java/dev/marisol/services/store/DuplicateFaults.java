@@ -114,7 +114,7 @@ final class DuplicateFaults {
     if (members.stream().anyMatch(Machine::isUndecided)) {
       assertAmbiguousLogs(members.stream().map(Machine::readHistory).toList());
       members.stream()
-          .filter(member -> member.index < spareCount && member.hasConflict())
+          .filter(member -> member.index < spareCount && member.hasSkippedEntries())
           .forEach(Machine::restartEmpty);
     }
     int expectedCount = machines.stream().mapToInt(Machine::countBookings).max().orElseThrow() + 1;
@@ -255,8 +255,8 @@ final class DuplicateFaults {
       return replica != null && replica.getConflict() == DirectoryConflict.UNDECIDED;
     }
 
-    boolean hasConflict() {
-      return replica != null && replica.getConflict() != DirectoryConflict.NONE;
+    boolean hasSkippedEntries() {
+      return replica != null && replica.getConflict() == DirectoryConflict.SKIPPED_ENTRIES;
     }
 
     void restartEmpty() {
