@@ -21,5 +21,6 @@ Both rules only refuse or delay, and neither applies to three replicas, where no
 Ordering incarnations by ballots, as Paxos does, would need neither. That was not tried, since it changes every gate. The Spin model has one process per member, so it does not cover this.
 
 **Tests.** Each test of `ConcurrentGatesOfFiveTest` fails without one of the two rules. `MembershipTest` covers the list.
+With both rules and the confirmed openings, 20,000 new seeds of all schedules passed, 14,100 of them with five replicas.
 
 **Cost.** A probe has 10 more bytes, and up to 320 more from a gate of five. Such a gate can take another round trip for each incarnation that it hears of late.
