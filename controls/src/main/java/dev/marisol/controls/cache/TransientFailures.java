@@ -1,6 +1,7 @@
 package dev.marisol.controls.cache;
 
 import dev.marisol.controls.admission.ShedException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketException;
@@ -49,8 +50,15 @@ final class TransientFailures {
    */
   private static final List<String> SQL_STATE_PREFIXES = List.of("08", "40", "53", "55P03", "57");
 
-  /** A pool's error for a broken connection has no SQLSTATE, and a rollback hides the cause. */
-  private static final Pattern CLOSED_CONNECTION = Pattern.compile("(?i)connection.* closed");
+  /**
+   * A pool's error for a broken connection has no SQLSTATE, and a rollback hides the cause. Nor
+   * have the timeouts of Tomcat JDBC and DBCP2.
+   */
+  private static final Pattern POOL_ERRORS =
+      Pattern.compile("(?i)connection.* closed|Timeout: Pool empty|pool error Timeout");
+
+  /** The JDK's HTTP client reports a closed connection so. Another EOF may be about the content. */
+  private static final String CONNECTION_EOF_MESSAGE = "EOF reached while reading";
 
   private TransientFailures() {}
 
@@ -62,6 +70,8 @@ final class TransientFailures {
                 cause ->
                     TYPES.stream().anyMatch(type -> type.isInstance(cause))
                         || hasTransientTypeName(cause)
+                        || (cause instanceof EOFException
+                            && CONNECTION_EOF_MESSAGE.equals(cause.getMessage()))
                         || hasTransientGrpcCode(cause)
                         || hasTransientState(cause));
   }
@@ -100,7 +110,7 @@ final class TransientFailures {
     }
     String state = exception.getSQLState();
     return state == null
-        ? CLOSED_CONNECTION.matcher(String.valueOf(cause.getMessage())).find()
+        ? POOL_ERRORS.matcher(String.valueOf(cause.getMessage())).find()
         : SQL_STATE_PREFIXES.stream().anyMatch(state::startsWith);
   }
 }
