@@ -33,8 +33,18 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
 
   /** Counts an incoming request that has finished, is not a retry, and counts at no other node. */
   public void recordRequest(RequestContext context) {
+    recordRequest(context, /* isCacheable= */ true);
+  }
+
+  /** The same; see {@link AmplificationLimiter#recordUncacheableRequest}. */
+  public void recordRequest(RequestContext context, boolean isCacheable) {
     boolean wasAttempted = pendingRefusalCount == 0 && unchargedAttemptCount > 0;
-    limiter.recordRequest(wasAttempted, context.deadline().getElapsedNanos());
+    long ageNanos = context.deadline().getElapsedNanos();
+    if (isCacheable) {
+      limiter.recordRequest(wasAttempted, ageNanos);
+    } else {
+      limiter.recordUncacheableRequest(wasAttempted, ageNanos);
+    }
     if (wasAttempted) {
       removeUnchargedAttempt();
     }

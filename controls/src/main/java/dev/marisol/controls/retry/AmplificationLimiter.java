@@ -3,6 +3,8 @@ package dev.marisol.controls.retry;
 import dev.marisol.controls.NanoClock;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.ObjDoubleConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the attempts on a service within {@code 1 + retryRatio} times the requests, in every window
@@ -16,7 +18,11 @@ import java.util.Arrays;
  * <p>A delayed first attempt lies in windows that lack its request. It must fit those, with the
  * rest of each at the {@link BaselineRate}, or at the recent rate if that is lower.
  *
- * <p>Both rules predict the rate. If it turns out lower, the first attempts of later requests are
+ * <p>An attempt reaches the service at an unknown time before its reply, so it is charged to every
+ * window that began until then. A batch with prompt replies is taken to have arrived when it was
+ * sent. See journal/batches-earned-no-retry.md.
+ *
+ * <p>These rules predict the rate. If it turns out lower, the first attempts of later requests are
  * refused until every window can repay its debt. See journal/amplification-bound.md.
  */
 public final class AmplificationLimiter {
@@ -30,6 +36,12 @@ public final class AmplificationLimiter {
   private static final double MIN_SPARSE_CREDIT = 2;
 
   private static final double MAX_SPARSE_CREDIT = 8;
+
+  /** A request that finishes within this many buckets may be one of a client's batch. */
+  private static final int MAX_BATCH_BUCKET_COUNT = 4;
+
+  /** The steady load is the median of this many buckets, most of which a batch leaves out. */
+  private static final int STEADY_BUCKET_COUNT = 10;
 
   /** The windows that began in one hundredth of their length. */
   private static final class Bucket {
@@ -53,6 +65,23 @@ public final class AmplificationLimiter {
     int delayedAttemptCount;
 
     boolean hasLongDelay;
+
+    /** The attempted requests in {@link #delayedCredit} that may be of a batch. */
+    double shortRequestCount;
+
+    /** The first attempts after a short wait that were sent in it, for requests from before. */
+    double shortWaitCount;
+
+    int finishedCount;
+
+    /** Twice the requests of the steady load before it, in the longest time of a batch. */
+    int maxSteadyCount;
+
+    /** Returns {@link #delayedCredit} less the attempts that a batch sent before these windows. */
+    double getChargedCredit() {
+      return delayedCredit
+          - Math.max(0, shortRequestCount - Math.max(shortWaitCount, maxSteadyCount));
+    }
   }
 
   private final double retryRatio;
@@ -98,7 +127,18 @@ public final class AmplificationLimiter {
    *     and not the request
    */
   public void recordRequest(boolean wasAttempted, long ageNanos) {
+    recordUncacheableRequest(wasAttempted, ageNanos);
+    ledger.recordCacheableRequest();
+  }
+
+  /**
+   * The same for a request that no cache can answer, such as a write. If it was shed before its
+   * attempt, it earns credit like a cache hit, but no further ones are expected.
+   */
+  public void recordUncacheableRequest(boolean wasAttempted, long ageNanos) {
     long newestElapsedNanos = rotateBuckets();
+    boolean isShort = wasAttempted && openAttemptCount > 0 && isWithinBatchTime(ageNanos);
+    getBucket(0).finishedCount++;
     double credit = wasAttempted ? retryRatio : 1 + retryRatio;
     addCredit(credit);
     creditRate.recordRequest(credit);
@@ -108,21 +148,45 @@ public final class AmplificationLimiter {
       openAttemptCount--;
     } else {
       // The caller does not use tryAcquireFirstAttempt.
-      ledger.recordFirstAttempt(ageNanos);
+      ledger.recordFirstAttempt(ageNanos, getMaxSteadyCount(ageNanos));
     }
     // The backlog of a pause says nothing about the rate of requests to come.
     long borrowedNanos = BORROWED_BUCKET_COUNT * bucketNanos;
     getBucket(0).earnedCredit +=
         retryRatio * (double) borrowedNanos / (double) Math.max(borrowedNanos, ageNanos);
+    visitLaterBuckets(
+        ageNanos,
+        newestElapsedNanos,
+        (bucket, share) -> {
+          bucket.delayedCredit += (1 + retryRatio) * share;
+          bucket.delayedHitCredit += wasAttempted ? 0 : credit * share;
+          bucket.shortRequestCount += isShort ? share : 0;
+        });
+  }
+
+  /** Passes each bucket with windows from the last {@code ageNanos}, and the share to charge it. */
+  private void visitLaterBuckets(
+      long ageNanos, long newestElapsedNanos, ObjDoubleConsumer<Bucket> visitor) {
     long remainingNanos = ageNanos;
     for (int age = 0; age <= BUCKET_COUNT && remainingNanos > 0; age++) {
       long spanNanos = age == 0 ? newestElapsedNanos : bucketNanos;
       double share =
           remainingNanos >= spanNanos ? 1 : (double) remainingNanos / (double) bucketNanos;
-      getBucket(age).delayedCredit += (1 + retryRatio) * share;
-      getBucket(age).delayedHitCredit += wasAttempted ? 0 : credit * share;
+      visitor.accept(getBucket(age), share);
       remainingNanos -= spanNanos;
     }
+  }
+
+  private boolean isWithinBatchTime(long ageNanos) {
+    return ageNanos <= MAX_BATCH_BUCKET_COUNT * bucketNanos;
+  }
+
+  /**
+   * Returns {@link Bucket#maxSteadyCount} from about when a short wait of {@code ageNanos} began.
+   */
+  private int getMaxSteadyCount(long ageNanos) {
+    return getBucket((int) Math.max(0, Math.min(MAX_BATCH_BUCKET_COUNT, ageNanos / bucketNanos)))
+        .maxSteadyCount;
   }
 
   /**
@@ -138,7 +202,15 @@ public final class AmplificationLimiter {
       ledger.recordRefusal(ageNanos);
       return false;
     }
-    ledger.recordFirstAttempt(ageNanos);
+    long newestElapsedNanos = rotateBuckets();
+    if (isWithinBatchTime(ageNanos)) {
+      // A wait of under a bucket counts as its share of one, even if it spans the start of one.
+      visitLaterBuckets(
+          ageNanos,
+          ageNanos < bucketNanos ? bucketNanos : newestElapsedNanos,
+          (bucket, share) -> bucket.shortWaitCount += share);
+    }
+    ledger.recordFirstAttempt(ageNanos, getMaxSteadyCount(ageNanos));
     openAttemptCount++;
     return true;
   }
@@ -199,7 +271,7 @@ public final class AmplificationLimiter {
     for (int age = 0; age <= BUCKET_COUNT; age++) {
       Bucket bucket = getBucket(age);
       double elapsedShare = (double) age / BUCKET_COUNT;
-      double windowCredit = balance - bucket.maxBalance - elapsedShare * bucket.delayedCredit;
+      double windowCredit = balance - bucket.maxBalance - elapsedShare * bucket.getChargedCredit();
       if (windowCredit + (1 - elapsedShare) * borrowedCredit < 1
           || (bucket.delayedAttemptCount > 0 && !hasRoom(age))) {
         return false;
@@ -240,7 +312,17 @@ public final class AmplificationLimiter {
       buckets[newestIndex] = new Bucket();
       buckets[newestIndex].maxBalance = balance;
       buckets[newestIndex].startBalance = balance;
+      buckets[newestIndex].maxSteadyCount = 2 * MAX_BATCH_BUCKET_COUNT * computeMedianCount();
     }
     return nowNanos - newestStartNanos;
+  }
+
+  private int computeMedianCount() {
+    int[] counts =
+        IntStream.rangeClosed(1, STEADY_BUCKET_COUNT)
+            .map(age -> getBucket(age).finishedCount)
+            .sorted()
+            .toArray();
+    return counts[(STEADY_BUCKET_COUNT - 1) / 2];
   }
 }

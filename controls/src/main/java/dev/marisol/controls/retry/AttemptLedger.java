@@ -42,10 +42,13 @@ final class AttemptLedger {
   private static final int UNCERTAIN_REQUEST_COUNT = 3;
 
   /**
-   * A shorter wait, of up to 0.4 s in a window of 10 s, is the normal handling of a batch. It
+   * A shorter wait, of up to 0.4 s in a window of 10 s, is the normal handling of a batch. That
    * causes no debt, or an idle service would refuse the requests after each batch.
    */
   private static final int MIN_BACKLOG_BUCKET_COUNT = BUCKET_COUNT / 25;
+
+  /** From this wait on, the requests of a steady load are a backlog too. */
+  private static final int MIN_STEADY_BACKLOG_BUCKET_COUNT = BUCKET_COUNT / 100;
 
   private static final class Bucket {
     int requestCount;
@@ -54,6 +57,10 @@ final class AttemptLedger {
     int unattemptedCount;
 
     int refusalCount;
+
+    /** The finished requests of a kind that a cache can answer. */
+    int cacheableCount;
+
     int attemptCount;
   }
 
@@ -65,6 +72,7 @@ final class AttemptLedger {
   private long newestNumber;
   private long refusalEndNumber;
   private long backlogEndNumber;
+  private long steadyBacklogEndNumber;
 
   AttemptLedger(double retryRatio, Duration window, NanoClock clock) {
     this.retryRatio = retryRatio;
@@ -76,15 +84,31 @@ final class AttemptLedger {
 
   /**
    * Counts a first attempt, and its request that began {@code ageNanos} ago. A short wait counts
-   * only as the tail of a backlog.
+   * only as part of a backlog.
+   *
+   * @param maxSteadyCount the attempts within the wait of a batch that the steady load explains
    */
-  void recordFirstAttempt(long ageNanos) {
+  void recordFirstAttempt(long ageNanos, int maxSteadyCount) {
     rotateAndGetAge(0);
     if (ageNanos > MIN_BACKLOG_BUCKET_COUNT * bucketNanos) {
       backlogEndNumber = newestNumber + MIN_BACKLOG_BUCKET_COUNT;
     }
-    getStartBucket(newestNumber < backlogEndNumber ? ageNanos : 0).requestCount++;
+    if (ageNanos >= MIN_STEADY_BACKLOG_BUCKET_COUNT * bucketNanos) {
+      steadyBacklogEndNumber = newestNumber + MIN_BACKLOG_BUCKET_COUNT;
+    }
+    boolean isBacklog =
+        newestNumber < backlogEndNumber
+            || (newestNumber < steadyBacklogEndNumber && countRecentAttempts() < maxSteadyCount);
+    getStartBucket(isBacklog ? ageNanos : 0).requestCount++;
     recordRetries(1);
+  }
+
+  private long countRecentAttempts() {
+    long attemptCount = 0;
+    for (int age = 0; age < MIN_BACKLOG_BUCKET_COUNT; age++) {
+      attemptCount += buckets[getIndex(age)].attemptCount;
+    }
+    return attemptCount;
   }
 
   /** Counts a request that has finished without an attempt. */
@@ -92,6 +116,11 @@ final class AttemptLedger {
     Bucket bucket = getStartBucket(ageNanos);
     bucket.requestCount++;
     bucket.unattemptedCount++;
+  }
+
+  /** Notes that a request which has just finished was of a kind that a cache can answer. */
+  void recordCacheableRequest() {
+    getStartBucket(0).cacheableCount++;
   }
 
   /** Notes that a request will finish without an attempt although it needed one. */
@@ -170,14 +199,17 @@ final class AttemptLedger {
 
   /**
    * Returns the requests of the last window that needed no attempt. Such requests are expected to
-   * return, since an overloaded caller sheds or delays them first.
+   * return, since an overloaded caller sheds or delays them first. The writes that a surge had shed
+   * are not.
    */
   private long countHits() {
     long hitCount = 0;
+    long cacheableCount = 0;
     for (Bucket bucket : buckets) {
       hitCount += bucket.unattemptedCount - bucket.refusalCount;
+      cacheableCount += bucket.cacheableCount;
     }
-    return hitCount;
+    return Math.min(hitCount, cacheableCount);
   }
 
   /** Returns a bucket that is not kept if the request began before every open window. */

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AmplificationLimiterTest {
@@ -120,16 +122,29 @@ class AmplificationLimiterTest {
     }
   }
 
-  /** A load falls as a pause of under 0.8 s ends: up to twofold, or eightfold after over 0.4 s. */
+  /** A load of any age falls up to eightfold as a pause of under 0.8 s ends. */
   @Property(tries = 50, seed = "1")
   void refusalsRepayTheBacklogOfAPauseAfterTheRateFalls(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    AmplificationLimiter limiter = createLimiter();
     int laterCount = random.nextInt(1, 4);
+    int earlierCount = laterCount * random.nextInt(1, 9);
     int pauseStart = random.nextInt(1, 500);
     int pauseEnd = pauseStart + random.nextInt(10, 80);
-    int earlierCount = laterCount * random.nextInt(1, pauseEnd - pauseStart > 40 ? 9 : 3);
-    boolean isFailing = random.nextBoolean();
+    assertBacklogIsRepaid(earlierCount, laterCount, pauseStart, pauseEnd, random.nextBoolean());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without 0.6 s of steady load before it, a short backlog looks like a batch",
+      withExceptions = AssertionError.class)
+  void refusalsRepayTheBacklogOfAShortPauseAsALoadBegins() {
+    assertBacklogIsRepaid(8, 1, 30, 60, /* isFailing= */ false);
+  }
+
+  /** The counts are requests per step, and the pause's start and end are steps. */
+  private void assertBacklogIsRepaid(
+      int earlierCount, int laterCount, int pauseStart, int pauseEnd, boolean isFailing) {
+    AmplificationLimiter limiter = createLimiter();
     long[] requestTotals = new long[3 * WINDOW_STEP_COUNT];
     long[] attemptTotals = new long[requestTotals.length];
     for (int step = 1; step < requestTotals.length; step++) {
@@ -195,9 +210,6 @@ class AmplificationLimiterTest {
 
   /** Each batch of 20 earns 1.8 retries, and is answered 40 ms after its attempts. */
   @Test
-  @ExpectedToFail(
-      value = "A request's time until its reply counts as a delay of its attempt",
-      withExceptions = AssertionError.class)
   void batchesEarnRetries() {
     AmplificationLimiter limiter = createLimiter();
     Duration latency = Duration.ofMillis(40);
@@ -214,6 +226,65 @@ class AmplificationLimiterTest {
     }
 
     assertThat(retryCount).isGreaterThan(40);
+  }
+
+  /** The wait before the attempts spans the start of a bucket, and so does the one after them. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 300})
+  void batchesThatWaitBrieflyEarnRetries(int replyMillis) {
+    AmplificationLimiter limiter = createLimiter();
+    Duration wait = Duration.ofMillis(15);
+    int retryCount = 0;
+    clock.advance(Duration.ofMillis(110));
+    for (int second = 0; second < 60; second++) {
+      retryCount += acquireAllRetries(limiter);
+      for (int count = 0; count < 20; count++) {
+        limiter.tryAcquireFirstAttempt(wait.toNanos());
+      }
+      clock.advance(Duration.ofMillis(replyMillis));
+      recordRequests(limiter, 20, true, wait.plusMillis(replyMillis));
+      clock.advance(Duration.ofMillis(1000 - replyMillis));
+    }
+
+    assertThat(retryCount).isBetween(40, 96);
+  }
+
+  /** The windows that begin in such a wait hold eleven batches' attempts for ten's requests. */
+  @Test
+  @ExpectedToFail(
+      value = "A batch that waits 100 ms for its attempts uses a whole window's credit",
+      withExceptions = AssertionError.class)
+  void batchesThatWaitLongEarnRetries() {
+    AmplificationLimiter limiter = createLimiter();
+    int retryCount = 0;
+    for (int second = 0; second < 60; second++) {
+      clock.advance(Duration.ofSeconds(1));
+      retryCount += acquireAllRetries(limiter);
+      sendRequests(limiter, 20, Duration.ofMillis(200));
+    }
+
+    assertThat(retryCount).isGreaterThan(40);
+  }
+
+  /** A pause of the service holds attempts that were sent in time. */
+  @Test
+  void attemptsOfASteadyLoadWithLateRepliesReplaceRetries() {
+    AmplificationLimiter limiter = createLimiter();
+    for (int step = 0; step < WINDOW_STEP_COUNT; step++) {
+      sendRequests(limiter, 10, Duration.ZERO);
+      clock.advance(STEP);
+    }
+    for (int step = 0; step < 30; step++) {
+      for (int count = 0; count < 10; count++) {
+        limiter.tryAcquireFirstAttempt(0);
+      }
+      clock.advance(STEP);
+    }
+    for (int step = 30; step > 0; step--) {
+      recordRequests(limiter, 10, true, STEP.multipliedBy(step));
+    }
+
+    assertThat(300 + countSteadyRetries(limiter, 1)).isLessThanOrEqualTo(820);
   }
 
   @Test

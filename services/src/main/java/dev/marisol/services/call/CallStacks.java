@@ -17,6 +17,7 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.AdmissionPolicy;
@@ -119,7 +120,7 @@ public final class CallStacks {
             // A request that was not forwarded goes to another node as an original, and counts
             // there.
             if (reply != Refusal.NOT_FORWARDED) {
-              bound.recordRequest(context);
+              bound.recordRequest(context, request instanceof ReadAvailability);
             }
             responder.reply(reply);
           });

@@ -15,11 +15,15 @@ import java.util.function.LongSupplier;
 final class CommitLatencyEstimator {
   private static final double RATE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
 
+  /** The first commits load classes, and fewer than a batch would overstate the time of each. */
+  private static final int MIN_RATE_SAMPLE_COUNT = 64;
+
   private final NanoClock clock;
   private final LongSupplier remainingSyncNanos;
   private final Set<Commit> pendingCommits = new LinkedHashSet<>();
   private long batchStartNanos;
   private long batchLatencyNanos;
+  private long finishedCount;
 
   // The commits, and the time during which some were pending, with exponentially falling weights.
   private double weightedCommitCount;
@@ -34,6 +38,7 @@ final class CommitLatencyEstimator {
     void finish() {
       updateRate();
       weightedCommitCount++;
+      finishedCount++;
       pendingCommits.remove(this);
       // A batch ends with the first commit that began after the batch's first had finished.
       if (startNanos - batchStartNanos >= 0) {
@@ -71,8 +76,11 @@ final class CommitLatencyEstimator {
     return clock.nanoTime() - batchStartNanos;
   }
 
-  /** Returns the time that the pending commits take at the recent rate of commits. */
+  /** Returns the time that the pending commits take at the recent rate, or 0 before it is known. */
   long predictDrainNanos() {
+    if (finishedCount < MIN_RATE_SAMPLE_COUNT) {
+      return 0;
+    }
     return (long) (pendingCommits.size() * weightedBusyNanos / Math.max(1, weightedCommitCount));
   }
 

@@ -56,6 +56,22 @@ class QueuedBookingLimitTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A tier may queue only 4% of a window's requests",
+      withExceptions = AssertionError.class)
+  void servesOneBatchPerSecondBelowTheCapacity() {
+    for (int second = 0; second < 130; second++) {
+      shedCount = 0;
+      for (int count = 0; count < 100; count++) {
+        submitBooking(/* isRepeated= */ false);
+      }
+      world.runFor(SECOND);
+    }
+
+    assertThat(shedCount).isZero();
+  }
+
+  @Test
   void keepsQueueShortFromTheStartOfASurge() {
     for (int count = 0; count < 200; count++) {
       submitBooking(/* isRepeated= */ true);

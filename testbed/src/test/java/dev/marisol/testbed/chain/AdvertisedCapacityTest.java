@@ -118,6 +118,22 @@ class AdvertisedCapacityTest {
         .allSatisfy(second -> assertThat(second.get(Figure.GOODPUT)).isGreaterThan(0.99));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The answered rate of a throttled gateway swings from second to second",
+      withExceptions = AssertionError.class)
+  void isNearTheAnsweredRateOfOneSecondOfAThrottledGateway() throws Exception {
+    for (int seed = 1; seed <= 8; seed++) {
+      Figures second = simulateThrottledGateway(seed, 4).get(4);
+      double answeredRate = second.get(Figure.REQUEST_RATE) * second.get(Figure.GOODPUT);
+
+      assertThat(second.get(Figure.GOODPUT)).isLessThan(0.9);
+      assertThat(second.get(Figure.ADVERTISED_CAPACITY))
+          .as("seed %d", seed)
+          .isBetween(0.7 * answeredRate, 1.1 * answeredRate);
+    }
+  }
+
   /** No signal shows a quota before it has throttled a node. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)

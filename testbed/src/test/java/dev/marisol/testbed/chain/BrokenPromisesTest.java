@@ -418,14 +418,50 @@ class BrokenPromisesTest {
             "{at: 11s, type: restart, target: booking, duration: 500ms}, {at: 13s, type: pause, target: gateway, duration: 12s}"));
   }
 
-  /** Its backlog looks like a client's batch, after which no request may be refused. */
+  /** Only the steady load before it tells its backlog from a client's batch. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void veryShortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts() throws Exception {
     assertPromiseHolds(
         Promise.AMPLIFICATION,
         BOOKINGS_ONLY.formatted(
             "{at: 12s, type: surge, factor: 0.1, duration: 12s}, {at: 11700ms, type: pause, target: gateway, duration: 300ms}"));
+  }
+
+  /** The surge's shed bookings had no attempt, and must not predict cache hits. */
+  @Test
+  void shortPauseAtTheEndOfAShedSurgeKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        """
+        duration: 1s
+        recovery_window: 12s
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 1, store_shards: 1, replicas: 1}
+        workload: {rate: 50, booking_share: 1}
+        booking: {capacity: 600}
+        faults:
+          - {at: 5s, type: surge, factor: 60, duration: 2s}
+          - {at: 6890ms, type: pause, target: gateway, duration: 110ms}
+        """);
+  }
+
+  /** A window of about 20 requests fits two retries, and one of 19 does not. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retriesAtTwoBookingsPerSecondKeepTheBoundOnStoreAttempts() throws Exception {
+    for (int seed = 1; seed <= 4; seed++) {
+      assertPromiseHolds(
+          Promise.AMPLIFICATION,
+          """
+          seed: %d
+          duration: 1s
+          recovery_window: 10s
+          topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+          inventory: {trains: 50, days: 20}
+          workload: {rate: 2, booking_share: 1}
+          faults: [{at: 11s, type: error, target: store, share: 0.5, duration: 15s}]
+          """
+              .formatted(seed));
+    }
   }
 
   /** The backlog exceeds all requests of the next 10 s, and looks like that of a lasting surge. */

@@ -1,0 +1,46 @@
+package dev.marisol.services.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class CommitLatencyEstimatorTest {
+  private long nowNanos;
+  private final CommitLatencyEstimator estimator =
+      new CommitLatencyEstimator(() -> nowNanos, () -> 0);
+  private final Queue<CommitLatencyEstimator.Commit> commits = new ArrayDeque<>();
+
+  /** A first commit loads classes, and those that queued behind it share the next sync. */
+  @Test
+  void slowFirstCommitDoesNotPredictTheRateOfCommits() {
+    startCommits(30);
+    finishCommitAfter(200);
+
+    assertThat(estimator.predictDrainNanos()).isLessThanOrEqualTo(MILLISECONDS.toNanos(200));
+  }
+
+  @Test
+  void lastingQueueIsPredictedAtItsRateOfCommits() {
+    startCommits(200);
+    for (int count = 0; count < 100; count++) {
+      finishCommitAfter(5);
+    }
+
+    assertThat(estimator.predictDrainNanos())
+        .isBetween(MILLISECONDS.toNanos(450), MILLISECONDS.toNanos(550));
+  }
+
+  private void startCommits(int commitCount) {
+    for (int count = 0; count < commitCount; count++) {
+      commits.add(estimator.startCommit());
+    }
+  }
+
+  private void finishCommitAfter(long delayMillis) {
+    nowNanos += MILLISECONDS.toNanos(delayMillis);
+    commits.remove().finish();
+  }
+}
