@@ -43,6 +43,9 @@ public final class AmplificationLimiter {
   /** The steady load is the median of this many buckets, most of which a batch leaves out. */
   private static final int STEADY_BUCKET_COUNT = 10;
 
+  /** So few requests at once are no batch, even at a rate whose median is 0. */
+  private static final int MIN_STEADY_COUNT = 2;
+
   /** The windows that began in one hundredth of their length. */
   private static final class Bucket {
     /** The highest balance at the start of any of them. */
@@ -312,7 +315,8 @@ public final class AmplificationLimiter {
       buckets[newestIndex] = new Bucket();
       buckets[newestIndex].maxBalance = balance;
       buckets[newestIndex].startBalance = balance;
-      buckets[newestIndex].maxSteadyCount = 2 * MAX_BATCH_BUCKET_COUNT * computeMedianCount();
+      buckets[newestIndex].maxSteadyCount =
+          Math.max(MIN_STEADY_COUNT, 2 * MAX_BATCH_BUCKET_COUNT * computeMedianCount());
     }
     return nowNanos - newestStartNanos;
   }

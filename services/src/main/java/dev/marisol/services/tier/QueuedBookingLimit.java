@@ -30,6 +30,7 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
 
   private final BaselineRate creditRate;
   private final MeasuredAdmission stage;
+  private final BatchAllowance batches;
   private int waitingCount;
   private int waitingBookingCount;
 
@@ -37,6 +38,7 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
   public QueuedBookingLimit(NanoClock clock, MeasuredAdmission stage) {
     this.creditRate = new BaselineRate(clock);
     this.stage = stage;
+    this.batches = new BatchAllowance(clock);
   }
 
   @Override
@@ -57,7 +59,11 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
         isBooking
             ? waitingCount >= limit && waitingBookingCount >= (1 - READ_SHARE) * limit
             : waitingCount >= READ_SHARE * limit;
-    if (isFull && stage.shouldRefusePromptly(context)) {
+    batches.recordArrival(waitingCount);
+    if (isFull
+        && stage.shouldRefusePromptly(context)
+        && (context.isRetry() || !batches.hasRoom(waitingCount, stage.getQueueDelayNanos()))) {
+      batches.recordShed();
       return null;
     }
     waitingCount++;
@@ -93,6 +99,9 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
         isWaiting = false;
         waitingCount--;
         waitingBookingCount -= isBooking ? 1 : 0;
+        if (waitingCount == 0) {
+          batches.recordEmptyQueue();
+        }
       }
     }
   }
