@@ -41,8 +41,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many, idle, abandoned and stalled connections. */
@@ -146,10 +146,24 @@ class ConnectionLimitsTest {
     assertThat(requestCount).hasValue(2);
   }
 
-  /** One read takes 64 KiB, so each booking and its reset are in different reads. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 5})
-  void dropsBookingThatWasResetLaterInALargeBacklog(int leadingFrameCount) throws Exception {
+  @CsvSource({"0, 300", "5, 300", "0, 700", "5, 700"})
+  void dropsBookingThatWasResetLaterInALargeBacklog(int leadingFrameCount, long pauseMillis)
+      throws Exception {
+    assertThat(sendResetInLargeBacklog(leadingFrameCount, pauseMillis).take()).isEqualTo("POST");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a pause of over 1 s, a booking without a send time is refused",
+      withExceptions = AssertionError.class)
+  void executesBookingThatWasNotResetInTheLargeBacklogOfALongPause() throws Exception {
+    assertThat(sendResetInLargeBacklog(0, 1100).poll(1, SECONDS)).isEqualTo("POST");
+  }
+
+  /** One read takes 64 KiB, so each booking and its reset are in different reads. */
+  private BlockingQueue<String> sendResetInLargeBacklog(int leadingFrameCount, long pauseMillis)
+      throws Exception {
     BlockingQueue<String> methods = new LinkedBlockingQueue<>();
     InetSocketAddress address =
         gateway.listen(
@@ -166,12 +180,11 @@ class ConnectionLimitsTest {
     write(
         socket,
         unknownFrame.repeat(leadingFrameCount) + put + post + unknownFrame.repeat(4) + resetOfPut);
-    Thread.sleep(300);
+    Thread.sleep(pauseMillis);
     resumed.complete(true);
     readUntil(socket, createPing(1, /* isAck= */ false));
     write(socket, createPing(1, /* isAck= */ true));
-
-    assertThat(methods.take()).isEqualTo("POST");
+    return methods;
   }
 
   /** The late write stands for the part of a backlog that did not fit the server's socket. */
