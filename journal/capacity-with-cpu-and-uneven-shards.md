@@ -36,6 +36,7 @@ Such a survey no longer sets it.
 The readings were also thought too high, against the goodput of the requests that began in one second. That swings between about 600 and 7,500 with the waves of retries, while the gateway answers
 a steady load of about 5,500 in full. `isAtMostTheAnsweredRateOfAGatewayWithSpareWorkersAndNoSpareCpu` now offers the highest reading of eight seeds, divided by 1.1, as such a load. A queue of 100 ms
 damped the waves and lost 9% less there, but 5% more on 40 other overloads, and was not kept.
+The earlier check of one second remains as an expected failure, `isNearTheAnsweredRateOfOneSecondOfAThrottledGateway`: its first seed reads 4,781 while 3,923 are answered.
 
 `eightyPercentOfItIsServedByAGatewayWhoseQuotaWasUnused` is the expected failure for a quota that has not throttled.
 

@@ -1,8 +1,12 @@
-# A fresh chain sheds bookings in its first second
+# A fresh chain shed bookings in its first second
 
-Found by a model tester, and open. At 120 requests/s on three cores of a busy host, the first second of load on `marisol up` had 9 to 28 sheds in each of six runs.
+Found by a model tester. At 120 requests/s on three cores of a busy host, the first second of load on `marisol up` had 9 to 28 sheds in each of six runs, all at the shard's leader.
 
-**Cause.** Only partly traced. The first requests take 0.5 to 0.8 s, probably for class loading, and every shed is counted by the shard's leader. A pause of the gateway for 0.5 s, four seconds later,
-gave 1 and 29 sheds there too. So it appears to be a case of an outage that is shorter than the timeout.
+**Cause.** A leader whose loop lags sheds a booking if its pending commits would take 30% of the remaining time, at the measured rate of commits. Class loading makes the loop lag and the
+first commit slow. That one sample was then taken for the time of each pending commit, although they share the next sync: 29 of them after a first commit of 200 ms were predicted to take 4.1 s.
 
-No fix was tried, and it has no test of its own, since the simulation does not model class loading.
+**Fix.** `CommitLatencyEstimator` predicts no queue until the leader has finished 64 commits. Three runs on real processes had no shed, against 18, 7 and 8 in the runs between them without the fix.
+
+**Test.** `CommitLatencyEstimatorTest.slowFirstCommitDoesNotPredictTheRateOfCommits` failed before.
+
+**Cost.** A new leader that is out of CPU limits its queue only by the deadlines for its first 64 commits. A higher first load can outlast those commits, and was not measured.

@@ -54,16 +54,43 @@ A model tester sent 20 bookings together once a second to an idle chain, and 664
 The few milliseconds of handling a batch put its attempts into a window that lacked its requests, and the refused ones made the next batch larger.
 
 A wait now counts only if it exceeds 0.4 s, or follows such a wait within 0.4 s. The test is `AmplificationLimiterTest.promptBatchesLoseNoFirstAttempt`, which failed before.
-The cost is that a shorter backlog is not repaid. The property for the repayment now draws at most a twofold fall after a shorter pause, instead of an eightfold one, and
-`veryShortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts` is expected to fail. A node cannot tell such a backlog from a batch.
+
+## A shorter backlog was then not repaid
+
+A model tester showed 1.12 for a fourfold fall after a pause of 300 ms. The load before a backlog tells it from a batch: a steady load fills most buckets of 100 ms, and a batch few.
+So a wait from 0.1 s on counts too, while the attempts of the last 0.4 s are under eight times the median of ten earlier buckets. That debt is at most 8% of a window at that rate,
+so it refuses nothing unless the rate falls.
+
+`veryShortPauseAtTheEndOfASurgeKeepsTheBoundOnStoreAttempts` failed before, and the property for the repayment draws an eightfold fall after any pause again. Of 1,500 such draws with
+pauses of 0.1 to 0.44 s, 772 broke the bound before and 91 do now. All of those begin in a load's first 0.6 s, which has no median yet
+(`refusalsRepayTheBacklogOfAShortPauseAsALoadBegins` is expected to fail).
+
+## A surge's sheds were taken for cache hits
+
+A model tester's sixtyfold surge at a booking tier with a `capacity` and a 1 s timeout gave up to 1.45 on a busy machine. The bookings that the tier shed had no attempt, so the
+ledger expected as many cache hits to return, and repaid nothing until they were about 10 s old. It now expects at most as many hits as there were requests that a cache can answer.
+
+| the surge ends in a pause of the gateways; simulated | ratio before | after | lost before | after |
+|---|--:|--:|--:|--:|
+| 110 ms (`shortPauseAtTheEndOfAShedSurgeKeepsTheBoundOnStoreAttempts`) | 1.450 | 1.005 | 4,656 | 4,864 |
+| 200 ms | 1.821 | 1.125 | 4,553 | 4,858 |
+| 500 ms | 1.796 | 1.112 | 4,745 | 5,045 |
+
+Four real runs on a busy machine gave 0.85 to 0.98, against 0.98, 1.26, 1.32 and 1.45 without this rule. They shed 203 to 340 later bookings, against 38 to 90.
 
 ## Left
 
-A sixtyfold surge at a booking tier with a `capacity` and a 1 s timeout gave 1.08, 1.15 and 1.37 on a busy machine, and 1.09, 1.28 and 1.44 without the ledger.
-
-A model tester found that a client which sends only batches earns no retry, as in 0.3.0. The limiter takes a request's whole time until its reply for a delay of its attempt, and one
-batch across the start of a window then exceeds that window's credit. No fix was tried; `AmplificationLimiterTest.batchesEarnRetries` is expected to fail.
-
 No rule keeps the bound if the requests nearly stop: the backlog of a short pause is granted before that can be known, and exceeds all requests of the window
-(`shortPauseAsTheLoadNearlyStopsKeepsTheBoundOnStoreAttempts`). Refusing every such backlog shed half of a healthy load behind a slow link.
-Under about 30 requests per node and window, three extra attempts can break the bound. Repaying them would refuse a single user's next booking after each election.
+(`shortPauseAsTheLoadNearlyStopsKeepsTheBoundOnStoreAttempts`). Refusing every such backlog shed half of a healthy load behind a slow link. The last two rows above are near that case.
+
+Under about 30 requests per node and window, three extra attempts can break the bound (`retriesAtTwoBookingsPerSecondKeepTheBoundOnStoreAttempts` is expected to fail).
+No rule that grants a retry can exclude it: the window that begins just before the retry needs ten requests, or a later one to refuse, and neither may come.
+Two attempts, on 30 simulations of one to four nodes at 2 bookings/s each while half of the queries fail:
+
+| variant | broke the bound | worst ratio | bookings lost |
+|---|--:|--:|--:|
+| As shipped | 8 | 1.139 | 952 |
+| Lend one retry instead of two | 2 | 1.117 | 1,010 |
+| Repay every extra attempt, at any number of requests | 3 | 1.128 | 987 |
+
+Neither keeps the bound, so neither was kept. The second would also refuse a single user's next booking after each election.
