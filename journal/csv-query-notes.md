@@ -16,3 +16,9 @@ Found by a model tester. Under the header `req/s`, the comment `sum(rate(x[5m]))
 A model tester found that `# sum(rate(x[5m])) by (job, code) * 60` was then accepted, so per-minute values were replayed as per second. The comma split the comment into two cells,
 and the query's cell had no arithmetic. `Table` now rejoins the cells of a comment or title that lie within parentheses, and `multiplied by 60` and `divided by 1000` count as arithmetic.
 The same test has the cases. The cost is that an unclosed parenthesis makes one note of the rest of its row.
+
+## Multipliers under a header with a unit
+
+A model tester found that `divided by 1000`, `multiply by 1000`, `values in k` and `0.001 * avg(...)` were ignored under `rps`, and a lone `k/s`, `K` or `/ 1000` under any header.
+The load was 1,000 times too low. The terms for a scale were searched only under `rate`. These phrases now exit 2 under any header without a multiplier; the cases are in
+`RateCsvTest.aHeaderWithAUnitYieldsOnlyToACountOverAnotherPeriod`. The cost is that a cell with only `K` needs `rate_unit`.

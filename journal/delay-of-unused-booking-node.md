@@ -14,11 +14,13 @@ the checker trusts no node to excuse itself. exemptions.md has the alternatives 
 
 The checker passed both, which was a false pass of the second. It now says `unknown` for both: a refusal is prompt only if delays explain it through every booking node.
 
-**Not fixed.** In a fault's first second, the keys of a faulted booking node are still exempt for up to 250 ms, whichever node they used. The same two runs show that
-the record cannot narrow this. `unknown` there would leave no pass for any kill or pause of a booking node that fails an attempt in flight, which no chain can avoid.
+**The first second.** The keys of a faulted booking node were still exempt for up to 250 ms, whichever node they used. The same two runs show that
+the record cannot narrow this, so such a failure is now `unknown` too. The fear was that no kill or pause of a booking node would pass again. But a gateway retries
+elsewhere, and none of 240 searched incidents (`--vary all`, scale 0.04, from seed 8300000) was inconclusive. With controls on, simulations of `machine-loss`, `booking-bottleneck`,
+`isolated-booking-node` and ten random faults pass at scale 0.2. Four cases of `ExemptionTest` went from `PASS` to `UNKNOWN`.
 
 **Test.** `ExemptionTest.addsNoUndetectedDelayOfBookingNodeThatGotNoRequest`, `addsNoDelayOfBookingNodeThatOnlyOtherAttemptsUsed` and `addsNoDelayOfHomeNodeThatTheAttemptBypassed`.
-`exemptsNoAttemptThatBypassedItsHomeNode` is expected to fail.
+`exemptsNoAttemptThatBypassedItsHomeNode` covers the first second.
 
-**Cost.** A correct chain that refuses through one delayed booking node exits 3. No shipped scenario delays one booking node.
+**Cost.** A correct chain that refuses late through one faulty booking node exits 3. No shipped scenario delays one booking node.
 None of 100 searched incidents with delays, surges and slowdowns became `unknown`, on two booking nodes at scale 0.04.

@@ -52,3 +52,7 @@ however long their timeout, and one such incident had lost 1,792 with a bound of
 - Errors at the gateway of an uncooperative rider, who retries at the same one. A gateway could close its port.
 - CPU on real processes, whose cost per request differs twofold between machines. In a simulation the bound counts only the
   cost of answers, and none of wake-ups, so it is loose for small limits.
+
+The avoidable loss is therefore overstated under a CPU limit: gateways with 0.001 cores have a bound of 0 on real processes. That cannot be fixed with a proof,
+since a run measures only what a request costs with its own controls, and others may cost less. Any assumed cost could put the bound above a real loss.
+`LeastLossTest.cpuLimitBoundsTheAnswersOfRealProcesses` is expected to fail.

@@ -29,3 +29,12 @@ and only a run that ended before then passed.
 
 A model tester found two false `invalid` verdicts in that fix: bookings that only a `release` sends, and a profile that was lower only before the first fault or by
 under 5%. Neither counts now (`VerdictTest.needsNoBookingsIfOnlyAReleaseHasAny`, `RelapseTest.expectsARelapseOnlyIfTheLoadRisesAfterAFault`).
+
+## Actions and outages in the profile
+
+A model tester restarted the cache tier by an action at 4,000 requests/s, before a rise to 42,000. With a TTL of 2 minutes the run ended as `recovered` at 115 s, and a longer one lost 141,065.
+A profile with an outage of 2 minutes did the same. The extension began only at a fault. It now also begins at any action, and where the rate falls under half of an earlier one.
+
+**Tests.** `RelapseTest.expectsARelapseOnlyIfTheLoadRisesAfterARestartAction` and `expectsARelapseAfterAnOutageInTheProfile`.
+
+**Cost.** Such a run lasts one TTL longer, or needs a `duration` if that is over 15 minutes.

@@ -60,7 +60,7 @@ A model that reviewed the factor of 1.25, and a model tester, each found that it
 
 - Only `admission` reports a backlog, so with `coalescing` or `near-cache` alone calls stay at a busy home node. With `train_skew: 1`, `booking.capacity: 50000` and a surge to 85% of it,
   `off-with-coalescing` collapsed on eight nodes (95,792 lost at scale 0.2) and `industry` lost 1,728. Both lost nothing on two nodes. `on`, `off` and `off-with-coalescing+admission` lost nothing on eight.
-- Calls are spread only within a cell of eight nodes, and the last two cells overlap. With controls off, four of 12 nodes get 1.5 times the mean. That chain collapsed at 82% of its capacity, and lost nothing on three nodes.
+- Calls are spread only within a cell of eight nodes, and the last two cells overlap. With controls off, four of 12 nodes get 1.5 times the mean. That chain collapsed at 82% of its capacity, and lost nothing on three nodes. The factor happened to refuse that reduction, but accepted one of 14 nodes, two of which get 1.75 times the mean.
 
 **Fix.** Sizing and `sweep` know the control sets, also those of variants and actions. If one keeps calls at their home node, that node has the tolerance of every other: 5% or 3 points.
 The load of round robin within cells is always compared with that tolerance. Dropping the factor for all sets would again refuse the default chain with a `booking.capacity`.
@@ -79,3 +79,15 @@ and a fifth of it 172, where 977 were due. With the slowdown at 5 s the losses w
 **Test.** The two cases with a slowdown at 32 s in `refusesAKeyWhoseEffectTheReductionWouldChange`.
 
 **Cost.** Such a scenario needs a larger machine; no shipped one does on 2, 3, 4 or 8 cores. A shift within the tolerance, or against a rate profile, remains.
+
+## A hot pool, and faults at an action's TTL
+
+A model tester found two more false passes.
+
+- A hot home node without a `capacity` fills its pool first. With twice the mean load and a 90 ms delay of the caches, `off-with-coalescing` collapsed on eight nodes and lost nothing on two.
+  For sets that keep calls at home, the busiest node's load relative to the mean may now fall by only 15%. The test is `refusesToMergeThePoolOfAHotHomeNode`.
+- The comparison at an action's TTL omitted the faults, so a sevenfold slowdown multiplied a difference that it accepted. It now has them, also across a sweep's map.
+  The test is `comparesTheTtlOfAnActionUnderTheSlowdown`.
+
+**The property.** `acceptedReductionCopesWithTheLoadsThatItsOriginalCopesWith` still passed when `LoadComparison` accepted every reduction: none of its 12 draws lay between the two chains' limits.
+Eight further draws have a hot key in a cache tier that is half busy. With that planted bug the property now fails.

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The attempts of these tests pass gateway-0, booking-0, cache-0 and store-0-0, which leads its
@@ -84,7 +83,7 @@ class ExemptionTest extends RunTest {
     "PARTITION, cache-0, 1, 1, 0, SHED, 62, FAIL",
     "PARTITION, cache-0, 20, 1, 0, SHED, 440, PASS",
     "PARTITION, cache-0, 20, 1, 0, TIMED_OUT, 1000, FAIL",
-    "PAUSE, booking-0, 5000, 1, 0, SHED, 500, PASS",
+    "PAUSE, booking-0, 5000, 1, 0, SHED, 500, UNKNOWN",
     "PAUSE, booking-0, 5000, 1, 0, SHED, 501, FAIL",
     "DELAY, cache-0, 5000, 1, 499, TIMED_OUT, 1000, FAIL",
     "DELAY, cache-0, 5000, 1, 500, TIMED_OUT, 1000, PASS",
@@ -190,20 +189,20 @@ class ExemptionTest extends RunTest {
 
   @ParameterizedTest
   @CsvSource({
-    "PAUSE, booking-0, , 0, PASS",
+    "PAUSE, booking-0, , 0, UNKNOWN",
     "PAUSE, booking-1, , 0, FAIL",
     "KILL, booking-1, , 0, FAIL",
     "RESTART, booking-1, , 0, FAIL",
     "PARTITION, booking-1, , 0, FAIL",
-    "PARTITION, store-0-0, booking-0, 0, PASS",
+    "PARTITION, store-0-0, booking-0, 0, UNKNOWN",
     "PARTITION, store-0-0, booking-1, 0, FAIL",
-    "DELAY, booking-0, , 0, PASS",
+    "DELAY, booking-0, , 0, UNKNOWN",
     "DELAY, booking-1, , 0, FAIL",
     "DELAY, booking-1 cache-0, , 0, FAIL",
     "PAUSE, booking-0, , -1, FAIL",
     "PAUSE, booking-0 booking-1, , -1, PASS"
   })
-  void exemptsOnlyKeysOfFaultedBookingNode(
+  void leavesOnlyKeysOfFaultedBookingNodeUndecided(
       FaultType type, String targets, String from, int homeBookingNode, PromiseStatus expected) {
     run.homeBookingNode = homeBookingNode;
     addFault(type, targets, from, 15_000, 5000, 1, 100);
@@ -497,7 +496,6 @@ class ExemptionTest extends RunTest {
 
   /** As above, before the delay can have been detected. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void exemptsNoAttemptThatBypassedItsHomeNode() {
     addFault(FaultType.DELAY, "booking-0", null, 15_000, 5000, 1, 100);
     run.addFailedRead(15_500, 200, Outcome.SHED);

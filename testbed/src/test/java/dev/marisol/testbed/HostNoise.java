@@ -41,6 +41,16 @@ public final class HostNoise {
     assertThat(events.removeIf(Event.HostSample.class::isInstance))
         .as("the log has host samples")
         .isEqualTo(OS.LINUX.isCurrentOs());
+    replaceEvents(directory, log, events);
+    if (!isIntact) {
+      List<String> lines = Files.readAllLines(log.file());
+      Files.write(log.file(), lines.subList(0, lines.size() - 1));
+    }
+  }
+
+  /** Writes {@code events} in place of those of {@code log}, with valid checksums. */
+  public static void replaceEvents(Path directory, EventLog log, List<Event> events)
+      throws IOException {
     // In a directory without histories, the writer adds no checksum of one.
     Path emptyDirectory = Files.createTempDirectory(directory, "log");
     try (EventLogWriter writer =
@@ -48,8 +58,7 @@ public final class HostNoise {
             emptyDirectory, log.runId(), log.hostIndex(), log.startNanos(), log.run())) {
       events.forEach(writer::writeEvent);
     }
-    List<String> lines = Files.readAllLines(emptyDirectory.resolve(log.file().getFileName()));
-    Files.write(log.file(), isIntact ? lines : lines.subList(0, lines.size() - 1));
+    Files.write(log.file(), Files.readAllLines(emptyDirectory.resolve(log.file().getFileName())));
     PathUtils.deleteDirectory(emptyDirectory);
   }
 }

@@ -111,20 +111,23 @@ final class AttemptPaths {
   }
 
   /**
-   * Returns whether undetectable faults explain the failure on the home path, or on any path if
-   * faults, detected or not, explain it on all of them.
+   * Exempts the failure if faults, detected or not, explain it on every path, and undetectable ones
+   * on any. If those explain it on the home path alone, leaves it undecided, since the attempt may
+   * have bypassed that node.
    *
    * @param electionNanos time that an election can have added on every path
    */
-  boolean isExempt(long electionNanos) {
+  Timeliness attributeToUndetectableFaults(long electionNanos) {
     List<PathFault> undetectable = faults.stream().filter(PathFault::undetectable).toList();
-    if (homePath != Attempt.UNKNOWN_NODE
-        && explainsFailure(undetectable, homePath, electionNanos)) {
-      return true;
-    }
-    return (!undetectable.isEmpty() || electionNanos > 0)
+    if ((!undetectable.isEmpty() || electionNanos > 0)
         && streamPaths().allMatch(path -> explainsFailure(faults, path, electionNanos))
-        && streamPaths().anyMatch(path -> explainsFailure(undetectable, path, electionNanos));
+        && streamPaths().anyMatch(path -> explainsFailure(undetectable, path, electionNanos))) {
+      return Timeliness.EXEMPT;
+    }
+    return homePath != Attempt.UNKNOWN_NODE
+            && explainsFailure(undetectable, homePath, electionNanos)
+        ? Timeliness.UNDECIDED
+        : Timeliness.LATE;
   }
 
   /**

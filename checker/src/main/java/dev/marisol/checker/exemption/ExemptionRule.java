@@ -111,11 +111,15 @@ final class ExemptionRule {
       }
     }
     Timeliness byDelays = refused ? paths.attributeToDelays() : Timeliness.LATE;
-    if (byDelays == Timeliness.PROMPT || !paths.isExempt(sumRejoinNanos(attempt))) {
+    if (byDelays == Timeliness.PROMPT) {
+      return byDelays;
+    }
+    Timeliness byFaults = paths.attributeToUndetectableFaults(sumRejoinNanos(attempt));
+    if (byFaults == Timeliness.LATE) {
       return byDelays;
     }
     undetected.forEach(effect -> budgets.chargeAttempt(effect, attempt, booking));
-    return Timeliness.EXEMPT;
+    return byFaults;
   }
 
   /** A small fault that coincides with the cause of a failure spends none of its link's budget. */

@@ -120,7 +120,7 @@ public final class ShedLatencyCheck {
     if (undecidedCount > 0) {
       findings.markUndecided(
           undecidedCount
-              + " refusals are late unless they passed a delayed booking node, which the record"
+              + " failures are late unless they passed a faulty booking node, which the record"
               + " does not show.");
     }
     if (stalledCount > 0) {

@@ -64,15 +64,22 @@ final class LoadComparison {
     KeyTables fullTables = new KeyTables(full);
     KeyTables reducedTables = new KeyTables(reduced);
     double factor = reduced.scale() / full.scale();
-    return collectRates(full).entrySet().stream()
-        .allMatch(
-            phase ->
-                isSameLoad(
-                    new Phase(full, new DemandSampler(full, fullTables, phase.getKey()))
-                        .predictUpperTier(Tier.BOOKING, phase.getValue().getMax()),
-                    new Phase(reduced, new DemandSampler(reduced, reducedTables, phase.getKey()))
-                        .predictUpperTier(Tier.BOOKING, phase.getValue().getMax() * factor),
-                    computeSlowdownFactor(full, Tier.BOOKING)));
+    for (Map.Entry<OfferedLoad.Mix, DoubleSummaryStatistics> phase :
+        collectRates(full).entrySet()) {
+      Phase expected = new Phase(full, new DemandSampler(full, fullTables, phase.getKey()));
+      Phase actual = new Phase(reduced, new DemandSampler(reduced, reducedTables, phase.getKey()));
+      double rate = phase.getValue().getMax();
+      // A node without a capacity is still limited by its pool.
+      if (actual.predictHomeImbalance()
+              < (1 - IMBALANCE_TOLERANCE) * expected.predictHomeImbalance()
+          || !isSameLoad(
+              expected.predictUpperTier(Tier.BOOKING, rate),
+              actual.predictUpperTier(Tier.BOOKING, rate * factor),
+              computeSlowdownFactor(full, Tier.BOOKING))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the range of the rate for each combination of load changes that occurs. */
@@ -163,6 +170,11 @@ final class LoadComparison {
               rate
                   * (demands.getBookingShare(key) * bookingCost
                       + demands.getReadShare(key) * missRatioOfKey.applyAsDouble(key)));
+    }
+
+    double predictHomeImbalance() {
+      return TierLoad.predictImbalance(
+          scenario, Tier.BOOKING, key -> demands.getReadShare(key) + demands.getBookingShare(key));
     }
 
     TierLoad predictBookingCells(double rate) {

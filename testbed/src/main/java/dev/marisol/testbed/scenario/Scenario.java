@@ -67,6 +67,9 @@ public record Scenario(
   /** A refill above this share of the final rate counts as one at that rate. */
   private static final double LOWER_LOAD_SHARE = 0.95;
 
+  /** Below this share of an earlier rate, many entries expire without being refilled. */
+  private static final double OUTAGE_RATE_SHARE = 0.5;
+
   /** With this mean, fewer than the five requests that a verdict needs arrive in 0.002% of runs. */
   private static final int EXPECTED_SAMPLE_SIZE = 20;
 
@@ -120,6 +123,33 @@ public record Scenario(
   /** Returns the text of a self-contained scenario file that loads to an equal scenario. */
   public String yaml() {
     return text.toString();
+  }
+
+  /** Returns this scenario with {@code newCache}, for predictions. Its text is unchanged. */
+  Scenario withCache(Cache newCache) {
+    return new Scenario(
+        name,
+        description,
+        seed,
+        duration,
+        recoveryWindow,
+        scale,
+        topology,
+        inventory,
+        workload,
+        rider,
+        gateway,
+        booking,
+        newCache,
+        store,
+        cpuLimits,
+        trigger,
+        faults,
+        actions,
+        controlParameters,
+        expectations,
+        service,
+        text);
   }
 
   /** Returns the popularity of the keys before any day is released. */
@@ -207,8 +237,8 @@ public record Scenario(
         actions.stream().anyMatch(Action.Throttle.class::isInstance)
             || faults.stream()
                 .anyMatch(fault -> fault instanceof Fault.LoadChange && fault.factor() < 1)
-            || (!faults.isEmpty()
-                && findLowestRateFrom(getFirstFaultTime()) < LOWER_LOAD_SHARE * finalRate);
+            || streamRefillStarts()
+                .anyMatch(start -> findLowestRateFrom(start) < LOWER_LOAD_SHARE * finalRate);
     if (service != null || !refillsAtLowerLoad) {
       return Stream.empty();
     }
@@ -218,6 +248,23 @@ public record Scenario(
                 .filter(Action.SetKey.class::isInstance)
                 .map(action -> ((Action.SetKey) action).chain()))
         .map(chain -> chain.cache().getEntryLifetime());
+  }
+
+  /** Entries may be refilled together after a fault, an action or a deep fall of the rate. */
+  private Stream<Duration> streamRefillStarts() {
+    Stream.Builder<Duration> starts = Stream.builder();
+    if (!faults.isEmpty()) {
+      starts.add(getFirstFaultTime());
+    }
+    actions.forEach(action -> starts.add(action.at()));
+    double maxRate = 0;
+    for (RateProfile.Point point : workload.rateProfile().points()) {
+      if (point.rate() < OUTAGE_RATE_SHARE * maxRate) {
+        return starts.add(point.at()).build();
+      }
+      maxRate = Math.max(maxRate, point.rate());
+    }
+    return starts.build();
   }
 
   private double findLowestRateFrom(Duration time) {

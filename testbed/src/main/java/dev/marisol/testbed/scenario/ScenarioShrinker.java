@@ -233,7 +233,12 @@ public final class ScenarioShrinker {
             () ->
                 keepsHomeLoad(full, reduced, controlSets)
                     ? Optional.empty()
-                    : Optional.of(root.get("booking").get("capacity")))
+                    : Optional.of(
+                        root.get("booking")
+                            .get(
+                                full.getCapacity(Tier.BOOKING) > 0
+                                    ? "capacity"
+                                    : "max_concurrency")))
         .or(() -> findKeyOfSlowShards(root, full, reduced));
   }
 
@@ -267,8 +272,7 @@ public final class ScenarioShrinker {
         full.actions().stream()
             .filter(Action.SetControls.class::isInstance)
             .map(action -> ((Action.SetControls) action).controls());
-    return full.getCapacity(Tier.BOOKING) == 0
-        || Stream.concat(controlSets.stream(), switchedSets)
+    return Stream.concat(controlSets.stream(), switchedSets)
             .noneMatch(ScenarioShrinker::keepsCallsAtHomeNode)
         || LoadComparison.keepsHomeLoad(full, reduced);
   }
@@ -323,14 +327,8 @@ public final class ScenarioShrinker {
     if (shiftsExpiry(full, full.cache().ttl(), reduced.cache().ttl())) {
       return Optional.of(root.get("faults"));
     }
-    for (int index = 0; index < full.actions().size(); index++) {
-      if (full.actions().get(index) instanceof Action.SetKey expected
-          && expected.key().equals("cache.ttl")
-          && reduced.actions().get(index) instanceof Action.SetKey actual
-          && (shiftsExpiry(full, expected.chain().cache().ttl(), actual.chain().cache().ttl())
-              || !keepsUtilization(expected.chain(), actual.chain()))) {
-        return Optional.of(root.get("actions"));
-      }
+    if (!keepsUtilizationAfterActions(full, reduced)) {
+      return Optional.of(root.get("actions"));
     }
     return LoadComparison.findDistortedPhase(full, reduced)
         .map(phase -> phase.activeChanges().isEmpty() ? skew : root.get("faults"));
@@ -339,8 +337,28 @@ public final class ScenarioShrinker {
   /** Returns whether each tier is as busy in {@code reduced} as in {@code full}, at any time. */
   public static boolean keepsUtilization(Scenario full, Scenario reduced) {
     return !hasCostlyPolls(full)
-        && !shiftsExpiry(full, full.cache().ttl(), reduced.cache().ttl())
+        && keepsUtilizationAtOwnTtl(full, reduced)
+        && keepsUtilizationAfterActions(full, reduced);
+  }
+
+  private static boolean keepsUtilizationAtOwnTtl(Scenario full, Scenario reduced) {
+    return !shiftsExpiry(full, full.cache().ttl(), reduced.cache().ttl())
         && LoadComparison.findDistortedPhase(full, reduced).isEmpty();
+  }
+
+  /** Compares the scenarios, with all their faults, at each TTL that an action sets. */
+  private static boolean keepsUtilizationAfterActions(Scenario full, Scenario reduced) {
+    for (int index = 0; index < full.actions().size(); index++) {
+      if (full.actions().get(index) instanceof Action.SetKey expected
+          && expected.key().equals("cache.ttl")
+          && reduced.actions().get(index) instanceof Action.SetKey actual
+          && !keepsUtilizationAtOwnTtl(
+              full.withCache(expected.chain().cache()),
+              reduced.withCache(actual.chain().cache()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The change feed's polls do not fall with the scale, so they take more of a smaller store. */

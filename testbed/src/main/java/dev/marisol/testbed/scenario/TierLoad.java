@@ -19,6 +19,11 @@ record TierLoad(double meanUtilization, double maxUtilization) {
     return fromRates(sumHomeRates(scenario, tier, rateOfKey), scenario.getCapacity(tier));
   }
 
+  /** Returns {@link #getImbalance} of a tier that need not have a capacity. */
+  static double predictImbalance(Scenario scenario, Tier tier, IntToDoubleFunction rateOfKey) {
+    return fromRates(sumHomeRates(scenario, tier, rateOfKey), 1).getImbalance();
+  }
+
   /** Predicts the booking tier if gateways spread each key's requests over its home node's cell. */
   static TierLoad predictCellLoad(Scenario scenario, IntToDoubleFunction rateOfKey) {
     double[] homeRates = sumHomeRates(scenario, Tier.BOOKING, rateOfKey);

@@ -180,6 +180,20 @@ class MachineSizingTest {
   }
 
   @Test
+  void refusesToMergeThePoolOfAHotHomeNode() {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            "{workload: {rate: 22500, train_skew: 1, day_skew: 2}, booking: {max_concurrency: 256},"
+                + " topology: {store_shards: 2}}",
+            "test.yaml");
+    Machine machine = new Machine(3, 64 * GIBIBYTE);
+    List<ControlSet> controlSets = ControlSet.parseAll("off-with-coalescing");
+
+    assertThatThrownBy(() -> MachineSizing.shrinkToFit(document, machine, controlSets))
+        .hasMessageStartingWith("test.yaml:1: booking.max_concurrency would have another effect");
+  }
+
+  @Test
   void reducesFaultsThatAreLessThanOneTtlApart() {
     ScenarioDocument document =
         ScenarioDocument.parse(
@@ -203,6 +217,28 @@ class MachineSizingTest {
 
     assertThat(shrinker.keepsStoreLoad(reduced))
         .isEqualTo(ScenarioShrinker.keepsUtilization(expected, actual));
+  }
+
+  /** The misses at this TTL differ by under 3 points of utilization, until they are slowed. */
+  @ParameterizedTest
+  @CsvSource({"1.01, true", "7, false"})
+  void comparesTheTtlOfAnActionUnderTheSlowdown(double factor, boolean expected) {
+    String yaml =
+        """
+        workload: {rate: 30000, train_skew: 1.2}
+        cache: {ttl: 5s}
+        store: {capacity: 10000}
+        actions: [{at: 2s, type: set, key: cache.ttl, value: 60s}]
+        faults: [{at: 3s, type: slowdown, target: store, factor: %s, duration: 2s}]
+        """
+            .formatted(factor);
+    ScenarioDocument document = ScenarioDocument.parse(yaml, "test.yaml");
+    ScenarioShrinker shrinker = new ScenarioShrinker(document);
+    ScenarioDocument reduced = shrinker.restoreHitRatio(shrinker.shrinkChain(0.2));
+
+    assertThat(shrinker.keepsStoreLoad(reduced)).isEqualTo(expected);
+    assertThat(ScenarioShrinker.keepsUtilization(document.resolve(), reduced.resolve()))
+        .isEqualTo(expected);
   }
 
   @Test

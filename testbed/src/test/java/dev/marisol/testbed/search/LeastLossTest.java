@@ -4,10 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.RunChecker;
+import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.HostNoise;
+import dev.marisol.testbed.phase.ChainModels;
 import dev.marisol.testbed.run.ProgressListener;
+import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.SimulatedRunner;
@@ -25,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Run more incidents with {@code -DleastLoss.firstSeed=1000 -DleastLoss.incidents=500}. */
 class LeastLossTest {
@@ -181,6 +187,33 @@ class LeastLossTest {
             "on");
 
     assertNear(requireNonNull(result.minLoss()).lostRequests(), 2200, result.loss().lostRequests());
+  }
+
+  /**
+   * The record is of a simulation, with the model that a run on real processes records. At 10 µs of
+   * CPU per request, the gateways could answer 800 of 4,000.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void cpuLimitBoundsTheAnswersOfRealProcesses() throws Exception {
+    String fault = "{at: 2s, type: cpu_limit, target: gateway, cpu: 0.001, duration: 4s}";
+    Scenario scenario =
+        ScenarioDocument.parse(CHAIN + "faults: [" + fault + "]", "chain").resolve();
+    new SimulatedRunner().run(scenario, ControlSet.ON, directory, ProgressListener.SILENT);
+    EventLog log = EventLog.findLogs(directory).get(0);
+    List<Event> events = new ArrayList<>();
+    log.readEvents(events::add);
+    events.replaceAll(
+        event ->
+            event instanceof Event.ChainDescribed
+                ? new Event.ChainDescribed(
+                    event.timeNanos(), ChainModels.describeProcesses(scenario))
+                : event);
+    HostNoise.replaceEvents(directory, log, events);
+
+    RunResult result = RunChecker.checkRun(List.of(directory));
+
+    assertThat(requireNonNull(result.minLoss()).lostRequests()).isPositive();
   }
 
   private static void assertNear(long bound, long expected, long actualLoss) {

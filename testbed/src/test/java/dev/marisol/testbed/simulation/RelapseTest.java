@@ -76,6 +76,36 @@ class RelapseTest {
         .isNotEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10s, 120", "40s, 0"})
+  void expectsARelapseOnlyIfTheLoadRisesAfterARestartAction(String at, long expectedSeconds) {
+    String yaml =
+        """
+        cache: {ttl: 2m}
+        workload: {rate_profile: [{at: 30s, rate: 400}, {at: 35s, rate: 4000}]}
+        actions: [{at: %s, type: restart, target: cache, duration: 1s}]
+        """
+            .formatted(at);
+
+    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay())
+        .hasSeconds(expectedSeconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 120", "300, 0"})
+  void expectsARelapseAfterAnOutageInTheProfile(int lowRate, long expectedSeconds) {
+    String yaml =
+        """
+        cache: {ttl: 2m}
+        workload:
+          rate_profile: [{at: 9s, rate: 400}, {at: 10s, rate: %d}, {at: 150s, rate: 4000}]
+        """
+            .formatted(lowRate);
+
+    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay())
+        .hasSeconds(expectedSeconds);
+  }
+
   @Test
   void runLastsUntilRareBookingsCanBeJudged(@TempDir Path directory) throws Exception {
     RunResult result =

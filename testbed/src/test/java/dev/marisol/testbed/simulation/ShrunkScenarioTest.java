@@ -77,8 +77,8 @@ class ShrunkScenarioTest {
     List<Boolean> outcomes = new ArrayList<>();
     List<String> disagreements = new ArrayList<>();
     Random random = new Random(1);
-    for (int drawIndex = 0; drawIndex < 12; drawIndex++) {
-      String yaml = drawScenario(random);
+    for (int drawIndex = 0; drawIndex < 20; drawIndex++) {
+      String yaml = drawIndex < 12 ? drawScenario(random) : drawHotKeyScenario(random);
       ScenarioDocument document = ScenarioDocument.parse(yaml, "test");
       ScenarioShrinker shrinker = new ScenarioShrinker(document);
       ScenarioDocument reduced = shrinker.restoreHitRatio(shrinker.shrinkChain(0.5));
@@ -135,6 +135,21 @@ class ShrunkScenarioTest {
             drawTier(random),
             random.nextInt(500, 1300),
             fault);
+  }
+
+  /** The cache tier has spare capacity on average, so only its busiest node can be overloaded. */
+  private static String drawHotKeyScenario(Random random) {
+    return """
+        topology: {gateways: 2, booking_nodes: 2, cache_nodes: 8, store_shards: 1}
+        inventory: {trains: 400, days: 1}
+        workload: {rate: 500, booking_share: 0, train_skew: %s}
+        cache: {capacity: %d}
+        store: {capacity: 100}
+        duration: 1s
+        recovery_window: 2s
+        faults: [{at: 3s, duration: 6s, type: surge, factor: 2}]
+        """
+        .formatted(drawNumber(random, 0.9, 1.4), random.nextInt(1500, 2500));
   }
 
   private static String drawTier(Random random) {

@@ -115,7 +115,9 @@ record RateColumn(
           note,
           "has another unit than the rates; move it into their header, or set workload.rate_csv.rate_unit");
     }
-    if (isUnitAssumed ? parsedNote.mayStateUnit() : parsedNote.mayCountOverPeriod()) {
+    if ((isUnitAssumed ? parsedNote.mayStateUnit() : parsedNote.mayCountOverPeriod())
+        || (parsedNote.hasUnknownMultiplier()
+            && scales.stream().allMatch(scale -> scale.multiplier() == 1))) {
       throw new RateCsvException(
           note,
           "has a duration, count or unit that may describe the rates; set"

@@ -88,7 +88,7 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
   /** A query whose period is unknown: Datadog's count per bucket, or a scaled function. */
   private static final Pattern SCALED_QUERY =
       Pattern.compile(
-          "(?i)\\bas_count\\(|\\b(?:i?rate|sum) ?(?:by ?)?\\(.{0,1000}\\) *[*/] *[0-9]|[0-9] *\\* *(?:sum|i?rate)\\b");
+          "(?i)\\bas_count\\(|\\b(?:i?rate|sum) ?(?:by ?)?\\(.{0,1000}\\) *[*/] *[0-9]|[0-9] *\\* *(?:sum|avg|max|min|i?rate)\\b");
 
   /** A note that is only such a rate, as in {@code Unit: 1000 req/s}, states a multiplier. */
   private static final Pattern THOUSAND_AS_UNIT =

@@ -50,6 +50,12 @@ record RateNote(RateLabel label, String unexplainedText) {
       compileTerms(
           "(?:multipl|divid|scal)\\p{L}*|factor|lakhs?|crores?|dozens?|tausend|milliers?|in k|[x×] ?[0-9]{1,9}0");
 
+  /** Such a phrase states a multiplier even if the header has a unit. */
+  private static final Pattern EXPLICIT_SCALE =
+      Pattern.compile(
+          "\\b(?:multipl|divid)\\p{L}* by [0-9]|\\bin k(?![\\p{L}0-9])"
+              + "|^[# ]*(?:k(?:/s)?|[*/] ?[0-9][0-9.,]{0,20}) *$");
+
   private static final Pattern UNIT_STATEMENT =
       compileTerms("units? ?[:=] ?\\p{L}+|total (?:requests|number)");
 
@@ -70,6 +76,11 @@ record RateNote(RateLabel label, String unexplainedText) {
   /** Returns whether the note may state a count over a period that {@link #label} lacks. */
   boolean mayCountOverPeriod() {
     return label.periods().isEmpty() && hasTerm(COUNT) && hasTerm(DURATION);
+  }
+
+  /** Returns whether the note states a multiplier that {@link #label} lacks. */
+  boolean hasUnknownMultiplier() {
+    return label.multiplier() == 1 && hasTerm(EXPLICIT_SCALE);
   }
 
   /** Returns whether the note may state any unit or multiplier that {@link #label} lacks. */

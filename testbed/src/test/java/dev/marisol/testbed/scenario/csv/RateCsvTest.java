@@ -276,6 +276,13 @@ class RateCsvTest {
           rate | x60                                  | false
           rate | in Tausend                           | false
           rate | total requests, max per bucket       | false
+          rps | Requests divided by 1000              | false
+          rps | multiply by 1000                      | false
+          rps | values in k                           | false
+          rps | 0.001 * avg(rate(x[5m]))              | false
+          rate | / 1000                               | false
+          rate | k/s                                  | false
+          rps | measured in Kiel                      | true
           rps | uptime 3 days                         | true
           rps | count of the seats                    | true
           """)
