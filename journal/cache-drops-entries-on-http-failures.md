@@ -13,3 +13,6 @@ It matches names, since the core has no dependency.
 
 **Third test round.** A model tester found two more. After a lost connection, a transactional loader's rollback throws "Connection is closed" without SQLSTATE, which hides the cause.
 And Spring has no exception type for an I/O error within a body. Both are now transient (`cacheKeepsItsEntryIfTheBodyBreaksOff`, and a case of the first test).
+
+**Pool timeouts and closed connections.** A model tester exhausted a Tomcat JDBC or DBCP2 pool, and 192 to 199 of 245 reads of a warm cache failed. So did all 121 of a JDK `HttpClient` loader whose source closed each connection.
+Those exceptions have no SQLSTATE or telling type, so they are now recognized by their messages. The tester's script has no failure, and `TransientFailuresTest` failed before. No cost is known.
