@@ -100,8 +100,27 @@ The JDK's client, with a declared timeout of 8 s and resets after 3 s, had 0 of 
 
 **Cost.** If no request follows, the refusal comes 1 s later. The rule assumes that a client sends no new request ahead of an earlier reset, and that the connection's send times are of one clock.
 
-**Still open.** A pause of 3 s in the same scenario overflows the socket, so the riders [reset the connection](reset-after-a-long-pause.md) and retry all its bookings at once. On a busy host, 85 to 1,339 of those retries
-were refused late in three runs, and 1,545 in one run before the fix.
+**Still open.** A pause of 3 s in the same scenario overflows the socket, so the riders [reset the connection](reset-after-a-long-pause.md) and retry all its bookings at once. On a busy host, 72 to 1,813 of those retries
+were refused late in five runs, and 1,545 in one run before the fix. `RetryBurstTest` is expected to fail.
+
+One attempt delayed a rider's first retry at random, by up to the time that it had waited, or a quarter of what was left. The simulated late failures of that test fell from 3,127 to 0, but two real runs still had 115 and 87.
+It would also slow every failover, so it was not kept.
+
+## No rule drops only the reset bookings of a short pause
+
+Take two clients that have sent the same backlog and the same acknowledgement. The first has reset a booking, and the reset is still in its own queue. The second has not. Until that reset arrives, the gateway has read the same bytes from both,
+and HTTP/2 bounds neither its delay nor its order. So whenever the gateway executes the second client's booking, it executes the first's too. A later `Request-Sent-Ms` is evidence, but the header is optional.
+The only safe rule refuses both.
+
+That rule was tried, with the threshold of a long pause at 50 ms. A gateway that is out of CPU has such pauses all the time. Bookings answered by a real gateway at 20,000 requests/s, of about 520, in one run each on a busy host:
+
+| cores | threshold of 50 ms | threshold of 1 s, two runs |
+|---|--:|--:|
+| 0.1 | 0 | 390, 527 |
+| 0.06 | 0 | 23, 547 |
+| 0.03 | 0 | 15, 68 |
+
+It refused every booking while it served reads, so it was undone. A client that resets a booking gets no reply, and can read the booking to learn its outcome.
 
 ## Bookings after a pause were refused as its backlog
 
