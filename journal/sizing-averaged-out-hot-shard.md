@@ -91,3 +91,5 @@ A model tester found two more false passes.
 
 **The property.** `acceptedReductionCopesWithTheLoadsThatItsOriginalCopesWith` still passed when `LoadComparison` accepted every reduction: none of its 12 draws lay between the two chains' limits.
 Eight further draws have a hot key in a cache tier that is half busy. With that planted bug the property now fails.
+
+**Cost with `industry`.** `booking-bottleneck` then needs four cores, and `sold-out-train` and `hot-train-sellout` fit eight but not four. No other shipped scenario changes its size on 2, 3, 4 or 8 cores.
