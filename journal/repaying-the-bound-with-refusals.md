@@ -83,6 +83,9 @@ Four real runs on a busy machine gave 0.85 to 0.98, against 0.98, 1.26, 1.32 and
 No rule keeps the bound if the requests nearly stop: the backlog of a short pause is granted before that can be known, and exceeds all requests of the window
 (`shortPauseAsTheLoadNearlyStopsKeepsTheBoundOnStoreAttempts`). Refusing every such backlog shed half of a healthy load behind a slow link. The last two rows above are near that case.
 
+Of 416 simulated incidents with mostly bookings, two broke the bound before the last two fixes, and one does now, with 1.13 instead of 1.14. Its rate falls eightfold 3.4 s after a slow link has recovered,
+probably too late for the refusals (`slowLinkSecondsBeforeASurgeEndsKeepsTheBoundOnStoreAttempts` is expected to fail).
+
 Under about 30 requests per node and window, three extra attempts can break the bound (`retriesAtTwoBookingsPerSecondKeepTheBoundOnStoreAttempts` is expected to fail).
 No rule that grants a retry can exclude it: the window that begins just before the retry needs ten requests, or a later one to refuse, and neither may come.
 Two attempts, on 30 simulations of one to four nodes at 2 bookings/s each while half of the queries fail:

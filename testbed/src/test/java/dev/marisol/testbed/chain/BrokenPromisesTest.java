@@ -464,6 +464,26 @@ class BrokenPromisesTest {
     }
   }
 
+  /** The rate falls seconds after the backlog, and the few refusals do not repay it. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void slowLinkSecondsBeforeASurgeEndsKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        """
+        duration: 1s
+        recovery_window: 5s
+        topology: {gateways: 2, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 200, days: 20}
+        workload: {rate: 20, booking_share: 1}
+        cache: {ttl: 3s}
+        store: {capacity: 5000}
+        seed: 315
+        rider: {timeout: 1s}
+        faults: [{at: 16665ms, type: delay, target: booking, latency: 400ms, duration: 1178ms}, {at: 16266ms, type: surge, factor: 8, duration: 5s}]
+        """);
+  }
+
   /** The backlog exceeds all requests of the next 10 s, and looks like that of a lasting surge. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
