@@ -55,7 +55,7 @@ public final class EndpointSelector {
   public enum Balancing {
     /** Its home, so that all calls for a key meet on one endpoint. */
     AFFINITY,
-    /** The endpoints of its home's cell in turn. */
+    /** The endpoints of its home's {@linkplain #getRoundRobinGroup group} in turn. */
     ROUND_ROBIN
   }
 
@@ -115,11 +115,9 @@ public final class EndpointSelector {
    *     failed endpoint's keys spread evenly
    */
   public int selectEndpoint(int homeIndex, int substituteHash, Route route) {
-    int cellStart = getCellStart(homeIndex);
-    int firstIndex =
-        balancing == Balancing.AFFINITY
-            ? homeIndex
-            : cellStart + (int) (selectionCount.getAndIncrement() % cellSize);
+    int firstIndex = balancing == Balancing.AFFINITY ? homeIndex : selectNextInGroup(homeIndex);
+    int cellStart = getCellStart(firstIndex);
+
     int bestIndex = firstIndex;
     double bestCost = getCostNanos(firstIndex, route);
     double ignoredNanos = IGNORED_SHARE * scaleNanos;
@@ -150,6 +148,14 @@ public final class EndpointSelector {
     }
     route.add(bestIndex);
     return bestIndex;
+  }
+
+  /**
+   * Returns the index of the group of neighbours that takes turns with the endpoint at {@code
+   * index}. Unlike cells, groups do not overlap: the last also has the endpoints that remain.
+   */
+  public static int getRoundRobinGroup(int index, int endpointCount) {
+    return Math.min(index / MAX_CELL_SIZE, Math.max(1, endpointCount / MAX_CELL_SIZE) - 1);
   }
 
   /** Notes that the endpoint at {@code index} answered a call. */
@@ -186,6 +192,13 @@ public final class EndpointSelector {
 
   private double getSpanNanos(int index) {
     return scaleNanos + ROUND_TRIP_COUNT * candidates[index].getRoundTripNanos();
+  }
+
+  private int selectNextInGroup(int homeIndex) {
+    int groupStart = getRoundRobinGroup(homeIndex, candidates.length) * MAX_CELL_SIZE;
+    int remainingCount = candidates.length - groupStart;
+    int groupSize = remainingCount < 2 * MAX_CELL_SIZE ? remainingCount : MAX_CELL_SIZE;
+    return groupStart + (int) (selectionCount.getAndIncrement() % groupSize);
   }
 
   private int getCellStart(int index) {

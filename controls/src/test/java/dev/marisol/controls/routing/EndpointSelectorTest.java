@@ -47,6 +47,25 @@ class EndpointSelectorTest {
   }
 
   @Test
+  void roundRobinLoadsEveryEndpointEqually() {
+    for (int endpointCount = 1; endpointCount <= 33; endpointCount++) {
+      EndpointSelector roundRobin =
+          new EndpointSelector(
+              Stream.generate(FakeEndpoint::new).limit(endpointCount).toList(),
+              EndpointSelector.Balancing.ROUND_ROBIN);
+      SplittableRandom random = new SplittableRandom(endpointCount);
+      int[] callCounts = new int[endpointCount];
+      for (int call = 0; call < 5_000 * endpointCount; call++) {
+        callCounts[roundRobin.selectEndpoint(random.nextInt(endpointCount), 0, new Route())]++;
+      }
+
+      assertThat(IntStream.of(callCounts))
+          .as("%d endpoints", endpointCount)
+          .allSatisfy(callCount -> assertThat(callCount).isBetween(4_700, 5_300));
+    }
+  }
+
+  @Test
   void usesSuspectEndpointsButNotThoseThatAreDown() {
     endpoints.forEach(endpoint -> endpoint.health = Health.SUSPECT);
     assertThat(selectForEachHash()).containsExactly(3);

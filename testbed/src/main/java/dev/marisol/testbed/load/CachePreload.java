@@ -100,10 +100,15 @@ public final class CachePreload {
     IntToDoubleFunction weight =
         key ->
             Math.min(distribution.getProbability(key), gatewayKeys.contains(key) ? refillShare : 1);
-    int groupSize = layout.controls().hasKeyAffinity() ? 1 : EndpointSelector.MAX_CELL_SIZE;
+    IntUnaryOperator getGroup =
+        layout.controls().hasKeyAffinity()
+            ? IntUnaryOperator.identity()
+            : index -> EndpointSelector.getRoundRobinGroup(index, topology.bookingNodes());
+
     List<IntArrayList> keysByGroup =
         partitionKeys(
-            topology.bookingNodes(), key -> Placement.getBookingNode(key, topology) / groupSize);
+            topology.bookingNodes(),
+            key -> getGroup.applyAsInt(Placement.getBookingNode(key, topology)));
     for (int index = 0; index < topology.bookingNodes(); index++) {
       int nodeIndex = topology.getFirstIndex(Tier.BOOKING) + index;
       NearCacheQuota quota = new NearCacheQuota(layout, nodeIndex);
@@ -114,7 +119,7 @@ public final class CachePreload {
       statesByNode.put(
           nodeIndex,
           copyMostRead(
-              sampleCounts(Tier.BOOKING, keysByGroup.get(index / groupSize), weight),
+              sampleCounts(Tier.BOOKING, keysByGroup.get(getGroup.applyAsInt(index)), weight),
               quota.getMaxEntries()));
     }
   }

@@ -1,11 +1,18 @@
 package dev.marisol.testbed.scenario;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.averagingDouble;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.marisol.controls.routing.EndpointSelector;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The predicted utilization of a tier that has a capacity. Above 1 it is overloaded.
@@ -24,18 +31,21 @@ record TierLoad(double meanUtilization, double maxUtilization) {
     return fromRates(sumHomeRates(scenario, tier, rateOfKey), 1).getImbalance();
   }
 
-  /** Predicts the booking tier if gateways spread each key's requests over its home node's cell. */
+  /** Predicts the booking tier if gateways spread each key's requests over its home's group. */
   static TierLoad predictCellLoad(Scenario scenario, IntToDoubleFunction rateOfKey) {
     double[] homeRates = sumHomeRates(scenario, Tier.BOOKING, rateOfKey);
-    int cellSize = Math.min(EndpointSelector.MAX_CELL_SIZE, homeRates.length);
-    double[] rates = new double[homeRates.length];
-    for (int homeIndex = 0; homeIndex < homeRates.length; homeIndex++) {
-      // The last cell overlaps its predecessor, unless the node count is a multiple of cellSize.
-      int cellStart = Math.min(homeIndex - homeIndex % cellSize, homeRates.length - cellSize);
-      for (int index = cellStart; index < cellStart + cellSize; index++) {
-        rates[index] += homeRates[homeIndex] / cellSize;
-      }
-    }
+    IntUnaryOperator getGroup =
+        index -> EndpointSelector.getRoundRobinGroup(index, homeRates.length);
+    Map<Integer, Double> meanRatesByGroup =
+        IntStream.range(0, homeRates.length)
+            .boxed()
+            .collect(groupingBy(getGroup::applyAsInt, averagingDouble(index -> homeRates[index])));
+    double[] rates =
+        IntStream.range(0, homeRates.length)
+            .map(getGroup)
+            .mapToDouble(group -> requireNonNull(meanRatesByGroup.get(group)))
+            .toArray();
+
     return fromRates(rates, scenario.getCapacity(Tier.BOOKING));
   }
 
