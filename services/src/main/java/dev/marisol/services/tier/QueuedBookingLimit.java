@@ -30,7 +30,6 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
 
   private final BaselineRate creditRate;
   private final MeasuredAdmission stage;
-  private final BatchAllowance batches;
   private int waitingCount;
   private int waitingBookingCount;
 
@@ -38,7 +37,6 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
   public QueuedBookingLimit(NanoClock clock, MeasuredAdmission stage) {
     this.creditRate = new BaselineRate(clock);
     this.stage = stage;
-    this.batches = new BatchAllowance(clock);
   }
 
   @Override
@@ -59,11 +57,7 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
         isBooking
             ? waitingCount >= limit && waitingBookingCount >= (1 - READ_SHARE) * limit
             : waitingCount >= READ_SHARE * limit;
-    batches.recordArrival(waitingCount);
-    if (isFull
-        && stage.shouldRefusePromptly(context)
-        && (context.isRetry() || !batches.hasRoom(waitingCount, stage.getQueueDelayNanos()))) {
-      batches.recordShed();
+    if (isFull && stage.shouldRefusePromptly(context)) {
       return null;
     }
     waitingCount++;
@@ -99,9 +93,6 @@ public final class QueuedBookingLimit implements AdmissionPolicy {
         isWaiting = false;
         waitingCount--;
         waitingBookingCount -= isBooking ? 1 : 0;
-        if (waitingCount == 0) {
-          batches.recordEmptyQueue();
-        }
       }
     }
   }

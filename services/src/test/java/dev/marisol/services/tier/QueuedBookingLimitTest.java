@@ -21,8 +21,6 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Closed-loop clients on a stage of 600 bookings/s, after 20 s of 10 bookings/s. */
@@ -57,38 +55,20 @@ class QueuedBookingLimitTest {
     assertThat(servedCount).isGreaterThan(11_000);
   }
 
-  @ParameterizedTest
-  @CsvSource({"100, 1", "200, 1", "100, 5"})
-  void servesEveryBatchAfterTheFirstBelowTheCapacity(int batchSize, int periodSeconds) {
-    submitBatch(batchSize, periodSeconds * SECOND);
-    shedCount = 0;
-    for (int round = 0; round < 130; round++) {
-      submitBatch(batchSize, periodSeconds * SECOND);
+  @Test
+  @ExpectedToFail(
+      value = "A tier may queue only 4% of a window's requests",
+      withExceptions = AssertionError.class)
+  void servesOneBatchPerSecondBelowTheCapacity() {
+    for (int second = 0; second < 130; second++) {
+      shedCount = 0;
+      for (int count = 0; count < 100; count++) {
+        submitBooking(/* isRepeated= */ false);
+      }
+      world.runFor(SECOND);
     }
 
     assertThat(shedCount).isZero();
-  }
-
-  @Test
-  void keepsQueueShortInASurgeAfterABatch() {
-    submitBatch(100, SECOND);
-    runClients(200, SECOND);
-    maxLatencyNanos = 0;
-    world.runFor(5 * SECOND);
-
-    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(60));
-  }
-
-  @Test
-  void shedsBatchAMinuteAfterTheLast() {
-    submitBatch(100, SECOND);
-    for (int count = 0; count < 3; count++) {
-      runQuietPeriod();
-    }
-    shedCount = 0;
-    submitBatch(100, SECOND);
-
-    assertThat(shedCount).isPositive();
   }
 
   @Test
@@ -128,13 +108,6 @@ class QueuedBookingLimitTest {
 
   private RequestContext createContext(Priority priority) {
     return new RequestContext(Deadline.of(loop, loop.nanoTime(), SECOND), priority, false);
-  }
-
-  private void submitBatch(int batchSize, long durationNanos) {
-    for (int count = 0; count < batchSize; count++) {
-      submitBooking(/* isRepeated= */ false);
-    }
-    world.runFor(durationNanos);
   }
 
   private void runClients(int clientCount, long durationNanos) {
