@@ -60,7 +60,7 @@ A model that reviewed the factor of 1.25, and a model tester, each found that it
 
 - Only `admission` reports a backlog, so with `coalescing` or `near-cache` alone calls stay at a busy home node. With `train_skew: 1`, `booking.capacity: 50000` and a surge to 85% of it,
   `off-with-coalescing` collapsed on eight nodes (95,792 lost at scale 0.2) and `industry` lost 1,728. Both lost nothing on two nodes. `on`, `off` and `off-with-coalescing+admission` lost nothing on eight.
-- Calls are spread only within a cell of eight nodes, and the last two cells overlap. With controls off, four of 12 nodes get 1.5 times the mean. That chain collapsed at 82% of its capacity, and lost nothing on three nodes. The factor happened to refuse that reduction, but accepted one of 14 nodes, two of which get 1.75 times the mean.
+- Calls are spread only within a cell of eight nodes, and the last two cells [overlapped](round-robin-was-uneven.md). With controls off, four of 12 nodes got 1.5 times the mean. That chain collapsed at 82% of its capacity, and lost nothing on three nodes. The factor happened to refuse that reduction, but accepted one of 14 nodes, two of which get 1.75 times the mean.
 
 **Fix.** Sizing and `sweep` know the control sets, also those of variants and actions. If one keeps calls at their home node, that node has the tolerance of every other: 5% or 3 points.
 The load of round robin within cells is always compared with that tolerance. Dropping the factor for all sets would again refuse the default chain with a `booking.capacity`.

@@ -427,6 +427,42 @@ class BrokenPromisesTest {
             "{at: 12s, type: surge, factor: 0.1, duration: 12s}, {at: 11700ms, type: pause, target: gateway, duration: 300ms}"));
   }
 
+  @Test
+  void secondBurstOfBookingsKeepsTheBoundOnStoreAttempts() throws Exception {
+    assertPromiseHolds(
+        Promise.AMPLIFICATION,
+        """
+        duration: 1s
+        recovery_window: 12s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 200, days: 20}
+        workload: {rate: 20, booking_share: 1}
+        booking: {capacity: 600}
+        faults:
+          - {at: 4s, type: surge, factor: 150, duration: 100ms}
+          - {at: 7s, type: surge, factor: 150, duration: 100ms}
+        """);
+  }
+
+  @Test
+  void repeatedBurstsAboveASlowerStoreAreRefusedInTime() throws Exception {
+    assertPromiseHolds(
+        Promise.SHED_LATENCY,
+        """
+        duration: 1s
+        recovery_window: 12s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 200, days: 20}
+        workload: {rate: 20, booking_share: 1}
+        booking: {capacity: 400}
+        store: {capacity: 120}
+        faults:
+          - {at: 4s, type: surge, factor: 75, duration: 100ms}
+          - {at: 7s, type: surge, factor: 75, duration: 100ms}
+          - {at: 10s, type: surge, factor: 75, duration: 100ms}
+        """);
+  }
+
   /** The surge's shed bookings had no attempt, and must not predict cache hits. */
   @Test
   void shortPauseAtTheEndOfAShedSurgeKeepsTheBoundOnStoreAttempts() throws Exception {

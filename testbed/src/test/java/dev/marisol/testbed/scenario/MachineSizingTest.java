@@ -152,7 +152,7 @@ class MachineSizingTest {
     ScenarioShrinker shrinker =
         new ScenarioShrinker(
             ScenarioDocument.parse(
-                "{topology: {booking_nodes: 14}, workload: {train_skew: 0.3}, booking: {capacity: 60000}}",
+                "{topology: {booking_nodes: 24}, workload: {train_skew: 0.7}, booking: {capacity: 60000}}",
                 "test.yaml"));
 
     assertThat(shrinker.keepsStoreLoad(shrinker.restoreHitRatio(shrinker.shrinkChain(0.25))))
