@@ -108,6 +108,48 @@ class CutLinkOfFiveTest {
     assertServesAfterKillAndRestart();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The resumed replica sends two others to gates that lack a third witness",
+      withExceptions = AssertionError.class)
+  void servesAfterReplicaResumesThatMissedTenRestartsOfTwoOthers() {
+    shard.getNode(1).pause();
+    IntStream.of(2, 3).forEach(this::restartTenTimes);
+    shard.getNode(4).kill();
+    shard.bookSeats(shard.waitForLeader(), 0, 1);
+    shard.getNode(1).resume();
+    shard.runForMillis(3000);
+    shard.bookSeats(shard.waitForLeader(), 1, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The resumed replica refuses a witness that the restarted one needs",
+      withExceptions = AssertionError.class)
+  void servesAfterReplicaResumesThatMissedTenRestartsWhileAnotherIsInItsGate() {
+    shard.getNode(1).pause();
+    restartTenTimes(2);
+    shard.getNode(4).kill();
+    shard.restart(3, files -> files);
+    shard.runForMillis(1000);
+    shard.getNode(1).resume();
+    shard.runForMillis(3000);
+    shard.bookSeats(shard.waitForLeader(), 1, 1);
+  }
+
+  /** The refused replica must pass its gate again while replicas 3 and 4 can be its witnesses. */
+  @Test
+  void servesAfterTwoReplicasStopThatResumedOneCouldNotReach() {
+    shard.getNode(1).pause();
+    restartTenTimes(2);
+    IntStream.of(3, 4).forEach(replica -> shard.cutLink(1, replica));
+    shard.getNode(1).resume();
+    shard.runForMillis(4000);
+    IntStream.of(3, 4).forEach(replica -> shard.getNode(replica).kill());
+    shard.runForMillis(3000);
+    shard.bookSeats(shard.waitForLeader(), 1, 1);
+  }
+
   private void assertServesAfterKillAndRestart() {
     shard.getNode(4).kill();
     shard.restart(3, files -> files);
@@ -141,12 +183,16 @@ class CutLinkOfFiveTest {
   private void restartBeyondListedPredecessors() {
     shard.cutLink(1, 2);
     shard.getNode(1).pause();
-    for (int restartCount = 0; restartCount < 10; restartCount++) {
-      shard.restart(2, files -> files);
-      shard.runForMillis(500);
-    }
+    restartTenTimes(2);
     shard.getNode(1).resume();
     shard.runForMillis(2000);
     shard.bookSeats(0, 0, 1);
+  }
+
+  private void restartTenTimes(int replica) {
+    for (int restartCount = 0; restartCount < 10; restartCount++) {
+      shard.restart(replica, files -> files);
+      shard.runForMillis(500);
+    }
   }
 }

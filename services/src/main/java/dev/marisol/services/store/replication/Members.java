@@ -20,20 +20,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The connections to the other members, which carry only what {@link Membership} allows. */
 final class Members {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long UNREACHABLE_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private final Map<Member, RpcClient> clients = new LinkedHashMap<>();
   private final Membership membership;
+  private final LongSupplier nanoClock;
 
   /** For each member with an unverified sender, the first probe whose reply decides on it. */
   private final Map<Member, Long> unverifiedSequences = new LinkedHashMap<>();
 
   /** For each member, the incarnation that last answered a probe at its address. */
   private final Map<Member, Incarnation> latestRepliers = new HashMap<>();
+
+  /** For each member, when the first probe since its latest probe reply was sent. */
+  private final Map<Member, Long> unansweredSinceNanos = new HashMap<>();
 
   private int stoppedReplicaMask;
   private long probeCount;
@@ -46,6 +52,7 @@ final class Members {
       RandomGenerator random,
       Consumer<Member> onDisconnected) {
     membership = new Membership(new Member(identity.replica()), identity.replicaCount());
+    nanoClock = environment.loop()::nanoTime;
     for (int offset = 1; offset < identity.replicaCount(); offset++) {
       Member member = new Member((identity.replica() + offset) % identity.replicaCount());
       RpcClient.Listener listener =
@@ -112,12 +119,14 @@ final class Members {
   /** Sends {@code probe}, and tells a replier that cannot be accepted to start over. */
   void sendProbe(Member member, Probe probe, Consumer<ProbeReply> onReply) {
     long sequence = probeCount++;
-    List<UnconfirmedOpening> openings = membership.listUnconfirmedOpenings();
+    unansweredSinceNanos.putIfAbsent(member, nanoClock.getAsLong());
+    List<UnconfirmedOpening> openings = listOpeningsOfUnreachableMembers();
     call(
         member,
         probe,
         ProbeReply.class,
         reply -> {
+          unansweredSinceNanos.remove(member);
           latestRepliers.put(member, new Incarnation(member, reply.incarnation()));
           if (membership.tryAcceptReply(member, reply)) {
             unverifiedSequences.computeIfPresent(
@@ -162,6 +171,21 @@ final class Members {
 
   boolean isDisconnected(Member member) {
     return getClient(member).isDown();
+  }
+
+  /**
+   * A machine that answers at the member's address would be superseded by the confirmed opening. It
+   * would start over and supersede the opening's machine in turn, without end.
+   */
+  private List<UnconfirmedOpening> listOpeningsOfUnreachableMembers() {
+    return membership.listUnconfirmedOpenings().stream()
+        .filter(unconfirmed -> isUnreachable(unconfirmed.getOpening().incarnation().member()))
+        .toList();
+  }
+
+  private boolean isUnreachable(Member member) {
+    Long sinceNanos = unansweredSinceNanos.get(member);
+    return sinceNanos != null && nanoClock.getAsLong() - sinceNanos >= UNREACHABLE_TIMEOUT_NANOS;
   }
 
   /**
