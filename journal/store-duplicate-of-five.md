@@ -54,7 +54,7 @@ Found by a model tester, on real processes. The outage remained if the opening's
 
 No booking was lost. A longer list would only move the first bound.
 
-**Fix.** The follower then probes the three others, and accepts the opening once two of them reply that they accept it. `UnconfirmedOpening` has the safety argument, which also uncovered [a double sale](store-concurrent-gates-of-five.md).
+**Fix.** The follower then probes the three others, and accepts the opening once two of them reply that they accept it, if [the member's address is unreachable](store-stale-route-of-five.md). `UnconfirmedOpening` has the safety argument, which also uncovered [a double sale](store-concurrent-gates-of-five.md).
 The tester's two scripts now book 45 of 45 and 46 of 46 requests on real processes.
 
 **Tests.** Three tests of `CutLinkOfFiveTest` (`servesAfterThatIf...`) fail without the fix. `threeReplicasServeOnceLinksReturn` again requires service after only the links have returned, which had been dropped when openings were first relayed.
@@ -65,3 +65,4 @@ The tests of the vote rule and of the quorum check now keep two followers in dis
 
 **Open.** If the follower reaches only one of the three others from then on, it gets one confirmation. Its link's return then sends the refused replica to its gate, so the shard waits for a fourth replica
 (`threeReplicasServeOnceLinksReturnIfFirstReachedOnlyOne`, expected to fail). One confirmation cannot suffice: that peer may be the one that missed a later gate, of which the follower was a witness, and they would form a majority with the replaced machine.
+The outage [needs no cut link](store-resumed-replica-of-five.md).
