@@ -37,9 +37,7 @@ public final class ContextIsolator implements CancellationIsolator {
     Context.CancellableContext context = parent.withCancellation();
     var unused =
         timeout.thenRun(
-            () ->
-                context.cancel(
-                    new TimeoutException("the load exceeded loadTimeout and maxStaleness")));
+            () -> context.cancel(new TimeoutException("the load exceeded loadTimeout")));
     return context;
   }
 }

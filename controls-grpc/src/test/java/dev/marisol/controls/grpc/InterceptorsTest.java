@@ -75,6 +75,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class InterceptorsTest {
@@ -496,6 +497,10 @@ class InterceptorsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value =
+          "A gRPC call is cancelled at loadTimeout, since hung calls would otherwise accumulate",
+      withExceptions = AssertionError.class)
   void loadThatIsSlowerThanLoadTimeoutIsStored() throws Exception {
     CompletableFuture<String> load = new CompletableFuture<>();
     List<Context> loadContexts = new ArrayList<>();
@@ -515,8 +520,8 @@ class InterceptorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 300", "300, 20"})
-  void hungLoadIsCancelledAfterLoadTimeoutAndMaxStaleness(int timeoutMillis, int stalenessMillis) {
+  @CsvSource({"300, 300000", "300, 20"})
+  void hungLoadIsCancelledAtLoadTimeout(int timeoutMillis, int stalenessMillis) {
     CompletableFuture<String> load = new CompletableFuture<>();
     LookAsideCache<String, String> cache =
         createCacheBuilder(createCancellableLoader(load, new ArrayList<>()))

@@ -33,9 +33,9 @@ final class CacheFiller<K, V> {
   private final Function<? super K, ? extends BacklogSource> backlogs;
   private final @Nullable QueueDelayLimit configuredLimit;
   private final boolean isPaced;
+  private final LoadPacer pacer;
   private final ToLongFunction<? super V> ttlNanos;
   private final double ttlJitter;
-  private final long maxStalenessNanos;
   private final @Nullable ToLongFunction<? super V> currentAtNanos;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -60,9 +60,9 @@ final class CacheFiller<K, V> {
     this.backlogs = builder.backlogs == null ? key -> measured : builder.backlogs;
     this.configuredLimit = builder.queueDelayLimit;
     this.isPaced = builder.isPaced;
+    this.pacer = new LoadPacer(builder.scheduler);
     this.ttlNanos = Objects.requireNonNull(builder.ttlNanos);
     this.ttlJitter = builder.ttlJitter;
-    this.maxStalenessNanos = builder.maxStalenessNanos;
     this.currentAtNanos = builder.currentAtNanos;
     this.scheduler = builder.scheduler;
     this.random = builder.random;
@@ -125,8 +125,10 @@ final class CacheFiller<K, V> {
       K key, RequestContext context, long callerTimeoutNanos, boolean failsAtDeadline) {
     BacklogSource backlog = backlogs.apply(key);
     if (isPaced
-        && !new RefillLimiter(getLimit(callerTimeoutNanos), backlog)
-            .hasHeadroom(context.priority(), context.deadline())) {
+        && !pacer.tryAdmitLoad(
+            new RefillLimiter(getLimit(callerTimeoutNanos), backlog),
+            context,
+            callerTimeoutNanos)) {
       listener.accept(CacheEvent.LOAD_PACED);
       return failedFuture(new UnsentLoadException());
     }
@@ -179,11 +181,11 @@ final class CacheFiller<K, V> {
     return recorded;
   }
 
-  /** A value that misses {@code deadline} can still serve later reads, until it is too stale. */
-  private long getCancellationDelayNanos(Deadline deadline) {
+  /** After {@code deadline} the key can be loaded again, so hung calls would accumulate. */
+  private static long getCancellationDelayNanos(Deadline deadline) {
     return deadline.getTimeoutNanos() == Deadline.NEVER
         ? Deadline.NEVER
-        : Math.max(deadline.getRemainingNanos(), maxStalenessNanos);
+        : Math.max(0, deadline.getRemainingNanos());
   }
 
   /**

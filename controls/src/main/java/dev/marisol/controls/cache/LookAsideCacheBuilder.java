@@ -44,7 +44,7 @@ public final class LookAsideCacheBuilder<K, V> {
   private @Nullable CacheStore<K, V> fallback;
   private @Nullable CacheStore<K, V> near;
   private NearCacheMode nearCacheMode = NearCacheMode.READ_FIRST;
-  long maxStalenessNanos;
+  private long maxStalenessNanos;
   private int maxTrackedKeyCount =
       (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 2048);
   private Expiry expiry = Expiry.DEFERRED;

@@ -2,6 +2,7 @@ package dev.marisol.controls.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.controls.Deadline;
 import dev.marisol.controls.ManualClock;
 import dev.marisol.controls.RequestContext;
 import java.time.Duration;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** With default settings, the cache must not shed the loads of a source that has room for them. */
 class HealthyLoadTest {
@@ -57,6 +60,21 @@ class HealthyLoadTest {
       clock.advance(Duration.ofNanos(gapNanos));
     }
 
+    /** Reads {@code keyCount} keys 25 ms after the start of a request with a timeout of 2 s. */
+    void readDelayedPage(int keyCount, long gapNanos) {
+      RequestContext context =
+          RequestContext.DEFAULT.withDeadline(
+              Deadline.of(clock, clock.nanoTime() - 25_000_000, Duration.ofSeconds(2).toNanos()));
+      for (int index = 0; index < keyCount; index++) {
+        reads.add(cache.getAsync("key" + reads.size(), context));
+      }
+      clock.advance(Duration.ofNanos(gapNanos));
+    }
+
+    long countPendingReads() {
+      return reads.stream().filter(read -> !read.isDone()).count();
+    }
+
     long countFailures() {
       clock.advance(Duration.ofHours(1));
       return reads.stream()
@@ -85,6 +103,46 @@ class HealthyLoadTest {
     }
 
     assertThat(load.countFailures()).isZero();
+  }
+
+  /** The pool serves 400 rows/s. */
+  @ParameterizedTest
+  @CsvSource({"50, 4", "100, 1", "20, 12"})
+  void overlappingPagesOfDelayedRequestsAreLoaded(int rowCount, int pageRate) {
+    ColdReads load = createWarmPool();
+    SplittableRandom random = new SplittableRandom(1);
+
+    for (int index = 0; index < 60 * pageRate; index++) {
+      load.readDelayedPage(rowCount, (long) (1e9 * random.nextExponential() / pageRate));
+    }
+
+    assertThat(load.countFailures()).isZero();
+  }
+
+  /** The queue first reaches 75% of the timeout, or stays at 0.5 s for the whole timeout. */
+  @ParameterizedTest
+  @CsvSource({"0, 500000", "200, 2500000"})
+  void lastingBacklogOfDelayedRequestsIsPacedUntilItEnds(int initialRowCount, long gapNanos) {
+    ColdReads load = createWarmPool();
+    load.readDelayedPage(initialRowCount, 0);
+
+    for (long nanos = 0; nanos < 6_000_000_000L; nanos += gapNanos) {
+      load.readDelayedPage(1, gapNanos);
+      if (nanos % 100_000_000 == 0) {
+        assertThat(load.countPendingReads()).isLessThan(nanos < 3_000_000_000L ? 700 : 110);
+      }
+    }
+    long pacedCount = load.countFailures();
+    load.readDelayedPage(200, 100_000_000);
+    load.readDelayedPage(200, 0);
+
+    assertThat(load.countFailures()).isEqualTo(pacedCount);
+  }
+
+  private static ColdReads createWarmPool() {
+    ColdReads load = new ColdReads(4, () -> 10_000_000);
+    IntStream.range(0, 20).forEach(index -> load.readDelayedPage(1, 20_000_000));
+    return load;
   }
 
   @Test
