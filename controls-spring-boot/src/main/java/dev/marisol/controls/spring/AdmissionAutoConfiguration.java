@@ -89,6 +89,11 @@ public final class AdmissionAutoConfiguration {
   }
 
   @Bean
+  BindingShedAdvice bindingShedAdvice() {
+    return new BindingShedAdvice();
+  }
+
+  @Bean
   CallableContextInterceptor callableContextInterceptor() {
     return new CallableContextInterceptor();
   }

@@ -1,7 +1,9 @@
 package dev.marisol.controls.spring;
 
 import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
 import dev.marisol.controls.servlet.ShedResponder;
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
@@ -20,18 +22,26 @@ record ShedExceptionResolver(ShedResponder responder) implements HandlerExceptio
       HttpServletResponse response,
       @Nullable Object handler,
       Exception failure) {
+    Throwable source = findBindingShed(failure);
+    ShedReason reason = ShedException.findReason(source);
     try {
-      return responder.tryReplaceResponse(request, response, findBindingShed(failure))
-          ? new ModelAndView()
-          : null;
+      if (responder.tryReplaceResponse(request, response, source)) {
+        return new ModelAndView();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (reason != null
+        && (response.isCommitted() || request.getDispatcherType() == DispatcherType.INCLUDE)) {
+      // The status cannot change, so an exception handler would end the response as a success.
+      throw new ShedException(reason);
+    }
+    return null;
   }
 
   /**
-   * Returns the shed of a converter, which a binder keeps as a field's error and not as a cause, or
-   * else {@code failure}.
+   * Returns the shed of a converter, or else {@code failure}. A binder whose error processor has
+   * replaced that of {@link BindingShedAdvice} keeps it as a field's error and not as a cause.
    */
   private static Throwable findBindingShed(Exception failure) {
     if (!(failure instanceof BindException binding)) {

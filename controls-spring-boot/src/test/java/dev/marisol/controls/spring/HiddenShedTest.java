@@ -1,0 +1,251 @@
+package dev.marisol.controls.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.marisol.controls.Deadline;
+import dev.marisol.controls.RequestContext;
+import jakarta.servlet.Filter;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.format.FormatterRegistry;
+import org.springframework.http.ResponseEntity;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.validation.BindingResult;
+import org.springframework.web.bind.annotation.ExceptionHandler;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.ModelAttribute;
+import org.springframework.web.bind.annotation.RequestParam;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
+
+/** A query's shed must not become another answer. The query for the train {@code shed} is shed. */
+@Timeout(60)
+class HiddenShedTest {
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final int LONG_TIMEOUT_MILLIS = 50_000;
+  private static ConfigurableApplicationContext application;
+
+  /** An entity, which a converter loads. */
+  public record Train(String name) {}
+
+  /** Is bound by its constructor. */
+  public record RecordForm(Train train, int seatCount) {}
+
+  /** Is bound by its setters. */
+  public static final class BeanForm {
+    private @Nullable Train train;
+
+    public @Nullable Train getTrain() {
+      return train;
+    }
+
+    public void setTrain(Train train) {
+      this.train = train;
+    }
+  }
+
+  @EnableAutoConfiguration
+  @RestController
+  static class Application implements WebMvcConfigurer {
+    @Bean
+    DataSource trains() {
+      return new DriverManagerDataSource("jdbc:h2:mem:");
+    }
+
+    @Override
+    public void addFormatters(FormatterRegistry registry) {
+      registry.addConverter(String.class, Train.class, Application::loadTrain);
+    }
+
+    @GetMapping("/record")
+    String bindRecord(@ModelAttribute("form") RecordForm form, BindingResult errors) {
+      return errors.getErrorCount() + " errors";
+    }
+
+    @GetMapping("/bean")
+    String bindBean(@ModelAttribute("form") BeanForm form, BindingResult errors) {
+      return errors.getErrorCount() + " errors";
+    }
+
+    @GetMapping("/page")
+    void writePage(HttpServletRequest request, HttpServletResponse response)
+        throws ServletException, IOException {
+      response.getOutputStream().print("page of ");
+      request.getRequestDispatcher("/fragment").include(request, response);
+    }
+
+    @GetMapping("/fragment")
+    void writeFragment(@RequestParam("train") String name, HttpServletResponse response)
+        throws IOException {
+      response.getOutputStream().print(loadTrain(name).name());
+    }
+
+    @GetMapping({"/export", "/exempt/export"})
+    void writeExport(
+        @RequestParam("train") String name,
+        @RequestParam(name = "millis", defaultValue = "0") int delayMillis,
+        HttpServletResponse response)
+        throws IOException, InterruptedException {
+      response.getOutputStream().print("export of ");
+      response.flushBuffer();
+      Thread.sleep(delayMillis);
+      writeFragment(name, response);
+    }
+
+    @ExceptionHandler
+    ResponseEntity<String> handleAnyFailure(Exception failure) {
+      return ResponseEntity.internalServerError().body("an error");
+    }
+
+    @Bean
+    Filter tokenFilter() {
+      return (request, response, chain) -> {
+        String token = request.getParameter("token");
+        try {
+          if (token != null) {
+            loadTrain(token);
+          }
+        } catch (RuntimeException failure) {
+          ((HttpServletResponse) response).sendError(HttpServletResponse.SC_UNAUTHORIZED);
+          return;
+        }
+        chain.doFilter(request, response);
+      };
+    }
+
+    private static Train loadTrain(String name) {
+      RequestContext context = RequestContext.getCurrent();
+      Deadline deadline = name.equals("shed") ? Deadline.after(Duration.ZERO) : context.deadline();
+      try (RequestContext.Scope unused = context.withDeadline(deadline).attach()) {
+        new JdbcTemplate(application.getBean(DataSource.class)).execute("select 1");
+        return new Train(name);
+      }
+    }
+  }
+
+  @BeforeAll
+  static void startApplication() throws Exception {
+    application =
+        new SpringApplicationBuilder(Application.class)
+            .properties(
+                "server.address=127.0.0.1",
+                "server.port=0",
+                "server.shutdown=immediate",
+                "marisol.admission.gate-data-sources=true",
+                "marisol.admission.exempt=/exempt/**",
+                "spring.main.banner-mode=off",
+                "logging.level.root=off")
+            .run();
+    // Loads the classes, so that no short timeout expires before its handler runs.
+    sendRequest("/export?train=night", LONG_TIMEOUT_MILLIS);
+  }
+
+  @AfterAll
+  static void stopApplication() {
+    application.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/record?train=night&seatCount=1, 0 errors",
+    "/record?train=night&seatCount=x, 1 errors",
+    "/bean?train=night, 0 errors",
+    "/page?train=night, page of night",
+    "/page, an error",
+    "/export?train=night, export of night",
+    "/fragment?train=night&token=valid, night"
+  })
+  void handlerAnswersIfNothingIsShed(String path, String expectedBody) throws Exception {
+    assertThat(sendRequest(path, LONG_TIMEOUT_MILLIS).body()).isEqualTo(expectedBody);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/record?train=shed&seatCount=1", "/bean?train=shed"})
+  void handlerWithABindingResultGetsNoShedAsAFieldError(String path) throws Exception {
+    assertShed(path);
+  }
+
+  @Test
+  void shedInAnIncludedControllerReplacesTheWholePage() throws Exception {
+    assertShed("/page?train=shed");
+  }
+
+  @Test
+  void shedAfterTheCommitAbortsTheResponse() {
+    assertThatIOException()
+        .isThrownBy(() -> sendRequest("/export?train=shed", LONG_TIMEOUT_MILLIS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The filter catches the exception, and the gate cannot recognize its query",
+      withExceptions = AssertionError.class)
+  void filterThatCatchesAShedDoesNotRefuseAValidToken() throws Exception {
+    assertThat(sendRequest("/fragment?train=night&token=shed", LONG_TIMEOUT_MILLIS).statusCode())
+        .isIn(200, 429);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The deadline holds for the whole response, although its caller still reads",
+      withExceptions = AssertionError.class)
+  void exportThatOutlastsItsTimeoutIsCompleteOnAnIdleServer() {
+    assertCompleteExport("/export");
+  }
+
+  @Test
+  void exemptExportMayOutlastItsTimeout() {
+    assertCompleteExport("/exempt/export");
+  }
+
+  private static void assertCompleteExport(String path) {
+    assertThat(
+            CLIENT.sendAsync(
+                createRequest(path + "?train=night&millis=350", 300),
+                HttpResponse.BodyHandlers.ofString()))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .extracting(HttpResponse::body)
+        .isEqualTo("export of night");
+  }
+
+  private static void assertShed(String path) throws Exception {
+    HttpResponse<String> response = sendRequest(path, LONG_TIMEOUT_MILLIS);
+
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(429);
+    assertThat(response.body()).startsWith("{").contains("deadline_expired");
+  }
+
+  private static HttpRequest createRequest(String path, int timeoutMillis) {
+    String port = application.getEnvironment().getProperty("local.server.port");
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+        .header("Request-Timeout-Ms", Integer.toString(timeoutMillis))
+        .build();
+  }
+
+  private static HttpResponse<String> sendRequest(String path, int timeoutMillis) throws Exception {
+    return CLIENT.send(createRequest(path, timeoutMillis), HttpResponse.BodyHandlers.ofString());
+  }
+}
