@@ -18,8 +18,8 @@ Found by a model tester. With a `delay` on the gateway, connections past the lim
 
 **Cause.** The fault holds a response in the gateway, so each delayed refusal kept a connection of the reserve. On a slow network it would have left, and its connection could be closed.
 
-**Fix.** While over half of the reserve is in use, the responses to new HTTP/1.1 requests skip the injected delay. Those are refusals and health checks.
+**Attempt, undone.** While over half of the reserve was in use, the responses to new HTTP/1.1 requests skipped the injected delay. All five excess requests of the test then got 503.
+But that softened the fault. With a delay beyond the riders' timeout, a refusal that should have been a timeout arrived at once, so a run could hide late failures.
 
-**Test.** `ConnectionReserveTest.shedsExcessRequestsWithAReplyWhileResponsesAreDelayed`, which got a reset without the fix.
-
-**Cost.** Those refusals arrive sooner than they would over a slow link.
+**Still open.** A process can hold a delayed response only while it holds the connection. A larger reserve would only move the limit.
+`ConnectionReserveTest.shedsExcessRequestsWithAReplyWhileResponsesAreDelayed` is expected to fail.

@@ -49,16 +49,8 @@ final class ConnectionTable {
 
   /** Returns whether connections that cannot be evicted have begun to fill the reserve. */
   boolean isReserveInUse() {
-    return countBusyConnections() > maxConnections - maxConnections / RESERVE_DIVISOR;
-  }
-
-  /** Returns whether they fill more than half of the reserve. */
-  boolean isReserveLow() {
-    return countBusyConnections() > maxConnections - maxConnections / RESERVE_DIVISOR / 2;
-  }
-
-  private int countBusyConnections() {
-    return connections.size() - idleConnections.size() - halfClosedConnections.size();
+    int busyCount = connections.size() - idleConnections.size() - halfClosedConnections.size();
+    return busyCount > maxConnections - maxConnections / RESERVE_DIVISOR;
   }
 
   void remove(ServerConnection connection) {

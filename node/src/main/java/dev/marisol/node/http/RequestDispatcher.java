@@ -40,8 +40,7 @@ final class RequestDispatcher {
   void dispatch(Request request, long startNanos, boolean isHttp1, Consumer<Response> responder) {
     loop.recordInput();
     connection.recordRequest();
-    // A delayed refusal holds its connection, and a full table closes new ones without a reply.
-    ResponseSender sender = new ResponseSender(responder, isHttp1 && table.isReserveLow());
+    ResponseSender sender = new ResponseSender(responder);
     try {
       if (isHttp1 && table.isReserveInUse()) {
         handler.handleAtConnectionLimit(request, startNanos, sender);
@@ -61,25 +60,23 @@ final class RequestDispatcher {
   /** Sends only the first response, since a handler that has thrown may respond as well. */
   private final class ResponseSender implements Consumer<Response> {
     private final Consumer<Response> responder;
-    private final boolean skipsDelay;
     private boolean hasResponded;
 
-    ResponseSender(Consumer<Response> responder, boolean skipsDelay) {
+    ResponseSender(Consumer<Response> responder) {
       this.responder = responder;
-      this.skipsDelay = skipsDelay;
     }
 
     @Override
     public void accept(Response response) {
       if (!hasResponded) {
         hasResponded = true;
-        sendResponse(response, responder, skipsDelay);
+        sendResponse(response, responder);
       }
     }
   }
 
-  private void sendResponse(Response response, Consumer<Response> responder, boolean skipsDelay) {
-    if (faults.affects(NetworkFaults.EXTERNAL_CLIENT) && !skipsDelay) {
+  private void sendResponse(Response response, Consumer<Response> responder) {
+    if (faults.affects(NetworkFaults.EXTERNAL_CLIENT)) {
       faults.send(NetworkFaults.EXTERNAL_CLIENT, () -> writeResponse(response, responder));
     } else {
       writeResponse(response, responder);

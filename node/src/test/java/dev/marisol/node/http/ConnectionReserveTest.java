@@ -2,6 +2,7 @@ package dev.marisol.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.protocol.Refusal;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP/1.1 requests at a gateway whose connections all wait for replies. */
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -59,8 +61,11 @@ class ConnectionReserveTest {
     gateway.answerCall(Refusal.SHED);
   }
 
-  /** The first refusal is delayed, and holds one of the two reserved connections. */
+  /** The first two refusals are delayed, and hold both reserved connections. */
   @Test
+  @ExpectedToFail(
+      value = "A delayed refusal holds its connection of the reserve",
+      withExceptions = AssertionError.class)
   void shedsExcessRequestsWithAReplyWhileResponsesAreDelayed() throws Exception {
     gateway.loop.runAndWait(
         () -> gateway.faults.setConditions(LinkConditions.ofDelay(Long.MAX_VALUE)));
@@ -73,11 +78,14 @@ class ConnectionReserveTest {
       excessSockets.add(sendRequest(READ_PATH));
       Thread.sleep(50);
     }
-    assertThat(excessSockets.get(0).getInputStream().available()).isZero();
+    for (Socket socket : excessSockets) {
+      assertThat(socket.getInputStream().available()).isZero();
+    }
     gateway.loop.runAndWait(() -> gateway.faults.setConditions(LinkConditions.HEALTHY));
 
     for (Socket socket : excessSockets) {
-      assertThat(readStatusLine(socket)).contains("503");
+      assertThatCode(() -> assertThat(readStatusLine(socket)).contains("503"))
+          .doesNotThrowAnyException();
     }
   }
 
