@@ -87,7 +87,7 @@ up to 100 ms, against none. No more bookings were lost.
 **Cause.** That cost. The riders of 900 refused bookings retried at once, the retry budget denied most of them, and those refusals queued behind each other.
 
 **Fix.** A request that was sent after the pause follows the pause's resets in the client's queue, so it marks the backlog's end. A booking of the pause that has `Request-Sent-Ms`, and a
-`Request-Timeout-Ms` that has not passed, now waits for such a request and for the acknowledgement. It gets 503 if that takes 1 s. Any other booking is refused at once, as before. So is one on a connection that is newer than the pause.
+`Request-Timeout-Ms` with [over 2 s left](held-bookings-timed-out.md), now waits for such a request and for the acknowledgement. It gets 503 if that takes 1 s. Any other booking is refused at once, as before. So is one on a connection that is newer than the pause.
 
 | real processes | before | after |
 |---|--:|--:|

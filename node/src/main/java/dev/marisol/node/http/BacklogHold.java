@@ -21,6 +21,12 @@ final class BacklogHold {
 
   private static final long MAX_HOLD_NANOS = SECONDS.toNanos(1);
 
+  /** A write that waits in vain for a later request keeps as long again for its retry. */
+  private static final long MIN_REMAINING_NANOS = 2 * MAX_HOLD_NANOS;
+
+  /** A send time that is further in the future is of another clock than the anchor. */
+  private static final long MAX_CLOCK_LEAD_NANOS = SECONDS.toNanos(1);
+
   /**
    * Between two reads of a connection. A gateway that is out of CPU must serve bookings, and its
    * shorter stalls add up to any lag.
@@ -113,11 +119,16 @@ final class BacklogHold {
   }
 
   private void dispatchReleasedRequests() {
-    while (!requests.isEmpty()
-        && requests.element().pingNumber() <= acknowledgedPingNumber
-        && requests.element().minLaterRequestCount() <= laterRequestCount) {
+    while (!requests.isEmpty() && isReleased(requests.element())) {
       loop.execute(removeOldestRequest().dispatch());
     }
+  }
+
+  /** The later request may be of a second backlog, whose end only the latest PING shows. */
+  private boolean isReleased(HeldRequest request) {
+    return request.minLaterRequestCount() == 0
+        ? request.pingNumber() <= acknowledgedPingNumber
+        : request.minLaterRequestCount() <= laterRequestCount && !isActive();
   }
 
   /**
@@ -139,6 +150,8 @@ final class BacklogHold {
     // The estimated start of a request that arrives late is its arrival, so that does not suffice.
     if (sentMillis < 0
         || sentMillis - anchorMillis < NANOSECONDS.toMillis(pauseEndNanos - anchorNanos)
+        || sentMillis - anchorMillis
+            > NANOSECONDS.toMillis(loop.nanoTime() - anchorNanos + MAX_CLOCK_LEAD_NANOS)
         || startNanos - pauseEndNanos < 0) {
       return true;
     }
@@ -148,8 +161,9 @@ final class BacklogHold {
   }
 
   /**
-   * Returns whether {@code request} was sent in the pause, and has a timeout that has not passed.
-   * One that was sent later, or on a new connection, may wait in vain, and is owed a quick refusal.
+   * Returns whether {@code request} was sent in the pause, and has {@link #MIN_REMAINING_NANOS}
+   * left. One that was sent later, or on a new connection, may wait in vain, and is owed a quick
+   * refusal.
    */
   boolean canWaitForLaterRequest(Request request, long startNanos) {
     try {
@@ -158,7 +172,7 @@ final class BacklogHold {
           && request.sentMillis() != null
           && request.timeoutMillis() != null
           && RequestCodec.decodeContext(request, startNanos).deadline().getExpiryNanos()
-              > loop.nanoTime();
+              > loop.nanoTime() + MIN_REMAINING_NANOS;
     } catch (ProblemException reportedForTheRetry) {
       return false;
     }
@@ -193,7 +207,7 @@ final class BacklogHold {
     }
     long heapBytes = request.estimateHeapBytes();
     long expiryNanos = loop.nanoTime() + MAX_HOLD_NANOS;
-    long minLaterRequestCount = laterRequestCount + (mayBeFromLongPause ? 1 : 0);
+    long minLaterRequestCount = mayBeFromLongPause ? laterRequestCount + 1 : 0;
     requests.add(
         new HeldRequest(
             sentPingCount, minLaterRequestCount, expiryNanos, heapBytes, dispatch, responder));

@@ -64,6 +64,7 @@ class ConnectionLimitsTest {
   private final long originNanos = System.nanoTime();
   private final List<Socket> sockets = new ArrayList<>();
   private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+  private int pauseStartMillis;
 
   @AfterEach
   void closeSockets() throws IOException {
@@ -294,7 +295,9 @@ class ConnectionLimitsTest {
       write(socket, decodeHex("000000ff0000000000"));
       Thread.sleep(100);
     }
-    write(socket, createTimedRequest(5, "PUT", 10_500) + createTimedRequest(7, "POST", 99_000));
+    write(
+        socket,
+        createTimedRequest(5, "PUT", 10_500) + createTimedRequest(7, "POST", getLaterSentMillis()));
     write(socket, createPing(1, /* isAck= */ true));
 
     assertThat(methods.take()).isEqualTo("POST");
@@ -309,7 +312,10 @@ class ConnectionLimitsTest {
     write(socket, createPing(1, /* isAck= */ true) + createTimedRequest(9, "GET", 10_500));
     assertThat(methods.take()).isEqualTo("GET");
     assertThat(methods.poll(100, MILLISECONDS)).isNull();
-    write(socket, decodeHex("00000403000000000300000008") + createTimedRequest(11, "GET", 99_000));
+    write(
+        socket,
+        decodeHex("00000403000000000300000008")
+            + createTimedRequest(11, "GET", getLaterSentMillis()));
 
     assertThat(List.of(methods.take(), methods.take())).containsOnly("GET", "POST");
     assertThat(methods.poll(100, MILLISECONDS)).isNull();
@@ -330,6 +336,62 @@ class ConnectionLimitsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A booking with over 2 s left waits 1 s for a later request",
+      withExceptions = AssertionError.class)
+  void repliesPromptlyToBookingsOfALongPauseThatNoLaterRequestFollows() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    write(socket, createPing(1, /* isAck= */ true));
+    Thread.sleep(50);
+
+    assertThat(shedCount.get() + methods.size()).isEqualTo(3);
+  }
+
+  /** A client that waits for its replies sends no later request. */
+  @Test
+  void refusesAtOnceABookingOfALongPauseWhoseTimeoutTheHoldWouldUse() throws Exception {
+    Socket socket =
+        sendLargeBacklog(
+            new LinkedBlockingQueue<>(),
+            1100,
+            createTimedRequest(3, "PUT", 10_000, encodeHeader("request-timeout-ms", 2000)));
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    gateway.loop.runAndWait(() -> {});
+
+    assertThat(shedCount).hasValue(1);
+  }
+
+  @Test
+  void dropsHeldBookingThatWasResetInTheBacklogOfASecondPause() throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    write(socket, createPing(1, /* isAck= */ true));
+    gateway.loop.runAndWait(
+        () -> {
+          try {
+            Thread.sleep(50);
+            writeLargeBacklog(socket, createTimedRequest(9, "GET", getLaterSentMillis()));
+            Thread.sleep(100);
+          } catch (IOException | InterruptedException exception) {
+            throw new IllegalStateException(exception);
+          }
+        });
+    assertThat(methods.take()).isEqualTo("GET");
+    // The reset stands for the part of the second backlog that a later read returns.
+    assertThat(methods.poll(100, MILLISECONDS)).isNull();
+    write(socket, decodeHex("00000403000000000300000008"));
+    for (int pingNumber = 2; pingNumber < 10; pingNumber++) {
+      write(socket, createPing(pingNumber, /* isAck= */ true));
+    }
+
+    // On a busy host the hold of POST may expire first.
+    assertThat(methods.poll(1, SECONDS)).isIn("POST", null);
+  }
+
+  @Test
   void executesBookingThatFollowsALongPauseWhoseBacklogCameLate() throws Exception {
     BlockingQueue<String> methods = new LinkedBlockingQueue<>();
     Socket socket = connectRider(methods);
@@ -346,6 +408,41 @@ class ConnectionLimitsTest {
         createTimedRequest(7, "POST", readClientMillis()) + createPing(1, /* isAck= */ true));
 
     assertThat(methods.poll(3, SECONDS)).isEqualTo("POST");
+  }
+
+  /** A proxy can put the requests of several clients on one connection. */
+  @Test
+  void dropsResetBookingOfALongPauseDespiteASendTimeOfAnotherClock() throws Exception {
+    assertResetBookingIsDropped(100_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A send time of a clock that leads by the pause's length looks like a later one",
+      withExceptions = AssertionError.class)
+  void dropsResetBookingOfALongPauseDespiteASendTimeOfANearbyClock() throws Exception {
+    assertResetBookingIsDropped(0);
+  }
+
+  /** A late read of the pause has a send time that is {@code leadMillis} in the future. */
+  private void assertResetBookingIsDropped(int leadMillis) throws Exception {
+    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    write(socket, createPing(1, /* isAck= */ true));
+    Thread.sleep(200);
+    write(socket, createTimedRequest(9, "GET", getLaterSentMillis() + leadMillis));
+    String firstMethod = methods.take();
+    String secondMethod = methods.poll(300, MILLISECONDS);
+    write(socket, decodeHex("00000403000000000300000008"));
+
+    assertThat(firstMethod).isEqualTo("GET");
+    assertThat(secondMethod).isNull();
+  }
+
+  /** Returns a time after the pause, on a clock that read 10,000 at its start. */
+  private int getLaterSentMillis() {
+    return 10_300 + readClientMillis() - pauseStartMillis;
   }
 
   private int readClientMillis() {
@@ -728,6 +825,7 @@ class ConnectionLimitsTest {
   }
 
   private void pauseLoop() {
+    pauseStartMillis = readClientMillis();
     CompletableFuture<Boolean> paused = new CompletableFuture<>();
     gateway.loop.execute(
         () -> {
