@@ -10,3 +10,15 @@ The tester's script now answers 85% after 20 s, and no reply takes over 1 s.
 **Test.** `RefillLimiterTest.leavesAnOverdueCallOnlyToAServerWithAdmissionControl` failed before.
 
 **Cost.** While such a database has a backlog, a request that was delayed earlier is shed like any other, and so later than `promptShedTime`.
+
+## That fix shed healthy pages
+
+A model tester read 20 to 100 uncached rows for each page, with the database at 25% to 65%. 46 of 431 pages got 429, against none before.
+
+**Cause.** Pacing had only the limit for a lasting overload, which two overlapping pages exceed.
+
+**Fix.** `LoadPacer` lets the loads of requests over 20 ms old exceed it, until the backlog reaches 75% of the timeout or has been over the limit for a whole timeout. Now no page fails, and the cold cache still answers 85% after 20 s.
+
+**Test.** `HealthyLoadTest.overlappingPagesOfDelayedRequestsAreLoaded` failed before.
+
+**Cost.** At the start of that overload, 106 of 11,975 replies take over 1 s. Younger requests still have no allowance, and 17 of 387 such pages were shed. No fix for those was tried.

@@ -23,10 +23,19 @@ The call was also cancelled at `loadTimeout`, so a key that always took longer w
 **Fix.** The fork has no gRPC deadline. The cache cancels it if the load is incomplete after both its deadline and `maxStaleness`, when its value could serve no read. A finished load's fork is never cancelled,
 so a stream that its loader opened stays open. The tester's script now answers every read after the first load.
 
-**Tests.** `InterceptorsTest.loadThatIsSlowerThanLoadTimeoutIsStored`, `hungLoadIsCancelledAfterLoadTimeoutAndMaxStaleness` and `contextOfAFinishedLoadIsNotCancelledOrPassedToItsCallers` failed before.
+**Tests.** `InterceptorsTest.loadThatIsSlowerThanLoadTimeoutIsStored`, a test of the late cancellation and `contextOfAFinishedLoadIsNotCancelledOrPassedToItsCallers` failed before.
 The last two replace `sharedLoadHasItsOwnDeadline`, which demanded the cause of this bug.
 
 **Cost.** A hung call stays open for `maxStaleness`, and its server gets no deadline without a `PropagationInterceptor`.
 
 **Without coalescing** the timers still raced, and a model tester got 500 for 67 of 450 reads of a paused source. `get` now throws `ShedException` for a transient failure past its deadline, and all 450 get 429.
 `ClockSkewTest.loaderThatTimesOutAtItsCallersDeadlineGivesAShedWithoutCoalescing` failed before. No cost is known.
+
+## The late cancellation was undone
+
+A model tester found that it was worse than the bug. At `loadTimeout` the coalescer and the backlog forget a call, so a hung key started another every 2 s. One such key took all 10 workers of its source, and 857 of 2,257 reads of
+other keys failed, against none before. A fault of 15 s lasted for another 285 s.
+
+**Fix.** The fork is cancelled at the load's deadline. The test is `InterceptorsTest.hungLoadIsCancelledAtLoadTimeout`.
+
+**Still open.** A key that always takes longer is never stored (`loadThatIsSlowerThanLoadTimeoutIsStored`, expected to fail). A bound on the late calls of each key was not tried.

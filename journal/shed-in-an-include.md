@@ -10,3 +10,8 @@ The tester's script now gets 429 for every shed.
 **Tests.** `AdmissionFilterTest.shedInAnIncludeReplacesTheWholePage` and `refusedIncludeFailsAPageOutsideTheFilter` failed before.
 
 **Cost.** A page that was already committed breaks off.
+
+## Spring's exception handlers
+
+A model tester suspected the same of an included controller. A catch-all `@ExceptionHandler` answered its shed with 200, and it ended a committed export as if that were complete.
+`ShedExceptionResolver` now throws the shed in both cases, so that handler no longer runs. `HiddenShedTest.shedInAnIncludedControllerReplacesTheWholePage` and `shedAfterTheCommitAbortsTheResponse` failed before.

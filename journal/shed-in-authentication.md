@@ -47,8 +47,16 @@ A model tester bound a form with an entity, which Spring Data loads. In an overl
 
 **Cause.** The binder keeps a converter's exception as a field error, and `ShedExceptionResolver` searched only causes.
 
-**Fix.** It also searches the errors of a `BindException`. The tester's script now gets 429 for every shed. A handler that takes the `BindingResult` still answers by itself, since no exception is thrown.
+**Fix.** It also searches the errors of a `BindException`. The tester's script now gets 429 for every shed.
 
 **Test.** `DataSourceGatesTest.shedWhileAFormIsBoundIsNotInvalidInput` failed before.
 
 **Cost.** None is known.
+
+A handler that took the `BindingResult` still got a field error. `BindingShedAdvice` now makes each binder throw the shed, at the cost of one call for each binder.
+`HiddenShedTest.handlerWithABindingResultGetsNoShedAsAFieldError` failed before.
+
+## Still open: a filter that catches its own query's shed
+
+`HiddenShedTest.filterThatCatchesAShedDoesNotRefuseAValidToken` gets 401, and is expected to fail. Two fixes were considered and not run. Exempting all queries of filters would turn the gate off for a filter that opens the
+request's transaction. Replacing a 401 would miss a filter that redirects, or continues without a user.
