@@ -31,5 +31,7 @@ The tester's script now saves about one repeat a second, and all 20 within 23 s.
 
 A window that begins while a batch is in transit holds one batch more attempts than requests. With ten batches or fewer in a window, that reaches the bound without any retry, and only
 refusing part of each batch could prevent it. If the transit takes under 100 ms, such a window can now hold retries too.
+With a batch of 20 every 700 ms and every granted retry used, the limiter alone reaches 1.125, where the former rule kept the bound. `retriesBetweenInfrequentBatchesKeepTheBound` is expected to fail.
+The fix was kept: that excess is a few queries on an idle store, while the former rule never let such a client learn the outcome of a booking.
 
 A batch that waits 100 ms or more ahead of the store is charged in full, so such a client still earns no retry. `batchesThatWaitLongEarnRetries` is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.marisol.controls.ManualClock;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -226,6 +227,47 @@ class AmplificationLimiterTest {
     }
 
     assertThat(retryCount).isGreaterThan(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {130, 300})
+  void retriesBetweenFrequentBatchesKeepTheBound(int periodMillis) {
+    assertBoundWithBatches(periodMillis);
+  }
+
+  /** A window that begins while a batch is in transit holds its attempts, but not its requests. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retriesBetweenInfrequentBatchesKeepTheBound() {
+    assertBoundWithBatches(700);
+  }
+
+  private void assertBoundWithBatches(int periodMillis) {
+
+    AmplificationLimiter limiter = createLimiter();
+    Duration transit = Duration.ofMillis(20);
+    int[] requestCounts = new int[60_000];
+    int[] attemptCounts = new int[60_000];
+    for (int millis = 0; millis < 59_000; millis += periodMillis) {
+      requestCounts[millis] = 20;
+      attemptCounts[millis + 20] = acquireAllRetries(limiter);
+      for (int count = 0; count < 20; count++) {
+        attemptCounts[millis + 20] += limiter.tryAcquireFirstAttempt(0) ? 1 : 0;
+      }
+      clock.advance(transit.multipliedBy(2));
+      recordRequests(limiter, 20, true, transit.multipliedBy(2));
+      clock.advance(Duration.ofMillis(periodMillis).minus(transit.multipliedBy(2)));
+    }
+
+    double maxRatio = 0;
+    for (int start = 0; start < 48_000; start += 10) {
+      maxRatio =
+          Math.max(
+              maxRatio,
+              (double) Arrays.stream(attemptCounts, start, start + 10_000).sum()
+                  / Arrays.stream(requestCounts, start, start + 10_000).sum());
+    }
+    assertThat(maxRatio).isLessThanOrEqualTo(1.1);
   }
 
   /** The wait before the attempts spans the start of a bucket, and so does the one after them. */
