@@ -154,7 +154,10 @@ final class CacheFiller<K, V> {
           }
           // The loader's own timer for this deadline may run before the one below.
           boolean isLate =
-              failsAtDeadline && context.deadline().isExpired() && !mayMeanAbsence(failure);
+              failsAtDeadline
+                  && context.deadline().isExpired()
+                  && !(failure instanceof ShedException)
+                  && !mayMeanAbsence(failure);
           Stages.runIsolated(
               () ->
                   loaded.completeExceptionally(
