@@ -13,4 +13,5 @@ A request over 20 ms old may wait almost as long as a critical one. In a simulat
 ## A long export is shed on an idle server
 
 Its deadline passes while its caller still reads, and its next query is refused (`HiddenShedTest.exportThatOutlastsItsTimeoutIsCompleteOnAnIdleServer`, expected to fail).
-The gate sees the same expired context as that of a caller who has left, whose work it must refuse. No fix was tried. An `exempt` route avoids it (`exemptExportMayOutlastItsTimeout`).
+The gate sees the same expired context as that of a caller who has left, whose work it must refuse. An attempt exempted the queries of a committed response. The test then passed, but every handler that had flushed
+was beyond shedding, even past its deadline, so it was not kept. An `exempt` route avoids it (`exemptExportMayOutlastItsTimeout`).

@@ -36,6 +36,6 @@ The last two replace `sharedLoadHasItsOwnDeadline`, which demanded the cause of 
 A model tester found that it was worse than the bug. At `loadTimeout` the coalescer and the backlog forget a call, so a hung key started another every 2 s. One such key took all 10 workers of its source, and 857 of 2,257 reads of
 other keys failed, against none before. A fault of 15 s lasted for another 285 s.
 
-**Fix.** The fork is cancelled at the load's deadline. The test is `InterceptorsTest.hungLoadIsCancelledAtLoadTimeout`.
+**Fix.** The fork is cancelled at the load's deadline. None of those 2,257 reads fails now. `InterceptorsTest.hungLoadIsCancelledAtLoadTimeout` failed before.
 
 **Still open.** A key that always takes longer is never stored (`loadThatIsSlowerThanLoadTimeoutIsStored`, expected to fail). A bound on the late calls of each key was not tried.

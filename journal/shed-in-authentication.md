@@ -58,5 +58,5 @@ A handler that took the `BindingResult` still got a field error. `BindingShedAdv
 
 ## Still open: a filter that catches its own query's shed
 
-`HiddenShedTest.filterThatCatchesAShedDoesNotRefuseAValidToken` gets 401, and is expected to fail. Two fixes were considered and not run. Exempting all queries of filters would turn the gate off for a filter that opens the
-request's transaction. Replacing a 401 would miss a filter that redirects, or continues without a user.
+`HiddenShedTest.filterThatCatchesAShedDoesNotRefuseAValidToken` gets 401, and is expected to fail. An attempt exempted all queries of filters. That test then passed, but behind a filter that opens the
+request's transaction even an expired request was not shed, so it was not kept. Replacing a 401 would miss a filter that redirects, or continues without a user.
