@@ -21,4 +21,5 @@ A model tester read 20 to 100 uncached rows for each page, with the database at 
 
 **Test.** `HealthyLoadTest.overlappingPagesOfDelayedRequestsAreLoaded` failed before.
 
-**Cost.** At the start of that overload, 106 of 11,975 replies take over 1 s. Younger requests still have no allowance, and 17 of 387 such pages were shed. No fix for those was tried.
+**Cost.** At the start of that overload, 106 of 11,975 replies take over 1 s. Younger requests still have no allowance, and 17 of 387 such pages were shed. No fix for those was tried
+(`overlappingPagesOfPromptRequestsAreLoaded`, expected to fail).

@@ -20,6 +20,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With default settings, the cache must not shed the loads of a source that has room for them. */
 class HealthyLoadTest {
@@ -115,6 +116,19 @@ class HealthyLoadTest {
     for (int index = 0; index < 60 * pageRate; index++) {
       load.readDelayedPage(rowCount, (long) (1e9 * random.nextExponential() / pageRate));
     }
+
+    assertThat(load.countFailures()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a request that is over 20 ms old has an allowance for a burst",
+      withExceptions = AssertionError.class)
+  void overlappingPagesOfPromptRequestsAreLoaded() {
+    ColdReads load = createWarmPool();
+
+    load.readBurst(200, Duration.ofSeconds(2), 100_000_000);
+    load.readBurst(50, Duration.ofSeconds(2), 0);
 
     assertThat(load.countFailures()).isZero();
   }
