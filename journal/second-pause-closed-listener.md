@@ -9,3 +9,7 @@ Found by a model tester. One connection was opened in a pause of 0.6 s. In a pau
 **Test.** `ConnectionAdmissionTimingTest.forgetsALateConnectionOfAnEarlierPause`.
 
 **Cost.** None is known.
+
+**Still open.** Another model tester began the second pause 10 ms after the first, and 68 of 100 connections were again reset. Gaps of 0.1 s and more gave none.
+An attempt compared two waits only if the second connection arrived before the first was accepted. That failed three tests of `ConnectionAdmission`, two of which require it to close on rising waits, and was undone.
+`forgetsALateConnectionOfAPauseJustBefore` is expected to fail.

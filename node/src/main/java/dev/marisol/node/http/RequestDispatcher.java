@@ -34,7 +34,11 @@ final class RequestDispatcher {
 
   void refuseRequest(Response refusal, Consumer<Response> responder) {
     handler.countShed();
-    responder.accept(refusal);
+    if (faults.affects(NetworkFaults.EXTERNAL_CLIENT)) {
+      faults.send(NetworkFaults.EXTERNAL_CLIENT, () -> responder.accept(refusal));
+    } else {
+      responder.accept(refusal);
+    }
   }
 
   void dispatch(Request request, long startNanos, boolean isHttp1, Consumer<Response> responder) {

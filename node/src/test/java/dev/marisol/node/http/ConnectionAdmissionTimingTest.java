@@ -7,6 +7,7 @@ import dev.marisol.runtime.simulated.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the listener closes, in virtual time. The limit is 400 ms and the check interval 100 ms. */
 class ConnectionAdmissionTimingTest implements ConnectionAdmission.Listener {
@@ -49,6 +50,17 @@ class ConnectionAdmissionTimingTest implements ConnectionAdmission.Listener {
     acceptAfter(0, 600);
     acceptAfter(1001, 800);
     acceptAfter(100, 700);
+
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Two pauses within 200 ms look like a rising wait",
+      withExceptions = AssertionError.class)
+  void forgetsALateConnectionOfAPauseJustBefore() {
+    acceptAfter(0, 600);
+    acceptAfter(810, 800);
 
     assertThat(events).isEmpty();
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.services.protocol.Refusal;
 import io.netty.buffer.ByteBuf;
@@ -347,6 +348,21 @@ class ConnectionLimitsTest {
     Thread.sleep(50);
 
     assertThat(shedCount.get() + methods.size()).isEqualTo(3);
+  }
+
+  @Test
+  void delayFaultAppliesToTheRefusalsOfALongPause() throws Exception {
+    gateway.loop.runAndWait(
+        () -> gateway.faults.setConditions(LinkConditions.ofDelay(Long.MAX_VALUE)));
+    Socket socket = sendBookingsInLargeBacklog(new LinkedBlockingQueue<>(), 1100);
+    readUntil(socket, createPing(1, /* isAck= */ false));
+    write(socket, createPing(1, /* isAck= */ true));
+    Thread.sleep(100);
+    byte[] received = socket.getInputStream().readNBytes(socket.getInputStream().available());
+
+    assertThat(new String(received, ISO_8859_1)).doesNotContain("may have been reset");
+    gateway.loop.runAndWait(() -> gateway.faults.setConditions(LinkConditions.HEALTHY));
+    readUntil(socket, "may have been reset");
   }
 
   /** A client that waits for its replies sends no later request. */
