@@ -22,3 +22,7 @@ The same test has the cases. The cost is that an unclosed parenthesis makes one 
 A model tester found that `divided by 1000`, `multiply by 1000`, `values in k` and `0.001 * avg(...)` were ignored under `rps`, and a lone `k/s`, `K` or `/ 1000` under any header.
 The load was 1,000 times too low. The terms for a scale were searched only under `rate`. These phrases now exit 2 under any header without a multiplier; the cases are in
 `RateCsvTest.aHeaderWithAUnitYieldsOnlyToACountOverAnotherPeriod`. The cost is that a cell with only `K` needs `rate_unit`.
+
+A model tester then found `scaled by 0.001`, `scale: 1000`, `multiplier: 1000`, `unit: k`, `/ 1e3` and a unit column of `M` still ignored under `rps`, and labels such as `/404` refused.
+Any term for scaling with a number other than 1 now counts, unless it is followed by `to get per second`. `K`, `M` and `/404` are names under a header such as `zone` or `path`
+(`distinguishesALabelColumnFromAMultiplier`). Under an unknown header they need `rate_unit`.

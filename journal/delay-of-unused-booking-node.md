@@ -24,3 +24,7 @@ elsewhere, and none of 240 searched incidents (`--vary all`, scale 0.04, from se
 
 **Cost.** A correct chain that refuses late through one faulty booking node exits 3. No shipped scenario delays one booking node.
 None of 100 searched incidents with delays, surges and slowdowns became `unknown`, on two booking nodes at scale 0.04.
+
+**Open.** A model tester restarted one booking node while bookings overloaded the store. On real processes 70 failures made `shed_latency` unknown, so the run exited 3, where it had passed.
+Bookings that wait at the store are not retried elsewhere in time. The record cannot decide them: as the two runs above show, an attempt that bypassed the node leaves the same record, and passing one passes both.
+`ExemptionTest.passesAFailureThatWasInFlightAtARestartedBookingNode` is expected to fail.

@@ -38,3 +38,12 @@ A profile with an outage of 2 minutes did the same. The extension began only at 
 **Tests.** `RelapseTest.expectsARelapseOnlyIfTheLoadRisesAfterARestartAction` and `expectsARelapseAfterAnOutageInTheProfile`.
 
 **Cost.** Such a run lasts one TTL longer, or needs a `duration` if that is over 15 minutes.
+
+## A quiet start, and a brief dip
+
+A model tester found two errors in that rule. A profile that began at 5 requests/s, then 4,000 and 42,000, had no fall, so it was `recovered` at 115 s, and a longer run lost 145,431.
+And a dip of 2 s made a run with a TTL of 1 h invalid. Now the first point above ten times the initial rate starts a refill, and dips count only if they total 1% of the TTL.
+
+**Tests.** `RelapseTest.expectsARelapseIfAQuietStartIsRefilledBelowTheFinalRate` and `expectsNoRelapseAfterADipInWhichFewEntriesExpire`.
+
+**Cost.** Such a start lengthens a run by one TTL. Both thresholds are judgements: a smaller rise does not extend a run.

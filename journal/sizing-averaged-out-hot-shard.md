@@ -93,3 +93,13 @@ A model tester found two more false passes.
 Eight further draws have a hot key in a cache tier that is half busy. With that planted bug the property now fails.
 
 **Cost with `industry`.** `booking-bottleneck` then needs four cores, and `sold-out-train` and `hot-train-sellout` fit eight but not four. No other shipped scenario changes its size on 2, 3, 4 or 8 cores.
+
+## Expiry and a spike of the profile
+
+A model tester flushed the caches at 2 s, with a TTL of 5 s and a spike of the profile at 7 s. The full chain collapsed (122,769 lost), and its reduction for three cores lost nothing.
+
+**Cause.** The converted TTL of 7.2 s moved the wave of expiry past the spike. `shiftsExpiry` knew only later faults. Without the flush, both chains recover with seed 1 and collapse with seed 2.
+
+**Fix.** The ramps and spikes of the profile count like a later fault. The test is `refusesToMoveExpiryAwayFromASpikeOfTheProfile`.
+
+**Cost.** A replay whose rate still changes one TTL after a fault or action may need a larger machine or `--simulate`.

@@ -21,3 +21,4 @@ An explicit `--scale` describes another chain, for which the failure is the righ
 **Test.** The cases with a factor of 30 and a timeout of 40 ms in `MachineSizingTest.refusesAKeyWhoseEffectTheReductionWouldChange`.
 
 **Cost.** On two or three cores the default chain takes a slowdown of about tenfold at most. `short-timeout` needs four cores, and `slow-leader` no longer fits eight, although their reductions passed in three of three seeds.
+Accepting them takes a lower threshold, and the table has no run of over four seeds between 20 queries and the first failures. `shippedScenarioWithSlowShardsFitsEightCores` is expected to fail.

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The attempts of these tests pass gateway-0, booking-0, cache-0 and store-0-0, which leads its
@@ -501,6 +502,16 @@ class ExemptionTest extends RunTest {
     run.addFailedRead(15_500, 200, Outcome.SHED);
 
     assertCounts(0, 1);
+  }
+
+  /** The record does not name the booking node of an attempt, so the status is unknown. */
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  @Test
+  void passesAFailureThatWasInFlightAtARestartedBookingNode() {
+    addFault(FaultType.RESTART, "booking-0", null, 15_000, 5000, 1, 0);
+    run.addFailedRead(14_900, 200, Outcome.SHED);
+
+    assertStatus(SHED_LATENCY, PromiseStatus.PASS);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -69,6 +70,12 @@ public record Scenario(
 
   /** Below this share of an earlier rate, many entries expire without being refilled. */
   private static final double OUTAGE_RATE_SHARE = 0.5;
+
+  /** Outages that total less than the TTL divided by this leave nearly all entries in place. */
+  private static final int MIN_OUTAGE_TTL_DIVISOR = 100;
+
+  /** A rate above this multiple of the initial one finds most of its keys uncached. */
+  private static final double COLD_START_RATE_FACTOR = 10;
 
   /** With this mean, fewer than the five requests that a verdict needs arrive in 0.002% of runs. */
   private static final int EXPECTED_SAMPLE_SIZE = 20;
@@ -242,6 +249,10 @@ public record Scenario(
     if (service != null || !refillsAtLowerLoad) {
       return Stream.empty();
     }
+    return streamEntryLifetimes();
+  }
+
+  private Stream<Duration> streamEntryLifetimes() {
     return Stream.concat(
             Stream.of(this),
             actions.stream()
@@ -250,21 +261,45 @@ public record Scenario(
         .map(chain -> chain.cache().getEntryLifetime());
   }
 
-  /** Entries may be refilled together after a fault, an action or a deep fall of the rate. */
+  /** Entries may be refilled together after a fault, an action, an outage or a cold start. */
   private Stream<Duration> streamRefillStarts() {
     Stream.Builder<Duration> starts = Stream.builder();
     if (!faults.isEmpty()) {
       starts.add(getFirstFaultTime());
     }
     actions.forEach(action -> starts.add(action.at()));
-    double maxRate = 0;
-    for (RateProfile.Point point : workload.rateProfile().points()) {
-      if (point.rate() < OUTAGE_RATE_SHARE * maxRate) {
-        return starts.add(point.at()).build();
+    findOutageStart().ifPresent(starts::add);
+    double initialRate = workload.rateProfile().getRate(0);
+    workload.rateProfile().points().stream()
+        .filter(point -> point.rate() > COLD_START_RATE_FACTOR * initialRate)
+        .findFirst()
+        .ifPresent(point -> starts.add(point.at()));
+    return starts.build();
+  }
+
+  /** Returns the first deep fall of the rate, unless all of them together are brief for the TTL. */
+  private Optional<Duration> findOutageStart() {
+    List<RateProfile.Point> points = workload.rateProfile().points();
+    Duration start = null;
+    Duration outageDuration = Duration.ZERO;
+    double maxRate = points.get(0).rate();
+    boolean wasOutage = false;
+    for (int index = 1; index < points.size(); index++) {
+      RateProfile.Point point = points.get(index);
+      boolean isOutage = point.rate() < OUTAGE_RATE_SHARE * maxRate;
+      if (isOutage && start == null) {
+        start = point.at();
       }
+      if (isOutage || wasOutage) {
+        outageDuration = outageDuration.plus(point.at().minus(points.get(index - 1).at()));
+      }
+      wasOutage = isOutage;
       maxRate = Math.max(maxRate, point.rate());
     }
-    return starts.build();
+    Duration minLifetime = streamEntryLifetimes().min(Comparator.naturalOrder()).orElseThrow();
+    return outageDuration.compareTo(minLifetime.dividedBy(MIN_OUTAGE_TTL_DIVISOR)) < 0
+        ? Optional.empty()
+        : Optional.ofNullable(start);
   }
 
   private double findLowestRateFrom(Duration time) {

@@ -284,9 +284,9 @@ public final class ScenarioShrinker {
   }
 
   /**
-   * Returns whether a fault of {@code full} meets another part of a wave of expiry with {@code
-   * reducedTtl} than with {@code ttl}. Entries that were filled together, after any other fault or
-   * action, expire together.
+   * Returns whether a fault or a rate change of {@code full} meets another part of a wave of expiry
+   * with {@code reducedTtl} than with {@code ttl}. Entries that were filled together, after any
+   * other fault or action, expire together.
    */
   private static boolean shiftsExpiry(Scenario full, Duration ttl, Duration reducedTtl) {
     if (Math.abs(reducedTtl.toMillis() - ttl.toMillis())
@@ -302,7 +302,14 @@ public final class ScenarioShrinker {
         return true;
       }
     }
-    return false;
+    return Trigger.findEndOfRateChanges(full.workload().rateProfile())
+        .filter(
+            end ->
+                Stream.concat(
+                        full.faults().stream().map(Fault::at),
+                        full.actions().stream().map(Action::at))
+                    .anyMatch(start -> start.plus(shorterTtl).compareTo(end) <= 0))
+        .isPresent();
   }
 
   private static Optional<Field> findDistortedKey(

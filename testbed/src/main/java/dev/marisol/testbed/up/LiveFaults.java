@@ -203,7 +203,13 @@ final class LiveFaults {
   private void requireApplicable(FaultKeys request, NodeStates states) {
     Fault fault = parseFault(request.keys());
     requireIntactMajority(request, fault, states);
-    requireNoTransition(request, collectTargets(fault), states);
+    Set<Integer> targets = collectTargets(fault);
+    requireNoTransition(request, targets, states);
+    if (fault instanceof Fault.Pause && states.killed().containsAll(targets)) {
+      throw new BadRequestException(
+          "%s was not applied: a kill keeps %s down until a restart"
+              .formatted(request.label(), nodes.joinNames(targets)));
+    }
   }
 
   /** An operation would wait for the one in progress, and so take effect at an unknown time. */

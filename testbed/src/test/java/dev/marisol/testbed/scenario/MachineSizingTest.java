@@ -194,6 +194,27 @@ class MachineSizingTest {
   }
 
   @Test
+  void refusesToMoveExpiryAwayFromASpikeOfTheProfile() {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            "{cache: {ttl: 5s}, store: {capacity: 5600}, topology: {store_shards: 2},"
+                + " workload: {train_skew: 1.1, rate_profile: [{at: 6800ms, rate: 10000},"
+                + " {at: 7s, rate: 26000}, {at: 8s, rate: 26000}, {at: 8200ms, rate: 10000}]},"
+                + " faults: [{at: 2s, type: flush, target: cache}]}",
+            "test.yaml");
+
+    assertThatThrownBy(() -> shrinkToCores(document, 3)).hasMessageContaining("another effect");
+  }
+
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  @Test
+  void shippedScenarioWithSlowShardsFitsEightCores() {
+    ScenarioDocument document = ScenarioDocument.load("../scenarios/incidents/slow-leader.yaml");
+
+    assertThatCode(() -> shrinkToCores(document, 8)).doesNotThrowAnyException();
+  }
+
+  @Test
   void reducesFaultsThatAreLessThanOneTtlApart() {
     ScenarioDocument document =
         ScenarioDocument.parse(

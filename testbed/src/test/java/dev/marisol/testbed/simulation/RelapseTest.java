@@ -106,6 +106,37 @@ class RelapseTest {
         .hasSeconds(expectedSeconds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 4000, 120", "0, 4000, 120", "4000, 4000, 0", "5, 42000, 0"})
+  void expectsARelapseIfAQuietStartIsRefilledBelowTheFinalRate(
+      int initialRate, int refillRate, long expectedSeconds) {
+    String yaml =
+        """
+        cache: {ttl: 2m}
+        workload:
+          rate_profile: [{at: 10s, rate: %d}, {at: 11s, rate: %d}, {at: 45s, rate: 42000}]
+        """
+            .formatted(initialRate, refillRate);
+
+    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay())
+        .hasSeconds(expectedSeconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12s, 0", "50s, 3600"})
+  void expectsNoRelapseAfterADipInWhichFewEntriesExpire(String dipEnd, long expectedSeconds) {
+    String yaml =
+        """
+        cache: {ttl: 1h}
+        workload:
+          rate_profile: [{at: 10s, rate: 4500}, {at: 11s, rate: 2000}, {at: %s, rate: 4500}]
+        """
+            .formatted(dipEnd);
+
+    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay())
+        .hasSeconds(expectedSeconds);
+  }
+
   @Test
   void runLastsUntilRareBookingsCanBeJudged(@TempDir Path directory) throws Exception {
     RunResult result =

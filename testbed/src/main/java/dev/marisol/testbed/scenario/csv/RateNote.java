@@ -50,11 +50,16 @@ record RateNote(RateLabel label, String unexplainedText) {
       compileTerms(
           "(?:multipl|divid|scal)\\p{L}*|factor|lakhs?|crores?|dozens?|tausend|milliers?|in k|[x×] ?[0-9]{1,9}0");
 
-  /** Such a phrase states a multiplier even if the header has a unit. */
+  /**
+   * States a multiplier even if the header has a unit: a term for scaling with a number other than
+   * 1, unless the result is said to be per second, or a prefix or an operation as the unit.
+   */
   private static final Pattern EXPLICIT_SCALE =
       Pattern.compile(
-          "\\b(?:multipl|divid)\\p{L}* by [0-9]|\\bin k(?![\\p{L}0-9])"
-              + "|^[# ]*(?:k(?:/s)?|[*/] ?[0-9][0-9.,]{0,20}) *$");
+          "\\b(?:multipl|divi[ds]|scal)\\p{L}*(?: factor)?(?: by| of| is| ?[:=]) ?"
+              + "(?!1(?:\\.0+)?(?![0-9.,ek])|[0-9]{1,9} to (?:get|give) (?:requests )?per second)[0-9]"
+              + "|\\b(?:in |(?:units?|scale|multiplier) ?[:=] ?)k(?![\\p{L}0-9])"
+              + "|^[# ]*(?:(?:units? ?[:=] ?)?m|k(?:/s)?|[*/] ?[0-9][0-9.,]{0,20}(?:e[ +]?[0-9]{1,2})?) *$");
 
   private static final Pattern UNIT_STATEMENT =
       compileTerms("units? ?[:=] ?\\p{L}+|total (?:requests|number)");

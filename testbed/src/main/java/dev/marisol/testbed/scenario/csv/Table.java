@@ -39,6 +39,17 @@ record Table(
   /** Starts with {@code #}, but is not a spreadsheet's error value such as {@code #DIV/0!}. */
   private static final Pattern COMMENT = Pattern.compile("#(?!N/A$|[A-Z/0]+[!?]$)");
 
+  /** What a spreadsheet shows for a value that is wider than its column. */
+  private static final Pattern OVERFLOW = Pattern.compile("#{3,}");
+
+  /** The header of a column of names, in which {@link #SHORT_NAME} is no multiplier. */
+  private static final Pattern LABEL_HEADER =
+      Pattern.compile(
+          "(?i)path|route|ur[il]|endpoint|handler|zone|region|dc|cluster|host|instance|node|shard"
+              + "|service|job|train|class|group|(?:week)?day");
+
+  private static final Pattern SHORT_NAME = Pattern.compile("[kKmM]|/[0-9]+");
+
   /** The header of a series that may be constant. */
   private static final Pattern LIMIT_HEADER =
       Pattern.compile("(?i)limit|capacity|threshold|target|quota");
@@ -139,7 +150,11 @@ record Table(
     boolean isSeries =
         cells.stream().filter(isValue).map(Cell::text).distinct().count() > 1
             || LIMIT_HEADER.matcher(headerCells.get(index).text()).matches();
-    Stream<Cell> texts = cells.stream().filter(cell -> !isSeries || !isValue.test(cell));
+    boolean isLabel = LABEL_HEADER.matcher(headerCells.get(index).text()).matches();
+    Stream<Cell> texts =
+        cells.stream()
+            .filter(cell -> !isSeries || !isValue.test(cell))
+            .filter(cell -> !isLabel || !SHORT_NAME.matcher(cell.text()).matches());
     return cells.stream().noneMatch(isValue)
         ? Stream.concat(Stream.of(headerCells.get(index)), texts)
         : texts;
@@ -243,6 +258,11 @@ record Table(
                 .map(
                     cell -> new Cell(record.getRecordNumber(), cell.replaceAll("\\h", " ").strip()))
                 .toList();
+        if (OVERFLOW.matcher(row.get(0).text()).matches()
+            && row.stream().anyMatch(Table::isNumeric)) {
+          throw new RateCsvException(
+              row.get(0), "hides a value; widen the column in the spreadsheet and export it again");
+        }
         if (COMMENT.matcher(row.get(0).text()).lookingAt()) {
           commentCells.addAll(row);
         } else if (countFilledCells(row) > 0) {

@@ -282,6 +282,16 @@ class RateCsvTest {
           rps | 0.001 * avg(rate(x[5m]))              | false
           rate | / 1000                               | false
           rate | k/s                                  | false
+          rps | scaled by 0.001                       | false
+          rps | scale: 1000                           | false
+          rps | multiplier: 1000                      | false
+          rps | scaling factor = 1e3                  | false
+          rps | unit: k                               | false
+          rps | / 1e3                                 | false
+          rps | scale: 1                              | true
+          rps | scaled to 12 pods                     | true
+          rps | requests divided by 60 to get per second | true
+          rpm | requests divided by 60 to get per second | false
           rps | measured in Kiel                      | true
           rps | uptime 3 days                         | true
           rps | count of the seats                    | true
@@ -297,6 +307,26 @@ class RateCsvTest {
     } else {
       assertThat(error).hasMessageContaining("rate_unit");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"path, /404, true", "zone, K, true", "unit, M, false", "Einheit, k, false"})
+  void distinguishesALabelColumnFromAMultiplier(String header, String text, boolean isAccepted) {
+    Throwable error =
+        catchThrowable(
+            () -> readText("s,rps,%s\n0,9,%s\n60,45,%2$s\n".formatted(header, text), INFERRED));
+
+    if (isAccepted) {
+      assertThat(error).isNull();
+    } else {
+      assertThat(error).hasMessageContaining("rate_unit");
+    }
+  }
+
+  @Test
+  void refusesATimeThatASpreadsheetReplacedByHashes() {
+    assertThat(catchThrowable(() -> readText("########\ns,rps\n0,9\n########,45\n9,9\n", INFERRED)))
+        .hasMessageContainingAll("row 4", "widen the column");
   }
 
   @Test
