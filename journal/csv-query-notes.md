@@ -26,3 +26,8 @@ The load was 1,000 times too low. The terms for a scale were searched only under
 A model tester then found `scaled by 0.001`, `scale: 1000`, `multiplier: 1000`, `unit: k`, `/ 1e3` and a unit column of `M` still ignored under `rps`, and labels such as `/404` refused.
 Any term for scaling with a number other than 1 now counts, unless it is followed by `to get per second`. `K`, `M` and `/404` are names under a header such as `zone` or `path`
 (`distinguishesALabelColumnFromAMultiplier`). Under an unknown header they need `rate_unit`.
+
+## Instructions to scale
+
+A model tester found `multiply by 1000 to get requests per second` and `multiplier 1000` ignored under `rps`. The exception for a completed conversion matched the instruction too.
+Both now need `rate_unit`. Three cases of `RateCsvTest` failed before.

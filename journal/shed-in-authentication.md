@@ -53,8 +53,9 @@ A model tester bound a form with an entity, which Spring Data loads. In an overl
 
 **Cost.** None is known.
 
-A handler that took the `BindingResult` still got a field error. `BindingShedAdvice` now makes each binder throw the shed, at the cost of one call for each binder.
-`HiddenShedTest.handlerWithABindingResultGetsNoShedAsAFieldError` failed before.
+A handler that took the `BindingResult` still got a field error. A `@ControllerAdvice` that made each binder throw the shed fixed that, and was undone.
+A model tester showed that it stopped an application with an aspect on such advice from starting, and broke springdoc 2.6 on Spring Boot 3.5. Wrapping each `WebBindingInitializer` instead was not tried.
+`HiddenShedTest.handlerWithABindingResultGetsNoShedAsAFieldError` is expected to fail.
 
 ## Still open: a filter that catches its own query's shed
 

@@ -103,3 +103,8 @@ A model tester flushed the caches at 2 s, with a TTL of 5 s and a spike of the p
 **Fix.** The ramps and spikes of the profile count like a later fault. The test is `refusesToMoveExpiryAwayFromASpikeOfTheProfile`.
 
 **Cost.** A replay whose rate still changes one TTL after a fault or action may need a larger machine or `--simulate`.
+
+## Expiry after a quiet start
+
+A model tester showed that a reduction on three cores passed a spike one TTL after a quiet start, where the full chain lost 120,000 requests. `shiftsExpiry` knew only faults and actions as
+the starts of a refill, and now takes those of the rate profile too. `MachineSizingTest.refusesToMoveTheExpiryOfAQuietStartAwayFromASpike` failed before. Such a scenario needs a larger machine or `--simulate`.

@@ -89,11 +89,6 @@ public final class AdmissionAutoConfiguration {
   }
 
   @Bean
-  BindingShedAdvice bindingShedAdvice() {
-    return new BindingShedAdvice();
-  }
-
-  @Bean
   CallableContextInterceptor callableContextInterceptor() {
     return new CallableContextInterceptor();
   }

@@ -20,6 +20,7 @@ final class LoadPacer {
   private final NanoClock clock;
   private volatile boolean isOverLimit;
   private long overLimitSinceNanos;
+  private long lastOverLimitNanos;
   private long overloadEndNanos;
 
   LoadPacer(NanoClock clock) {
@@ -45,10 +46,13 @@ final class LoadPacer {
 
   private synchronized boolean tryAdmitBurst(long backlogNanos, long timeoutNanos) {
     long nowNanos = clock.nanoTime();
-    if (!isOverLimit) {
+    // A shared backlog can drain without any load of this cache that would see it.
+    if (!isOverLimit || nowNanos - lastOverLimitNanos > OVERLOAD_GAP_NANOS) {
       isOverLimit = true;
       overLimitSinceNanos = nowNanos;
     }
+    lastOverLimitNanos = nowNanos;
+
     if (nowNanos - overloadEndNanos >= 0
         && nowNanos - overLimitSinceNanos < timeoutNanos
         && backlogNanos <= BURST_SHARE * (double) timeoutNanos) {

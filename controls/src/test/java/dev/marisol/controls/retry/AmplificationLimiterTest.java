@@ -123,7 +123,7 @@ class AmplificationLimiterTest {
     }
   }
 
-  /** A load of any age falls up to eightfold as a pause of under 0.8 s ends. */
+  /** A load falls up to eightfold as a pause of under 0.8 s ends. */
   @Property(tries = 50, seed = "1")
   void refusalsRepayTheBacklogOfAPauseAfterTheRateFalls(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);

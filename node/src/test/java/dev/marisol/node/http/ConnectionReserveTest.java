@@ -61,12 +61,30 @@ class ConnectionReserveTest {
     gateway.answerCall(Refusal.SHED);
   }
 
+  @Test
+  void noRefusalSkipsTheDelay() throws Exception {
+    for (Socket socket : sendExcessRequestsDuringDelay()) {
+      assertThat(socket.getInputStream().available()).isZero();
+    }
+  }
+
   /** The first two refusals are delayed, and hold both reserved connections. */
   @Test
   @ExpectedToFail(
       value = "A delayed refusal holds its connection of the reserve",
       withExceptions = AssertionError.class)
   void shedsExcessRequestsWithAReplyWhileResponsesAreDelayed() throws Exception {
+    List<Socket> excessSockets = sendExcessRequestsDuringDelay();
+    gateway.loop.runAndWait(() -> gateway.faults.setConditions(LinkConditions.HEALTHY));
+
+    for (Socket socket : excessSockets) {
+      assertThatCode(() -> assertThat(readStatusLine(socket)).contains("503"))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  private List<Socket> sendExcessRequestsDuringDelay() throws Exception {
+
     gateway.loop.runAndWait(
         () -> gateway.faults.setConditions(LinkConditions.ofDelay(Long.MAX_VALUE)));
     for (int index = 0; index < MAX_EXECUTING_COUNT; index++) {
@@ -78,15 +96,7 @@ class ConnectionReserveTest {
       excessSockets.add(sendRequest(READ_PATH));
       Thread.sleep(50);
     }
-    for (Socket socket : excessSockets) {
-      assertThat(socket.getInputStream().available()).isZero();
-    }
-    gateway.loop.runAndWait(() -> gateway.faults.setConditions(LinkConditions.HEALTHY));
-
-    for (Socket socket : excessSockets) {
-      assertThatCode(() -> assertThat(readStatusLine(socket)).contains("503"))
-          .doesNotThrowAnyException();
-    }
+    return excessSockets;
   }
 
   private Socket sendRequest(String path) throws IOException {

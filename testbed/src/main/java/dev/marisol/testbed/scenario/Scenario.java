@@ -262,7 +262,7 @@ public record Scenario(
   }
 
   /** Entries may be refilled together after a fault, an action, an outage or a cold start. */
-  private Stream<Duration> streamRefillStarts() {
+  Stream<Duration> streamRefillStarts() {
     Stream.Builder<Duration> starts = Stream.builder();
     if (!faults.isEmpty()) {
       starts.add(getFirstFaultTime());

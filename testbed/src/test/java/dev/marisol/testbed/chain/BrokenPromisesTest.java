@@ -463,7 +463,7 @@ class BrokenPromisesTest {
         """);
   }
 
-    /** The surge's shed bookings had no attempt, and must not predict cache hits. */
+  /** The surge's shed bookings had no attempt, and must not predict cache hits. */
   @Test
   void shortPauseAtTheEndOfAShedSurgeKeepsTheBoundOnStoreAttempts() throws Exception {
     assertPromiseHolds(

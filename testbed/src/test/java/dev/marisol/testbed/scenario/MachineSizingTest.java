@@ -146,7 +146,7 @@ class MachineSizingTest {
         .isPresent();
   }
 
-  /** Two of these 14 nodes are in both cells, so round robin gives them 1.75 times the mean. */
+  /** The three groups of these 24 nodes have keys of different popularity. */
   @Test
   void usesNoReductionThatMergesUnevenCellsOfBookingNodes() {
     ScenarioShrinker shrinker =
@@ -201,6 +201,19 @@ class MachineSizingTest {
                 + " workload: {train_skew: 1.1, rate_profile: [{at: 6800ms, rate: 10000},"
                 + " {at: 7s, rate: 26000}, {at: 8s, rate: 26000}, {at: 8200ms, rate: 10000}]},"
                 + " faults: [{at: 2s, type: flush, target: cache}]}",
+            "test.yaml");
+
+    assertThatThrownBy(() -> shrinkToCores(document, 3)).hasMessageContaining("another effect");
+  }
+
+  @Test
+  void refusesToMoveTheExpiryOfAQuietStartAwayFromASpike() {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            "{cache: {ttl: 5s}, store: {capacity: 5600}, topology: {store_shards: 2},"
+                + " workload: {train_skew: 1.1, rate_profile: [{at: 1900ms, rate: 50},"
+                + " {at: 2s, rate: 10000}, {at: 6800ms, rate: 10000}, {at: 7s, rate: 26000},"
+                + " {at: 8s, rate: 26000}, {at: 8200ms, rate: 10000}]}}",
             "test.yaml");
 
     assertThatThrownBy(() -> shrinkToCores(document, 3)).hasMessageContaining("another effect");

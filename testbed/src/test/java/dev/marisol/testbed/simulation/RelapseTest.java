@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RelapseTest {
   @Test
@@ -120,6 +121,19 @@ class RelapseTest {
 
     assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay())
         .hasSeconds(expectedSeconds);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void expectsARelapseAfterOneLinearRampFromAQuietStart() {
+    String yaml =
+        """
+        cache: {ttl: 2m}
+        workload:
+          rate_profile: [{at: 10s, rate: 5}, {at: 50s, rate: 42000}]
+        """;
+
+    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay()).hasSeconds(120);
   }
 
   @ParameterizedTest

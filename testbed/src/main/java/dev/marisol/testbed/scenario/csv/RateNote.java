@@ -58,6 +58,7 @@ record RateNote(RateLabel label, String unexplainedText) {
       Pattern.compile(
           "\\b(?:multipl|divi[ds]|scal)\\p{L}*(?: factor)?(?: by| of| is| ?[:=]) ?"
               + "(?!1(?:\\.0+)?(?![0-9.,ek])|[0-9]{1,9} to (?:get|give) (?:requests )?per second)[0-9]"
+              + "|\\b(?:multiply by|divide by|multiplier) (?!1(?![0-9.,ek]))[0-9]"
               + "|\\b(?:in |(?:units?|scale|multiplier) ?[:=] ?)k(?![\\p{L}0-9])"
               + "|^[# ]*(?:(?:units? ?[:=] ?)?m|k(?:/s)?|[*/] ?[0-9][0-9.,]{0,20}(?:e[ +]?[0-9]{1,2})?) *$");
 

@@ -288,7 +288,11 @@ class RateCsvTest {
           rps | scaling factor = 1e3                  | false
           rps | unit: k                               | false
           rps | / 1e3                                 | false
+                    rps | multiply by 1000 to get requests per second | false
+          rps | divide by 60 to get per second        | false
+          rps | multiplier 1000                       | false
           rps | scale: 1                              | true
+
           rps | scaled to 12 pods                     | true
           rps | requests divided by 60 to get per second | true
           rpm | requests divided by 60 to get per second | false
