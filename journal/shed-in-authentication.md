@@ -1,5 +1,7 @@
 # Sheds of the framework's own queries gave wrong replies
 
+The stack walking described here was replaced by `ShedRecord`; see the last section.
+
 Found by a model tester, with `gate-data-sources` at twice the capacity. With Spring Security's JDBC users, 2,062 of 3,985 requests with a right password got 401.
 With Spring Session JDBC, 238 requests got 429 although their order was committed.
 
@@ -61,3 +63,23 @@ A model tester showed that it stopped an application with an aspect on such advi
 
 `HiddenShedTest.filterThatCatchesAShedDoesNotRefuseAValidToken` gets 401, and is expected to fail. An attempt exempted all queries of filters. That test then passed, but behind a filter that opens the
 request's transaction even an expired request was not shed, so it was not kept. Replacing a 401 would miss a filter that redirects, or continues without a user.
+
+## The replacement: record the shed on the request
+
+The list of callers had grown to seven and still missed a filter's own query and a handler with a `BindingResult`. Both give a wrong answer, because the
+exception passes through code that the library does not control. So the exception is no longer the signal. `GatedDataSource` records the shed on the request,
+`GatedResponse` drops everything that the application writes from then on, and the outermost filter writes the 429.
+
+| option | result |
+|---|---|
+| Record the shed, and replace the response when the filter returns | Not enough, by reading: `sendError` and `sendRedirect` commit the response first, and a failed remember-me login adds a header that deletes its cookie. The wrapper drops those calls |
+| Record it, and keep shedding any query | Brings back the 429 after a committed order, when Spring Session saves |
+| Stop shedding after the first write, seen through JDBC | Not built: `INSERT ... RETURNING` is an `executeQuery`, and a session's lookup commits too |
+| **Shed only a request's first connection of a gate; after a shed, refuse all others** | Chosen. A shed request has not used that database |
+
+I had rejected the last rule above because it exempts the handler after a session's lookup. That was wrong: later connections still wait in the gate's queue, so they
+lengthen the wait on which the next request's first connection is shed. Nothing is shed after the response is committed, which also repairs the export that outlasted its timeout.
+
+**Cost.** A request that has expired after its first query still runs its other queries. A handler that caught the exception to send a fallback must now call `ShedRecord.clearCurrent()`.
+
+**Tests.** The three tests of `HiddenShedTest` that were expected to fail now pass. Four new ones cover cookies, the order of queries, a `Callable` and the fallback.

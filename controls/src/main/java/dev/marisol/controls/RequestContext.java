@@ -1,6 +1,7 @@
 package dev.marisol.controls;
 
 import dev.marisol.controls.admission.CurrentPermit;
+import dev.marisol.controls.admission.ShedRecord;
 import dev.marisol.controls.retry.RetryBudget;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -61,7 +62,9 @@ public record RequestContext(Deadline deadline, Priority priority, boolean isRet
    * scope is closed.
    */
   public static Supplier<Scope> captureRequest() {
-    return nestScopes(getCurrent()::attach, CurrentPermit.capturePermits());
+    Supplier<Scope> request = nestScopes(getCurrent()::attach, CurrentPermit.capturePermits());
+    ShedRecord record = ShedRecord.getCurrent();
+    return nestScopes(request, () -> ShedRecord.attach(record));
   }
 
   /** Returns a function that opens {@code outer} and then {@code inner}, and closes in reverse. */

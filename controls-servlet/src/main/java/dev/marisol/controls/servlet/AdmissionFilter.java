@@ -9,6 +9,7 @@ import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ServerQueueTimer;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.ShedRecord;
 import dev.marisol.controls.admission.WorkerGate;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
@@ -23,7 +24,8 @@ import java.util.function.Function;
 /**
  * Passes each request through a {@link WorkerGate}, and makes its {@link RequestContext} current
  * for the rest of the chain. A shed gets the {@link ShedResponder}'s response, as does a {@link
- * ShedException} that the chain throws. A malformed context header gets 400.
+ * ShedException} that the chain throws, and a shed in the request's {@link ShedRecord}, whatever
+ * the application answers. A malformed context header gets 400.
  *
  * <p>An asynchronous request holds its worker until it completes, unless it is an event stream. It
  * is admitted once, however often it is dispatched; map the filter to {@code ASYNC} too, so that
@@ -185,11 +187,38 @@ public final class AdmissionFilter extends HttpFilter {
       FilterChain chain,
       RequestContext context)
       throws IOException, ServletException {
-    try (RequestContext.Scope unused = context.attach()) {
-      chain.doFilter(request, response);
-    } catch (ServletException | RuntimeException e) {
-      if (!shedResponder.tryReplaceResponse(request, response, e)) {
+    GatedResponse gated = GatedResponse.findWrapper(response);
+    HttpServletResponse visible = response;
+    if (gated == null) {
+      if (request.getDispatcherType() == DispatcherType.INCLUDE) {
+        // An include cannot set the status, so its shed propagates to the including servlet.
+        try (RequestContext.Scope unused = context.attach()) {
+          chain.doFilter(request, response);
+        }
+        return;
+      }
+      gated = new GatedResponse(request, response, shedResponder);
+      visible = gated;
+    }
+    boolean isOutermost =
+        !gated.isDispatching() && request.getDispatcherType() != DispatcherType.INCLUDE;
+    if (isOutermost) {
+      gated.beginDispatch();
+    }
+    try (RequestContext.Scope unusedContext = context.attach();
+        RequestContext.Scope unusedRecord = ShedRecord.attach(gated.shedRecord)) {
+      chain.doFilter(request, visible);
+    } catch (IOException | ServletException | RuntimeException e) {
+      boolean isAnswered =
+          gated.shedRecord.getReason() != null
+              ? isOutermost
+              : shedResponder.tryReplaceResponse(request, response, e);
+      if (!isAnswered) {
         throw e;
+      }
+    } finally {
+      if (isOutermost) {
+        gated.endDispatch();
       }
     }
   }

@@ -3,7 +3,6 @@ package dev.marisol.controls.spring;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.GatedDataSource;
-import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.WorkerGate;
 import dev.marisol.controls.micrometer.AdmissionMetrics;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -81,17 +80,10 @@ final class DataSourceGates implements BeanPostProcessor, MeterBinder {
 
   private static @Nullable Object getConnection(DataSource gated, MethodInvocation call)
       throws Throwable {
-    try {
-      return AopUtils.invokeJoinpointUsingReflection(
-          gated,
-          DataSource.class.getMethod("getConnection", call.getMethod().getParameterTypes()),
-          call.getArguments());
-    } catch (ShedException shed) {
-      if (UnshedCallers.isOnStack()) {
-        return call.proceed();
-      }
-      throw shed;
-    }
+    return AopUtils.invokeJoinpointUsingReflection(
+        gated,
+        DataSource.class.getMethod("getConnection", call.getMethod().getParameterTypes()),
+        call.getArguments());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.marisol.controls.spring;
 
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.ShedRecord;
 import dev.marisol.controls.servlet.ShedResponder;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.http.HttpServletRequest;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import org.springframework.core.Ordered;
-import org.springframework.validation.BindException;
 import org.springframework.web.servlet.HandlerExceptionResolver;
 import org.springframework.web.servlet.ModelAndView;
 
@@ -22,10 +22,14 @@ record ShedExceptionResolver(ShedResponder responder) implements HandlerExceptio
       HttpServletResponse response,
       @Nullable Object handler,
       Exception failure) {
-    Throwable source = findBindingShed(failure);
-    ShedReason reason = ShedException.findReason(source);
+    ShedRecord record = ShedRecord.getCurrent();
+    if (record != null && record.getReason() != null) {
+      // The admission filter writes the response.
+      return new ModelAndView();
+    }
+    ShedReason reason = ShedException.findReason(failure);
     try {
-      if (responder.tryReplaceResponse(request, response, source)) {
+      if (responder.tryReplaceResponse(request, response, failure)) {
         return new ModelAndView();
       }
     } catch (IOException e) {
@@ -37,22 +41,6 @@ record ShedExceptionResolver(ShedResponder responder) implements HandlerExceptio
       throw new ShedException(reason);
     }
     return null;
-  }
-
-  /**
-   * Returns the shed of a converter, or else {@code failure}. A binder whose error processor has
-   * replaced that of {@link BindingShedAdvice} keeps it as a field's error and not as a cause.
-   */
-  private static Throwable findBindingShed(Exception failure) {
-    if (!(failure instanceof BindException binding)) {
-      return failure;
-    }
-    return binding.getAllErrors().stream()
-        .filter(error -> error.contains(Throwable.class))
-        .map(error -> error.unwrap(Throwable.class))
-        .filter(source -> ShedException.findReason(source) != null)
-        .findFirst()
-        .orElse(failure);
   }
 
   @Override

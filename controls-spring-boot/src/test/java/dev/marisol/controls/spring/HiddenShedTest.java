@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.marisol.controls.Deadline;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.controls.admission.ShedException;
+import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.ShedRecord;
 import jakarta.servlet.Filter;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
@@ -15,6 +19,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -23,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -46,6 +52,7 @@ class HiddenShedTest {
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private static final int LONG_TIMEOUT_MILLIS = 50_000;
+  private static final List<String> ORDERS = new CopyOnWriteArrayList<>();
   private static ConfigurableApplicationContext application;
 
   /** An entity, which a converter loads. */
@@ -113,6 +120,52 @@ class HiddenShedTest {
       response.flushBuffer();
       Thread.sleep(delayMillis);
       writeFragment(name, response);
+    }
+
+    @GetMapping("/aborted-export")
+    void abortExport(HttpServletResponse response) throws IOException {
+      response.flushBuffer();
+      throw new ShedException(ShedReason.QUEUE_DELAY);
+    }
+
+    /** Reacts to a failed lookup as a remember-me filter and a form login do. */
+    @GetMapping("/login")
+    void logIn(HttpServletResponse response) throws IOException {
+      response.addCookie(new Cookie("rotated", "1"));
+      try {
+        loadTrain("shed");
+      } catch (RuntimeException failure) {
+        response.addCookie(new Cookie("remember-me", ""));
+        response.sendRedirect("/login-failed");
+      }
+    }
+
+    /** Makes a query for each train, and ignores failures. */
+    @GetMapping("/orders")
+    String createOrders(@RequestParam("trains") List<String> names) {
+      for (String name : names) {
+        try {
+          ORDERS.add(loadTrain(name).name());
+        } catch (ShedException ignored) {
+          // The next query must be shed too.
+        }
+      }
+      return "ordered";
+    }
+
+    @GetMapping("/callable")
+    Callable<String> loadAsynchronously() {
+      return () -> createOrders(List.of("shed"));
+    }
+
+    @GetMapping("/fallback")
+    String loadOrFallBack() {
+      try {
+        return loadTrain("shed").name();
+      } catch (ShedException shed) {
+        ShedRecord.clearCurrent();
+        return "fallback";
+      }
     }
 
     @ExceptionHandler
@@ -183,12 +236,39 @@ class HiddenShedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The binder keeps a converter's exception as a field error",
-      withExceptions = AssertionError.class)
   void handlerWithABindingResultGetsNoShedAsAFieldError() throws Exception {
     assertShed("/record?train=shed&seatCount=1");
     assertShed("/bean?train=shed");
+  }
+
+  @Test
+  void shedKeepsTheCookiesFromBeforeItAndDropsTheLaterOnes() throws Exception {
+    HttpResponse<String> response = sendRequest("/login", LONG_TIMEOUT_MILLIS);
+
+    assertThat(response.statusCode()).isEqualTo(429);
+    assertThat(response.headers().allValues("Set-Cookie")).containsExactly("rotated=1");
+    assertThat(response.headers().allValues("Location")).isEmpty();
+  }
+
+  @Test
+  void requestIsShedBeforeAllOfItsQueriesOrNotAtAll() throws Exception {
+    ORDERS.clear();
+
+    assertShed("/orders?trains=shed,night");
+    assertThat(ORDERS).isEmpty();
+    assertThat(sendRequest("/orders?trains=night,shed", LONG_TIMEOUT_MILLIS).body())
+        .isEqualTo("ordered");
+    assertThat(ORDERS).containsExactly("night", "shed");
+  }
+
+  @Test
+  void shedThatAnAsynchronousHandlerCatchesIsStillSent() throws Exception {
+    assertShed("/callable");
+  }
+
+  @Test
+  void handlerThatClearsTheShedSendsItsFallback() throws Exception {
+    assertThat(sendRequest("/fallback", LONG_TIMEOUT_MILLIS).body()).isEqualTo("fallback");
   }
 
   @Test
@@ -198,23 +278,15 @@ class HiddenShedTest {
 
   @Test
   void shedAfterTheCommitAbortsTheResponse() {
-    assertThatIOException()
-        .isThrownBy(() -> sendRequest("/export?train=shed", LONG_TIMEOUT_MILLIS));
+    assertThatIOException().isThrownBy(() -> sendRequest("/aborted-export", LONG_TIMEOUT_MILLIS));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The filter catches the exception, and the gate cannot recognize its query",
-      withExceptions = AssertionError.class)
   void filterThatCatchesAShedDoesNotRefuseAValidToken() throws Exception {
-    assertThat(sendRequest("/fragment?train=night&token=shed", LONG_TIMEOUT_MILLIS).statusCode())
-        .isIn(200, 429);
+    assertShed("/fragment?train=night&token=shed");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The deadline holds for the whole response, although its caller still reads",
-      withExceptions = AssertionError.class)
   void exportThatOutlastsItsTimeoutIsCompleteOnAnIdleServer() {
     assertCompleteExport("/export");
   }

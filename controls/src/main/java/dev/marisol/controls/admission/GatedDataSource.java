@@ -1,5 +1,7 @@
 package dev.marisol.controls.admission;
 
+import dev.marisol.controls.Priority;
+import dev.marisol.controls.RequestContext;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -10,9 +12,12 @@ import javax.sql.DataSource;
 /**
  * A connection pool behind a {@link WorkerGate}. Requests that need no connection are not delayed
  * by those that do. {@code getConnection} throws {@link ShedException} if refused. A thread that
- * already has a connection needs no second permit. Thread-safe.
+ * already has a connection needs no second permit. Of a request with a {@link ShedRecord}, only the
+ * first connection can be shed. Thread-safe.
  */
 public final class GatedDataSource implements DataSource {
+  private static final RequestContext UNSHEDDABLE_CONTEXT =
+      RequestContext.DEFAULT.withPriority(Priority.CRITICAL);
 
   private final DataSource pool;
   private final WorkerGate gate;
@@ -37,7 +42,7 @@ public final class GatedDataSource implements DataSource {
       throws SQLException {
     Permit permit;
     try {
-      permit = gate.acquireOrThrow();
+      permit = acquirePermit();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new SQLException("interrupted while waiting for a connection permit", e);
@@ -48,6 +53,28 @@ public final class GatedDataSource implements DataSource {
       permit.discard();
       throw e;
     }
+  }
+
+  private Permit acquirePermit() throws InterruptedException {
+    ShedRecord record = ShedRecord.getCurrent();
+    if (record == null) {
+      return gate.acquireOrThrow();
+    }
+    ShedReason earlierReason = record.getReason();
+    if (earlierReason != null) {
+      throw new ShedException(earlierReason);
+    }
+    RequestContext context = RequestContext.getCurrent();
+    boolean mustComplete = !record.isSheddable(gate) && !context.priority().equals(Priority.EXEMPT);
+    Permit permit = gate.acquire(mustComplete ? UNSHEDDABLE_CONTEXT : context);
+    ShedReason reason = record.recordDecision(gate, permit.getShedReason());
+    if (reason != null) {
+      permit.discard();
+      throw new ShedException(reason);
+    }
+    // If the gate refused a request that must complete, that request waits in the pool instead.
+    CurrentPermit.recordPermit(permit);
+    return permit;
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.admission.QueueDelayLimit;
 import dev.marisol.controls.admission.ShedException;
 import dev.marisol.controls.admission.ShedReason;
+import dev.marisol.controls.admission.ShedRecord;
 import java.time.Duration;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -221,7 +222,9 @@ final class CacheFiller<K, V> {
 
   /** An interceptor inside the loader must not find the caller's context on this thread. */
   private CompletionStage<V> startLoad(K key, RequestContext context) {
-    try (Scope unused = context.attach()) {
+    // A shed load does not shed the request that started it, which may get an expired entry.
+    try (Scope unusedContext = context.attach();
+        Scope unusedRecord = ShedRecord.attach(null)) {
       return loader.load(key, context);
     }
   }
