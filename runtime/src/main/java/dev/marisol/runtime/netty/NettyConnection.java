@@ -1,5 +1,7 @@
 package dev.marisol.runtime.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.runtime.Connection;
 import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.fault.NetworkFaults;
@@ -8,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a connection between nodes. It carries packets with a 4-byte length prefix: a {@link
@@ -15,7 +18,7 @@ import java.util.List;
  */
 final class NettyConnection extends ByteToMessageDecoder implements Connection {
   /** The {@code remoteIndex} of an accepted connection before its handshake. */
-  static final int UNKNOWN_REMOTE = -1;
+  static final int UNKNOWN_REMOTE = Integer.MIN_VALUE;
 
   static final int MAX_FRAME_BYTES = 16 << 20;
   private static final int MAX_UNSENT_BYTES = 64 << 20;
@@ -32,7 +35,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final Channel channel;
   private final WriteBatcher batcher;
   private final ConnectionLifecycle lifecycle;
+  private final boolean isClient;
   private int remoteIndex;
+
+  /** Null once the handshake is complete. */
+  private Handshake.@Nullable Exchange exchange;
 
   NettyConnection(
       Endpoint endpoint, Channel channel, int remoteIndex, ConnectionLifecycle lifecycle) {
@@ -40,6 +47,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     this.channel = channel;
     this.remoteIndex = remoteIndex;
     this.lifecycle = lifecycle;
+    isClient = remoteIndex != UNKNOWN_REMOTE;
+    exchange = endpoint.handshake().createExchange();
     batcher = WriteBatcher.install(endpoint.loop(), channel, MAX_UNSENT_BYTES);
   }
 
@@ -59,8 +68,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (remoteIndex != UNKNOWN_REMOTE) {
-      writeHandshake();
+    if (isClient) {
+      writeUnlessBlocked(requireNonNull(exchange).createHello(remoteIndex));
     }
   }
 
@@ -94,10 +103,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     int packetEnd = input.readerIndex() + length;
     input.writerIndex(packetEnd);
     try {
-      if (lifecycle.isOpen()) {
+      if (exchange == null) {
         deliverFrame(endpoint.codec().decode(input));
       } else {
-        readHandshake(input);
+        readHandshake(exchange, input);
       }
     } finally {
       input.setIndex(packetEnd, inputEnd);
@@ -112,25 +121,31 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     }
   }
 
-  private void readHandshake(ByteBuf packet) {
-    int sourceIndex = endpoint.handshake().verify(packet);
-    if (remoteIndex == UNKNOWN_REMOTE) {
-      remoteIndex = sourceIndex;
-      if (endpoint.faults().isBlocked(remoteIndex)) {
-        // The remote end will never get this node's handshake, and closes after its timeout.
-        return;
-      }
-      writeHandshake();
+  private void readHandshake(Handshake.Exchange pending, ByteBuf packet) {
+    if (isClient) {
+      pending.readChallenge(packet);
+      writeHandshakePacket(pending.createResponse());
+    } else if (pending.hasHello()) {
+      pending.readResponse(packet);
+    } else {
+      remoteIndex = pending.readHello(packet);
+      writeUnlessBlocked(pending.createChallenge());
+      return;
     }
+    exchange = null;
     lifecycle.open(this);
   }
 
-  private void writeHandshake() {
-    if (channel.isOpen() && !endpoint.faults().isBlocked(remoteIndex)) {
-      ByteBuf output = batcher.getBuffer();
-      int start = beginPacket(output);
-      endpoint.handshake().write(remoteIndex, output);
-      endPacket(output, start);
+  /** A partition drops {@code packet}, and the client then closes after its connect timeout. */
+  private void writeUnlessBlocked(byte[] packet) {
+    if (!endpoint.faults().isBlocked(remoteIndex)) {
+      writeHandshakePacket(packet);
+    }
+  }
+
+  private void writeHandshakePacket(byte[] packet) {
+    if (channel.isOpen()) {
+      batcher.getBuffer().writeInt(packet.length).writeBytes(packet);
     }
   }
 

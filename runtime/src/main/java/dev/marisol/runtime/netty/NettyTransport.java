@@ -34,8 +34,10 @@ public final class NettyTransport implements Transport {
   /**
    * A node's identity and its view of the run.
    *
+   * @param localIndex this node, or {@link NetworkFaults#EXTERNAL_CLIENT} for a tool that only
+   *     connects
    * @param addressOfNode the address of a remote end, by node index
-   * @param token the secret that both ends of a connection must present
+   * @param token the secret that both ends of a connection must prove that they know
    */
   public record Settings(
       int localIndex,

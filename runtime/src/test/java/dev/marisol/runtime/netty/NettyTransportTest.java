@@ -1,7 +1,7 @@
 package dev.marisol.runtime.netty;
 
 import static dev.marisol.runtime.netty.TextMessage.createFrame;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,13 +12,17 @@ import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.fault.NetworkFaults;
+import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -38,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass(name = "isFailStop={0}")
 @ValueSource(booleans = {false, true})
 class NettyTransportTest {
-  private static final String TOKEN = "token";
+  private static final String TOKEN = "the-token-of-this-test";
   private static final String INVALID_TEXT = "invalid";
   private static final long LONG_NANOS = HOURS.toNanos(1);
   private static final long SHORT_NANOS = MILLISECONDS.toNanos(50);
@@ -233,15 +237,112 @@ class NettyTransportTest {
     }
   }
 
+  @Test
+  void impostorOnAPeersPortGetsNeitherTheTokenNorAConnection() throws Exception {
+    try (ServerSocket impostor = listenAsImpostor()) {
+      connect(TOKEN, 1);
+      try (Socket socket = impostor.accept()) {
+        byte[] hello = readPacket(socket);
+        assertThat(new String(hello, ISO_8859_1)).doesNotContain(TOKEN);
+
+        // The client's own nonce and proof have the length of a challenge.
+        writePacket(socket, Arrays.copyOfRange(hello, 3 * Integer.BYTES, hello.length));
+        client.expectEvents("failed");
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  @Test
+  void clientRefusesTheChallengeOfAnEarlierConnection() throws Exception {
+    List<byte[]> packets = recordHandshake();
+    try (ServerSocket impostor = listenAsImpostor()) {
+      connect(TOKEN, 1);
+      try (Socket socket = impostor.accept()) {
+        readPacket(socket);
+        writePacket(socket, packets.get(1));
+        client.expectEvents("failed");
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverRefusesAReplayedOrReflectedResponse(boolean isReflected) throws Exception {
+    List<byte[]> packets = recordHandshake();
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      writePacket(socket, packets.get(0));
+      byte[] challenge = readPacket(socket);
+      byte[] response = packets.get(2);
+      writePacket(
+          socket,
+          isReflected
+              ? Arrays.copyOfRange(challenge, challenge.length - response.length, challenge.length)
+              : response);
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      assertThat(server.events).isEmpty();
+    }
+  }
+
+  @Test
+  void serverSendsNothingToAClientWithAnotherToken() throws Exception {
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      writePacket(socket, new Handshake(0, 3, "other").createExchange().createHello(1));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  /** Makes later connections reach the returned socket, and not the server. */
+  private ServerSocket listenAsImpostor() throws IOException {
+    ServerSocket impostor = new ServerSocket(0, 1, address.getAddress());
+    address = (InetSocketAddress) impostor.getLocalSocketAddress();
+    return impostor;
+  }
+
+  /** Returns the three packets of a connection that has opened and closed. */
+  private List<byte[]> recordHandshake() throws IOException, InterruptedException {
+    List<byte[]> packets;
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      packets = completeHandshake(socket);
+    }
+    server.expectEvents("closed");
+    assertThat(packets).noneMatch(packet -> new String(packet, ISO_8859_1).contains(TOKEN));
+    return packets;
+  }
+
   private Socket openRawConnection() throws IOException, InterruptedException {
     Socket socket = new Socket(address.getAddress(), address.getPort());
-    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-    for (int value : new int[] {12 + TOKEN.length(), 0x4d525301, 0, 1}) {
-      output.writeInt(value);
-    }
-    output.write(TOKEN.getBytes(UTF_8));
-    server.expectEvents("open");
+    completeHandshake(socket);
     return socket;
+  }
+
+  private List<byte[]> completeHandshake(Socket socket) throws IOException, InterruptedException {
+    Handshake.Exchange exchange = new Handshake(0, 3, TOKEN).createExchange();
+    byte[] hello = exchange.createHello(1);
+    writePacket(socket, hello);
+    byte[] challenge = readPacket(socket);
+    exchange.readChallenge(Unpooled.wrappedBuffer(challenge));
+    byte[] response = exchange.createResponse();
+    writePacket(socket, response);
+    server.expectEvents("open");
+    return List.of(hello, challenge, response);
+  }
+
+  private static byte[] readPacket(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return input.readNBytes(input.readInt());
+  }
+
+  private static void writePacket(Socket socket, byte[] packet) throws IOException {
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(Integer.BYTES + packet.length)
+                .putInt(packet.length)
+                .put(packet)
+                .array());
   }
 
   private void openConnection() throws InterruptedException {
