@@ -167,6 +167,10 @@ components:
         forwarded:
           type: boolean
           description: Present, and false, if no query reached the store. A retry then needs no Retry-Attempt.
+        booking_nodes:
+          type: array
+          items: {type: integer}
+          description: The booking nodes that the request was sent to. Present if a call to that tier ended in a refusal after over 25 ms.
         local:
           type: boolean
           description: Present, and true, if this gateway's own load caused the shed. Another gateway may have room.

@@ -1,5 +1,7 @@
 # The delay of an unused booking node excused refusals
 
+Slow refusals now name their route, which closes the open case below: see route-of-an-attempt.md.
+
 Known from exemptions.md. In its first second, a delay on one booking node added up to 250 ms to the bound of any number of refusals,
 even if that node got no request.
 

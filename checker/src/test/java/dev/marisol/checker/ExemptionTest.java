@@ -17,6 +17,7 @@ import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.samples.ClusterSamples;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The attempts of these tests pass gateway-0, booking-0, cache-0 and store-0-0, which leads its
@@ -504,14 +504,31 @@ class ExemptionTest extends RunTest {
     assertCounts(0, 1);
   }
 
-  /** The record does not name the booking node of an attempt, so the status is unknown. */
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  @Test
-  void passesAFailureThatWasInFlightAtARestartedBookingNode() {
-    addFault(FaultType.RESTART, "booking-0", null, 15_000, 5000, 1, 0);
-    run.addFailedRead(14_900, 200, Outcome.SHED);
+  /** An empty column is an unknown route, and {@code none} a route without a booking node. */
+  @ParameterizedTest
+  @CsvSource({
+    "RESTART, booking-0, 14900, 0, PASS",
+    "RESTART, booking-0, 14900, 0 1, PASS",
+    "RESTART, booking-0, 14900, 1, FAIL",
+    "RESTART, booking-0, 14900, none, FAIL",
+    "RESTART, booking-0, 14900, , UNKNOWN",
+    "RESTART, booking-0, 17000, 0, FAIL",
+    "RESTART, booking-1, 14900, 0 1, FAIL",
+    "DELAY, booking-0, 17000, 0, PASS",
+    "DELAY, booking-0, 17000, 1, FAIL"
+  })
+  void routeDecidesWhetherAFaultOfOneBookingNodeExcusesARefusal(
+      FaultType type, String target, long sendMillis, String route, PromiseStatus expected) {
+    if (route != null) {
+      run.route =
+          route.equals("none")
+              ? List.of()
+              : Arrays.stream(route.split(" ")).map(Integer::valueOf).toList();
+    }
+    addFault(type, target, null, 15_000, 5000, 1, 100);
+    run.addFailedRead(sendMillis, 200, Outcome.SHED);
 
-    assertStatus(SHED_LATENCY, PromiseStatus.PASS);
+    assertStatus(SHED_LATENCY, expected);
   }
 
   @Test

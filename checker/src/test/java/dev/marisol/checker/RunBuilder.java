@@ -69,6 +69,7 @@ final class RunBuilder {
   boolean cooperativeRiders = true;
   double gatewayCapacity = 0;
   int homeBookingNode = 0;
+  List<Integer> route;
   boolean hasStoreSamples = true;
   int hostCount = 1;
   int generatorCount = 1;
@@ -171,7 +172,8 @@ final class RunBuilder {
                           0,
                           homeBookingNode,
                           attemptGateway,
-                          outcome))));
+                          outcome,
+                          route))));
       return this;
     }
   }

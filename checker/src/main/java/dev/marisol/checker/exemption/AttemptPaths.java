@@ -60,9 +60,9 @@ final class AttemptPaths {
   }
 
   /**
-   * Judges the refusal apart from injected delays. If it is prompt only on some paths, counts it
-   * against the requests of one, and leaves it undecided: a gateway can bypass any booking node,
-   * and the record does not show which one an attempt used.
+   * Judges the refusal apart from injected delays. If it is prompt only on some paths, it must have
+   * taken one of them, and counts against the requests of that booking node. Without a recorded
+   * route it is undecided, since a gateway can bypass any booking node.
    */
   Timeliness attributeToDelays() {
     List<PathFault> delays =
@@ -80,13 +80,14 @@ final class AttemptPaths {
           delays.stream()
               .filter(delay -> delay.isOnPath(path) && delay.effect().mayHavePassed(path, attempt))
               .toList();
-      if (sumAddedNanos(passed, path, MAX_REROUTE_NANOS) >= excessNanos
+      if (mayHaveTaken(path)
+          && sumAddedNanos(passed, path, MAX_REROUTE_NANOS) >= excessNanos
           && (isExpectedPath(path) || mayHaveBypassedHome())) {
         passed.forEach(delay -> delay.effect().countDelayedRefusal(path, attempt));
         boolean isPromptOnEveryPath =
             streamPaths()
                 .allMatch(other -> sumAddedNanos(delays, other, MAX_REROUTE_NANOS) >= excessNanos);
-        return isPromptOnEveryPath && isExpectedPath(path)
+        return attempt.route() != null || (isPromptOnEveryPath && isExpectedPath(path))
             ? Timeliness.PROMPT
             : Timeliness.UNDECIDED;
       }
@@ -112,8 +113,8 @@ final class AttemptPaths {
 
   /**
    * Exempts the failure if faults, detected or not, explain it on every path, and undetectable ones
-   * on any. If those explain it on the home path alone, leaves it undecided, since the attempt may
-   * have bypassed that node.
+   * on any. If those explain it on the home path alone, the attempt's route decides. Without a
+   * recorded route it is undecided, since the attempt may have bypassed that node.
    *
    * @param electionNanos time that an election can have added on every path
    */
@@ -124,10 +125,17 @@ final class AttemptPaths {
         && streamPaths().anyMatch(path -> explainsFailure(undetectable, path, electionNanos))) {
       return Timeliness.EXEMPT;
     }
-    return homePath != Attempt.UNKNOWN_NODE
-            && explainsFailure(undetectable, homePath, electionNanos)
-        ? Timeliness.UNDECIDED
-        : Timeliness.LATE;
+    if (homePath == Attempt.UNKNOWN_NODE
+        || !mayHaveTaken(homePath)
+        || !explainsFailure(undetectable, homePath, electionNanos)) {
+      return Timeliness.LATE;
+    }
+    return attempt.route() == null ? Timeliness.UNDECIDED : Timeliness.EXEMPT;
+  }
+
+  private boolean mayHaveTaken(int path) {
+    List<Integer> route = attempt.route();
+    return route == null || route.contains(path);
   }
 
   /**

@@ -25,7 +25,7 @@ public final class ShedExemptions {
   public enum Timeliness {
     PROMPT,
     EXEMPT,
-    /** Prompt or exempt only if it passed a faulty booking node, which the record does not show. */
+    /** Prompt or exempt only if it passed a faulty booking node, and its route is unknown. */
     UNDECIDED,
     LATE
   }

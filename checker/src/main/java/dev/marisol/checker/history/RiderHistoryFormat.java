@@ -17,7 +17,9 @@ import java.util.zip.CheckedInputStream;
  * record  = tag:byte fields                       (every field is a varint)
  * attempt = outcome and last flag, attemptIndex, requestId delta, end delta, end - send,
  *           send - arrival, train, day, shard, cache + 1 (from version 2),
- *           homeBookingNode + 1 (from version 3), gateway
+ *           homeBookingNode + 1 (from version 3), gateway, [route]
+ * route   = 0 if unknown, or else count + 1 and that many booking nodes
+ *           (from version 5, and only if the outcome is no answer)
  * read    = attempt [ageMillis, count, seats that differ from the key's previous bitmap]
  * booking = attempt rider, requestedSeat, bookedSeat
  * service = attempt kind, statusCode, hasWrongBody     (from version 4)
@@ -32,7 +34,7 @@ public final class RiderHistoryFormat {
 
   static final int MAX_DAY_COUNT = 10_000;
   static final int MAGIC = 0x4D525248; // "MRRH"
-  static final int VERSION = 4;
+  static final int VERSION = 5;
   static final int HEADER_BYTES = 8;
   static final int BLOCK_TARGET_BYTES = 1 << 16;
   static final int MAX_BLOCK_BYTES = BLOCK_TARGET_BYTES + 3 * MAX_SEAT_COUNT + 256;

@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Streams one rider history to a visitor, in constant memory. */
 public final class RiderHistoryReader {
@@ -93,6 +96,7 @@ public final class RiderHistoryReader {
     endNanos += input.readAtMost("end delta", RiderHistoryFormat.MAX_TIME_NANOS - endNanos);
     long sendNanos = endNanos - input.readAtMost("round trip", endNanos);
     long arrivalNanos = sendNanos - input.readAtMost("send delay", sendNanos);
+    Outcome outcome = OUTCOMES[outcomeAndLast >> 1];
     return new Attempt(
         requestId,
         attemptIndex,
@@ -106,7 +110,20 @@ public final class RiderHistoryReader {
         readOptionalNode(input, "cache + 1", cacheCount, 2),
         readOptionalNode(input, "homeBookingNode + 1", bookingNodeCount, 3),
         input.readIndex("gateway", gatewayCount),
-        OUTCOMES[outcomeAndLast >> 1]);
+        outcome,
+        outcome.isAnswer() || input.getVersion() < 5 ? null : readRoute(input));
+  }
+
+  private @Nullable List<Integer> readRoute(BlockInput input) throws HistoryFormatException {
+    int nodeCount = input.readIndex("route length + 1", Integer.MAX_VALUE) - 1;
+    if (nodeCount < 0) {
+      return null;
+    }
+    List<Integer> route = new ArrayList<>();
+    while (route.size() < nodeCount) {
+      route.add(input.readIndex("booking node", bookingNodeCount));
+    }
+    return route;
   }
 
   private static int readOptionalNode(BlockInput input, String name, int nodeCount, int minVersion)

@@ -8,6 +8,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the history of one generator. Not thread-safe.
@@ -159,8 +161,18 @@ public final class RiderHistoryWriter implements Closeable {
     output.writeUnsigned(attempt.cache() + 1L);
     output.writeUnsigned(attempt.homeBookingNode() + 1L);
     output.writeUnsigned(attempt.gateway());
+    if (!attempt.outcome().isAnswer()) {
+      writeRoute(attempt.route());
+    }
     previousRequestId = attempt.requestId();
     previousEndNanos = attempt.endNanos();
+  }
+
+  private void writeRoute(@Nullable List<Integer> route) {
+    output.writeUnsigned(route == null ? 0 : route.size() + 1L);
+    if (route != null) {
+      route.forEach(output::writeUnsigned);
+    }
   }
 
   private void writeChangedSeats(long key, byte[] bitmap) {

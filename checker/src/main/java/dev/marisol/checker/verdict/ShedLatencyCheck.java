@@ -120,8 +120,8 @@ public final class ShedLatencyCheck {
     if (undecidedCount > 0) {
       findings.markUndecided(
           undecidedCount
-              + " failures are late unless they passed a faulty booking node, which the record"
-              + " does not show.");
+              + " failures are late unless they passed a faulty booking node, and no reply"
+              + " names their route.");
     }
     if (stalledCount > 0) {
       findings.markUndecided("Each of " + stalledCount + " late failures overlaps a host stall.");

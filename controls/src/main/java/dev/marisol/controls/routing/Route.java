@@ -1,6 +1,7 @@
 package dev.marisol.controls.routing;
 
 import java.util.Arrays;
+import java.util.List;
 
 /** The endpoints that the attempts of one call were sent to. Thread-safe. */
 public final class Route {
@@ -10,6 +11,11 @@ public final class Route {
 
   /** Creates the route of a call that has made no attempt. */
   public Route() {}
+
+  /** Returns the endpoint index of each attempt so far, in the order of sending. */
+  public List<Integer> listEndpoints() {
+    return Arrays.stream(indexes).boxed().toList();
+  }
 
   synchronized void add(int endpointIndex) {
     int[] extended = Arrays.copyOf(indexes, indexes.length + 1);

@@ -11,10 +11,12 @@ import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.BookingResult.Status;
+import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
+import dev.marisol.services.protocol.RoutedRefusal;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.Ping;
 import dev.marisol.services.settings.Inventory;
@@ -53,6 +55,8 @@ final class ResponseCodec {
       return result.status() == Status.CREATED || result.status() == Status.EXISTING
           ? encodeBooking((RiderRequest) request, result)
           : encodeProblem(BookingResult.withoutBooking(result.status()));
+    } else if (reply instanceof RoutedRefusal routed) {
+      return RouteMember.addRoute(encodeProblem(routed.refusal()), routed.bookingNodes());
     }
     return encodeProblem(reply);
   }
@@ -117,6 +121,11 @@ final class ResponseCodec {
           && (concernsBooking || !(problem.reply() instanceof BookingResult))) {
         return problem.reply();
       }
+    }
+    RouteMember member = RouteMember.findInBody(body);
+    if (member != null
+        && decodeProblem(request, statusCode, member.remainingBody()) instanceof Refusal refusal) {
+      return new RoutedRefusal(refusal, member.bookingNodes());
     }
     throw createMalformed("unexpected body " + new String(body, UTF_8));
   }

@@ -21,6 +21,7 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
+import dev.marisol.services.protocol.RoutedRefusal;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.protocol.StatusMessage.Ping;
@@ -31,6 +32,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Scanner;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -60,6 +62,8 @@ class RiderHttpClientTest implements ReplyHandler {
     return Stream.of(
         arguments(READ, new Availability(SeatMap.createEmpty(12).withSold(9), 5_000_000)),
         arguments(READ, Refusal.SHED),
+        arguments(READ, new RoutedRefusal(Refusal.NOT_FORWARDED, List.of())),
+        arguments(BOOKING, new RoutedRefusal(Refusal.OUTCOME_UNKNOWN, List.of(12, 0))),
         arguments(READ, Refusal.LOCAL_SHED),
         arguments(READ, Refusal.STALE),
         arguments(READ, Refusal.NOT_FORWARDED),

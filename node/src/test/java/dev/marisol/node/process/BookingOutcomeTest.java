@@ -15,6 +15,7 @@ import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
+import dev.marisol.services.protocol.RoutedRefusal;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Topology;
@@ -158,6 +159,10 @@ class BookingOutcomeTest {
   }
 
   private void startRequest(RiderRequest request, RequestContext context, List<Object> outcomes) {
-    rider.call(request, context, SECONDS.toNanos(2), ReplyHandler.of(outcomes::add, outcomes::add));
+    rider.call(
+        request,
+        context,
+        SECONDS.toNanos(2),
+        ReplyHandler.of(reply -> outcomes.add(RoutedRefusal.removeRoute(reply)), outcomes::add));
   }
 }

@@ -12,7 +12,6 @@ import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.call.CallStacks;
-import dev.marisol.services.call.Destination;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
@@ -43,6 +42,7 @@ public final class GatewayService implements Service, CacheHolder {
   private final Controls controls;
   private final Metrics metrics;
   private final BookingTierClient bookingTier;
+  private final RouteReporter routes;
   private final CapacityAdvertiser advertiser;
   private final RetryRanker retryRanker;
   private final @Nullable GatewayNearCache nearCache;
@@ -66,20 +66,18 @@ public final class GatewayService implements Service, CacheHolder {
     this.bookingTier = new BookingTierClient(settings, controls);
 
     this.advertiser = new CapacityAdvertiser(controls.caches(), environment);
-    Destination filteredBookingTier = controls.calls().wrapBookingTier(bookingTier.getBalancer());
+    this.routes = new RouteReporter(controls.calls().wrapBookingTier(bookingTier.getBalancer()));
     this.forwarder =
         controls.calls().hasBudget()
-            ? new RepeatClassifier(
-                settings.topology(), controls.balancing(), loop, filteredBookingTier::call)
-            : filteredBookingTier::call;
+            ? new RepeatClassifier(settings.topology(), controls.balancing(), loop, routes::call)
+            : routes::call;
     // The clock sets restarts apart. Drawing from the node's generator would shift its sequence.
     this.requestIds =
         new SplittableRandom(new SplittableRandom(loop.nanoTime()).nextLong() + nodeIndex);
     this.nearCache =
         controls.caches().countGatewayEntries() == 0
             ? null
-            : new GatewayNearCache(
-                controls.caches(), nodeIndex, environment, filteredBookingTier, metrics);
+            : new GatewayNearCache(controls.caches(), nodeIndex, environment, routes, metrics);
 
     this.retryRanker = new RetryRanker(settings.riderTimeoutNanos(), loop);
     RequestHandler staged =
@@ -145,7 +143,10 @@ public final class GatewayService implements Service, CacheHolder {
           advertiser.recordRequest(request);
           retryRanker.recordReply(context.priority(), checked);
           countReply(checked, startNanos);
-          responder.reply(checked);
+          responder.reply(
+              checked instanceof Refusal refusal
+                  ? routes.addRoute(refusal, startNanos, loop.nanoTime())
+                  : checked);
         });
   }
 

@@ -238,6 +238,14 @@ public final class ProtocolCodec implements MessageCodec {
         Availability.class,
         (message, output) -> writeSeatMap(message.sold(), output).writeLong(message.ageNanos()),
         input -> new Availability(readSeatMap(input), input.readLong())),
+    new Format<>(
+        RoutedRefusal.class,
+        (message, output) ->
+            writeList(
+                message.bookingNodes(),
+                output.writeByte(Arrays.binarySearch(REFUSALS, message.refusal())),
+                output::writeInt),
+        input -> new RoutedRefusal(REFUSALS[input.readByte()], readList(input, input::readInt))),
   };
 
   @Override

@@ -61,6 +61,7 @@ class ProtocolCodecTest {
           new Miss(TOKEN, SNAPSHOT, false, 9, -7),
           new Fill(3, TOKEN, SOLD, 4, -9, 5),
           Refusal.OUTCOME_UNKNOWN,
+          new RoutedRefusal(Refusal.SHED, List.of(2, 0)),
           new BookSeat(4, "a-1", 5, BookSeat.ANY_SEAT, -6),
           new BookingResult(BookingResult.Status.EXISTING, 6, 7),
           new ReadBooking(5, "b_2"),

@@ -6,6 +6,7 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RoutedRefusal;
 import dev.marisol.testbed.scenario.Scenario;
 
 /** Names the outcome of an attempt, as the rider client sees it. */
@@ -37,7 +38,7 @@ record ReplyClassifier(int seatCount, long maxStalenessNanos) {
     if (reply instanceof BookingResult result && arrival.booking()) {
       return classifyBooking(arrival, result);
     }
-    if (reply instanceof Refusal refusal) {
+    if (RoutedRefusal.removeRoute(reply) instanceof Refusal refusal) {
       return switch (refusal) {
         case SHED, LOCAL_SHED -> Outcome.SHED;
         case STALE -> Outcome.STALE;

@@ -11,6 +11,7 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RoutedRefusal;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.testbed.scenario.Scenario;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -185,6 +186,7 @@ final class RiderClient {
       private final RequestContext context;
       private int gateway;
       private int connectCount;
+      private @Nullable List<Integer> route;
 
       OpenAttempt(boolean isRetry) {
         context = isRetry ? RequestContext.DEFAULT.asRetry() : RequestContext.DEFAULT;
@@ -200,7 +202,9 @@ final class RiderClient {
       }
 
       @Override
-      public void onReply(Message reply) {
+      public void onReply(Message received) {
+        Message reply = RoutedRefusal.removeRoute(received);
+        route = received instanceof RoutedRefusal routed ? routed.bookingNodes() : null;
         mayHaveReachedStore |= reply != Refusal.NOT_FORWARDED;
         synchronized (history) {
           long endNanos = loop.nanoTime();
@@ -254,7 +258,8 @@ final class RiderClient {
                     ? Placement.getBookingNode(arrival.key(), scenario.topology())
                     : Attempt.UNKNOWN_NODE,
                 gateway,
-                outcome);
+                outcome,
+                route);
         recorder.recordAttempt(arrival, ended, reply);
         countOutcome(ended);
         if (last) {

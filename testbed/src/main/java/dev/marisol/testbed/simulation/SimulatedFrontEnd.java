@@ -10,6 +10,7 @@ import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
+import dev.marisol.services.protocol.RoutedRefusal;
 
 /** Stands for a gateway's HTTP server: it takes the same decisions, and pays for the same work. */
 record SimulatedFrontEnd(
@@ -60,7 +61,7 @@ record SimulatedFrontEnd(
         request,
         context,
         reply -> {
-          if (!(reply instanceof Refusal)) {
+          if (!(RoutedRefusal.removeRoute(reply) instanceof Refusal)) {
             meter.chargeWork(Work.RIDER_ANSWER);
           }
           responder.reply(reply);
