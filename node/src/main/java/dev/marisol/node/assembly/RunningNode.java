@@ -11,6 +11,8 @@ import dev.marisol.services.availability.PollBudget;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.booking.BookingService;
 import dev.marisol.services.call.RecentReplies;
+import dev.marisol.services.membership.ChainMembership;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.StatusMessage.Ping;
@@ -42,6 +44,7 @@ public final class RunningNode implements RiderHandler {
   private final InjectedRefusals refusals;
   private final PollBudget pollBudget;
   private ChainSettings settings;
+  private @Nullable KeyRouter router;
   private Service service;
   private RequestHandler handler;
   private @Nullable LoopAdmission admission;
@@ -53,7 +56,7 @@ public final class RunningNode implements RiderHandler {
     this.environment = environment;
     tier = settings.topology().getTier(nodeIndex);
     staticPool = new StaticPool(settings.getStage(tier), environment.loop(), metrics);
-    replies = new RecentReplies(environment.loop(), settings.topology().countNodes());
+    replies = new RecentReplies(environment.loop(), settings.topology().countSlots());
     stage = ControlledStage.create(settings, tier, environment, metrics);
     if (stage instanceof CpuLimitedStage) {
       metrics.bind(Metric.BACKLOG_NANOS, this::getLoopBacklogNanos);
@@ -142,6 +145,14 @@ public final class RunningNode implements RiderHandler {
     }
   }
 
+  /** Adopts {@code membership} while serving, unless this node has that version or a later one. */
+  public void setMembership(ChainMembership membership) {
+    if (membership.version() > (router == null ? 0 : router.getMembership().version())) {
+      router = new KeyRouter(settings.topology(), membership);
+      service.setMembership(router);
+    }
+  }
+
   public Metrics getMetrics() {
     return metrics;
   }
@@ -199,6 +210,9 @@ public final class RunningNode implements RiderHandler {
     applyControls(assembly);
     service = assembly.createService(stage.getStage());
     handler = scope == null ? service : new ReplaceableService(service, scope);
+    if (router != null) {
+      service.setMembership(router);
+    }
     service.start();
   }
 

@@ -2,6 +2,7 @@ package dev.marisol.node.process;
 
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
 
 /**
@@ -17,6 +18,10 @@ public sealed interface NodeCommand {
     void setConditions(SetConditions command);
 
     void setControls(SetControls command);
+
+    void setMembership(SetMembership command);
+
+    void setAddress(SetAddress command);
 
     void setWarmUp(SetWarmUp command);
 
@@ -42,6 +47,25 @@ public sealed interface NodeCommand {
     @Override
     public void applyTo(Handler handler) {
       handler.setControls(this);
+    }
+  }
+
+  /** Gives the node a version of the membership, which it ignores if it has a later one. */
+  record SetMembership(ChainMembership membership) implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.setMembership(this);
+    }
+  }
+
+  /**
+   * Tells the node that the one at {@code nodeIndex} has moved, unless it knows of a higher {@code
+   * generation}. It closes its connections to the old address, which a silent host would never do.
+   */
+  record SetAddress(int nodeIndex, long generation, NodeAddress address) implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.setAddress(this);
     }
   }
 

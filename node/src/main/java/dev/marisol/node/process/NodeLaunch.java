@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The first line on a node's standard input. {@link NodeCommand} lines follow it.
  *
- * @param addresses every node of the run, by node index
+ * @param addresses by node index, spares included
  * @param bindHost the local address on which this node listens
  * @param token the secret that remote ends must present on the RPC and Raft ports
  * @param dataDirectory a store replica's directory; other tiers ignore it
@@ -27,7 +27,7 @@ public record NodeLaunch(
   public NodeLaunch {
     addresses = List.copyOf(addresses);
     initialCommands = List.copyOf(initialCommands);
-    int nodeCount = settings.topology().countNodes();
+    int nodeCount = settings.topology().countSlots();
     if (addresses.size() != nodeCount) {
       throw new IllegalArgumentException(
           "addresses must have " + nodeCount + " entries, got " + addresses.size());

@@ -62,6 +62,8 @@ final class NodeProcess implements NodeCommand.Handler {
     for (NodeCommand command : launch.initialCommands()) {
       if (command instanceof NodeCommand.SetConditions initial) {
         runtime.setConditions(initial.conditions());
+      } else if (command instanceof NodeCommand.SetAddress move) {
+        runtime.setAddress(move);
       }
     }
     Environment environment = runtime.getEnvironment();
@@ -108,6 +110,16 @@ final class NodeProcess implements NodeCommand.Handler {
   @Override
   public void setControls(NodeCommand.SetControls command) {
     loop.runAndWait(() -> node.setControls(command.settings()));
+  }
+
+  @Override
+  public void setMembership(NodeCommand.SetMembership command) {
+    loop.runAndWait(() -> node.setMembership(command.membership()));
+  }
+
+  @Override
+  public void setAddress(NodeCommand.SetAddress command) {
+    runtime.setAddress(command);
   }
 
   @Override

@@ -9,19 +9,15 @@ import dev.marisol.runtime.file.FileStorage;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.NettyTransport;
 import dev.marisol.runtime.netty.PollSchedule;
-import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.services.protocol.ProtocolCodec;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.store.disk.DataDirectoryException;
 import dev.marisol.services.store.replication.ReplicationCodec;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +28,8 @@ final class NodeRuntime {
   private final Environment environment;
   private @Nullable FileStorage storage;
 
-  private record NetworkLoop(NettyEventLoop loop, NetworkFaults faults, NettyTransport transport) {}
+  private record NetworkLoop(
+      NettyEventLoop loop, NetworkFaults faults, NettyTransport transport, AddressBook addresses) {}
 
   NodeRuntime(NodeLaunch launch) throws IOException {
     Tier tier = launch.settings().topology().getTier(launch.nodeIndex());
@@ -97,6 +94,17 @@ final class NodeRuntime {
     }
   }
 
+  /** Blocks until every loop dials the new address, and has closed its connections to the old. */
+  void setAddress(NodeCommand.SetAddress move) {
+    for (NetworkLoop networkLoop : networkLoops) {
+      if (networkLoop.addresses().applyMove(move)) {
+        networkLoop
+            .loop()
+            .runAndWait(() -> networkLoop.transport().closeConnections(move.nodeIndex()));
+      }
+    }
+  }
+
   void waitUntilListening() {
     networkLoops.forEach(networkLoop -> networkLoop.transport().waitUntilListening());
   }
@@ -107,32 +115,17 @@ final class NodeRuntime {
       MessageCodec codec,
       ToIntFunction<NodeAddress> port,
       boolean isFailStop) {
-    NodeAddress local = launch.addresses().get(launch.nodeIndex());
-    List<NodeAddress> addresses = launch.addresses();
-    BiFunction<String, Integer, SocketAddress> resolver = createResolver(launch);
+    AddressBook addresses = new AddressBook(launch, port);
     var settings =
         new NettyTransport.Settings(
             launch.nodeIndex(),
-            addresses.size(),
-            resolver.apply(launch.bindHost(), port.applyAsInt(local)),
-            addresses.stream()
-                    .map(remote -> resolver.apply(remote.host(), port.applyAsInt(remote)))
-                    .toList()
-                ::get,
+            launch.addresses().size(),
+            addresses.getBindAddress(),
+            addresses::getAddress,
             launch.token());
     NetworkFaults faults = new NetworkFaults(loop);
     return new NetworkLoop(
-        loop, faults, new NettyTransport(loop, codec, faults, settings, isFailStop));
-  }
-
-  /** Nodes that are all on loopback use Unix sockets, whose system calls cost less than TCP's. */
-  private static BiFunction<String, Integer, SocketAddress> createResolver(NodeLaunch launch) {
-    boolean isSingleHost =
-        launch.addresses().stream().allMatch(address -> address.host().equals("127.0.0.1"));
-    return isSingleHost && Sockets.supportsUnixSockets()
-        ? (host, port) ->
-            Sockets.getUnixAddress("marisol-" + launch.token().hashCode() + "-" + port)
-        : InetSocketAddress::new;
+        loop, faults, new NettyTransport(loop, codec, faults, settings, isFailStop), addresses);
   }
 
   /** A node that joins a running chain must not repeat the incarnation that it drew before. */

@@ -84,6 +84,27 @@ class NodeMainIT {
   }
 
   @Test
+  void followsAReplicaToANewAddressAndIgnoresAnEarlierMove() throws Exception {
+    startChain();
+    String booking = waitForStatus("PUT", 200);
+    processes.get(STORE).destroyForcibly().waitFor();
+    NodeAddress oldAddress = addresses.set(STORE, NodeAddress.acquireOnLoopback(ports));
+    waitForEvent(startNode(STORE), new NodeEvent.Ready());
+
+    for (Process process : processes.subList(0, STORE)) {
+      for (NodeCommand move :
+          List.of(
+              new NodeCommand.SetAddress(STORE, 2, addresses.get(STORE)),
+              new NodeCommand.SetAddress(STORE, 1, oldAddress))) {
+        writeLine(process, NodeProtocol.COMMANDS.encode(move));
+        waitForEvent(process, new NodeEvent.Confirmed());
+      }
+    }
+
+    assertThat(waitForStatus("GET", 200)).isEqualTo(booking);
+  }
+
+  @Test
   @EnabledOnOs(OS.LINUX)
   void refusesABookingThatExpiredWhileTheGatewayWasStopped() throws Exception {
     startChain();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import java.util.Collections;
@@ -24,6 +25,8 @@ class NodeProtocolTest {
             new NodeCommand.SetWarmUp(true),
             new NodeCommand.ExpireQueue(),
             new NodeCommand.FlushCache(),
+            new NodeCommand.SetMembership(ChainMembership.createInitial(settings.topology())),
+            new NodeCommand.SetAddress(3, 2, new NodeAddress("b", 4, 5, 6)),
             new NodeCommand.VerifyFiles(),
             new NodeCommand.PreloadCache(
                 new WarmState(List.of(7), List.of(Long.MAX_VALUE), List.of(7, 8), List.of(1, 2))));

@@ -7,7 +7,9 @@ import dev.marisol.runtime.Transport;
 import dev.marisol.runtime.fault.NetworkFaults;
 import io.netty.channel.Channel;
 import java.net.SocketAddress;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,9 @@ public final class NettyTransport implements Transport {
 
   /** The accepted connections without a valid handshake, oldest first. */
   private final Set<Channel> unverifiedChannels = new LinkedHashSet<>();
+
+  /** The open and pending connections that this node has dialed, with the node index of each. */
+  private final Map<Channel, Integer> dialedChannels = new HashMap<>();
 
   private int acceptedCount;
 
@@ -91,7 +96,24 @@ public final class NettyTransport implements Transport {
       return;
     }
     var lifecycle = new ConnectionLifecycle(endpoint.loop(), onOpen, onFailure);
-    lifecycle.connect(address.get(), channel -> addConnection(channel, nodeIndex, lifecycle));
+    lifecycle.connect(
+        address.get(),
+        channel -> {
+          dialedChannels.put(channel, nodeIndex);
+          channel.closeFuture().addListener(closed -> dialedChannels.remove(channel));
+          addConnection(channel, nodeIndex, lifecycle);
+        });
+  }
+
+  /** Closes the open and pending connections that this node has dialed to {@code nodeIndex}. */
+  public void closeConnections(int nodeIndex) {
+    Map.copyOf(dialedChannels)
+        .forEach(
+            (channel, remoteIndex) -> {
+              if (remoteIndex == nodeIndex) {
+                Sockets.close(channel);
+              }
+            });
   }
 
   private void acceptConnection(Channel channel, Function<Connection, ConnectionHandler> acceptor) {

@@ -47,7 +47,8 @@ public final class RpcClient implements Caller {
     IDLE,
     CONNECTING,
     CONNECTED,
-    DOWN
+    DOWN,
+    CLOSED
   }
 
   private final EventLoop loop;
@@ -92,7 +93,7 @@ public final class RpcClient implements Caller {
 
   /** Returns whether the last connection or connection attempt failed. */
   public boolean isDown() {
-    return state == State.DOWN;
+    return state == State.DOWN || state == State.CLOSED;
   }
 
   /** Returns the open connection. A server that restarts gets another. */
@@ -107,7 +108,7 @@ public final class RpcClient implements Caller {
   @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
-    if (state == State.DOWN) {
+    if (isDown()) {
       handler.failLater(loop, CallFailure.NOT_SENT);
       return;
     }
@@ -151,7 +152,22 @@ public final class RpcClient implements Caller {
     }
   }
 
+  /** Fails the pending calls and all later ones, and stops reconnecting. */
+  public void close() {
+    Connection open = connection;
+    state = State.CLOSED;
+    connection = null;
+    unsentRequests.clear();
+    if (open != null) {
+      open.close();
+    }
+    pendingCalls.failAll(CallFailure.CONNECTION_LOST);
+  }
+
   private void openConnection() {
+    if (state == State.CLOSED) {
+      return;
+    }
     connector.connect(
         nodeIndex,
         this::onOpen,
@@ -170,16 +186,11 @@ public final class RpcClient implements Caller {
   }
 
   private ConnectionHandler onOpen(Connection opened) {
-    state = State.CONNECTED;
-    connection = opened;
-    reconnectNanos = MIN_RECONNECT_NANOS;
-    for (Frame.Request request : unsentRequests) {
-      if (pendingCalls.contains(request.callId())) {
-        opened.send(request);
-      }
+    if (state == State.CLOSED) {
+      loop.execute(opened::close);
+    } else {
+      useConnection(opened);
     }
-    unsentRequests.clear();
-    listener.onConnected();
     return new ConnectionHandler() {
       @Override
       public void onFrame(Frame frame) {
@@ -196,13 +207,26 @@ public final class RpcClient implements Caller {
       @Override
       public void onClose() {
         List<Frame.Request> requests = opened.listRequestsToResend();
-        if (requests.isEmpty()) {
+        if (requests.isEmpty() || state == State.CLOSED) {
           onDisconnect(CallFailure.CONNECTION_LOST);
         } else {
           replaceConnection(requests);
         }
       }
     };
+  }
+
+  private void useConnection(Connection opened) {
+    state = State.CONNECTED;
+    connection = opened;
+    reconnectNanos = MIN_RECONNECT_NANOS;
+    for (Frame.Request request : unsentRequests) {
+      if (pendingCalls.contains(request.callId())) {
+        opened.send(request);
+      }
+    }
+    unsentRequests.clear();
+    listener.onConnected();
   }
 
   /**
@@ -233,6 +257,9 @@ public final class RpcClient implements Caller {
   }
 
   private void onDisconnect(CallFailure failure) {
+    if (state == State.CLOSED) {
+      return;
+    }
     state = State.DOWN;
     connection = null;
     unsentRequests.clear();

@@ -39,11 +39,11 @@ public final class AvailabilityCache {
     }
     metrics.increment(Metric.CACHE_MISSES);
     return new Miss(
-        new FillToken(incarnation, clock.nanoTime()),
-        value,
-        table.isFeedCurrent(key),
-        table.countRows(),
-        emptiedAtNanos);
+        issueToken(), value, table.isFeedCurrent(key), table.countRows(), emptiedAtNanos);
+  }
+
+  public FillToken issueToken() {
+    return new FillToken(incarnation, clock.nanoTime());
   }
 
   public int countEntries() {

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletionStage;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +134,14 @@ public final class AvailabilityTable implements CacheStore<Integer, SeatSnapshot
               getFeed(key).getSalesHash(),
               nowNanos - ageNanos,
               nowNanos + ttlNanos));
+    }
+  }
+
+  /** Removes the rows whose keys match {@code isRemoved}. */
+  public void removeKeys(IntPredicate isRemoved) {
+    eviction.removeKeys(isRemoved);
+    for (int key : streamKeys().filter(isRemoved).toArray()) {
+      freeRows.push(rows.remove(key));
     }
   }
 

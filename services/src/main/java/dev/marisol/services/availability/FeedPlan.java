@@ -3,10 +3,11 @@ package dev.marisol.services.availability;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.Tier;
-import dev.marisol.services.settings.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -34,17 +35,17 @@ record FeedPlan(
   /** Bounds the direct polls of a tier to 25 a second for each shard. */
   private static final long DIRECT_INTERVAL_NANOS_PER_NODE = MILLISECONDS.toNanos(40);
 
-  static FeedPlan of(Topology topology, int nodeIndex, long maxStalenessNanos) {
-    List<Integer> relays = listRelays(topology);
+  static FeedPlan of(KeyRouter router, int nodeIndex, long maxStalenessNanos) {
+    List<Integer> relays = listRelays(router);
+    List<Integer> bookingNodes = router.listServingNodes(Tier.BOOKING);
     boolean isRelay = relays.remove(Integer.valueOf(nodeIndex));
     Collections.rotate(relays, nodeIndex);
-    if (topology.bookingNodes() > 2) {
+    if (bookingNodes.size() > 2) {
       // If no relay reaches the store, the other booking nodes do so in their own time slots.
-      relays.add(
-          topology.getFirstIndex(Tier.BOOKING) + 2 + nodeIndex % (topology.bookingNodes() - 2));
+      relays.add(bookingNodes.get(2 + nodeIndex % (bookingNodes.size() - 2)));
       relays.remove(Integer.valueOf(nodeIndex));
     }
-    int tierSize = topology.countNodes(topology.getTier(nodeIndex));
+    int tierSize = router.listServingNodes(router.getTopology().getTier(nodeIndex)).size();
     long relayIntervalNanos = getRelayIntervalNanos(maxStalenessNanos);
     long intervalNanos =
         isRelay
@@ -68,17 +69,22 @@ record FeedPlan(
 
   /**
    * Two booking nodes and two cache nodes, in turns, so that the loss of a tier costs one attempt.
-   * They are at opposite ends of their tiers, which puts them on different hosts.
+   * They are at opposite ends of their tiers, which puts them on different hosts. A node that was
+   * added later is a relay only if too few of the original ones remain.
    */
-  static List<Integer> listRelays(Topology topology) {
-    int firstBooking = topology.getFirstIndex(Tier.BOOKING);
-    int lastCache = topology.getFirstIndex(Tier.CACHE) + topology.cacheNodes() - 1;
-    List<Integer> relays = new ArrayList<>(List.of(firstBooking, lastCache));
-    if (topology.bookingNodes() > 1) {
-      relays.add(firstBooking + 1);
+  static List<Integer> listRelays(KeyRouter router) {
+    List<Integer> bookingNodes = router.listServingNodes(Tier.BOOKING);
+    List<Integer> cacheNodes =
+        router.listServingNodes(Tier.CACHE).stream()
+            .sorted(
+                Comparator.comparingInt(node -> router.getTopology().isSpare(node) ? node : -node))
+            .toList();
+    List<Integer> relays = new ArrayList<>(List.of(bookingNodes.get(0), cacheNodes.get(0)));
+    if (bookingNodes.size() > 1) {
+      relays.add(bookingNodes.get(1));
     }
-    if (topology.cacheNodes() > 1) {
-      relays.add(lastCache - 1);
+    if (cacheNodes.size() > 1) {
+      relays.add(cacheNodes.get(1));
     }
     return relays;
   }

@@ -1,5 +1,7 @@
 package dev.marisol.services.availability;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.admission.QueueDelayLimit;
@@ -13,6 +15,7 @@ import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.call.EndpointFactory;
 import dev.marisol.services.call.RecentReplies;
 import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
@@ -22,6 +25,8 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -41,11 +46,13 @@ public final class FeedPoller {
   private final RandomGenerator random;
   private final Metrics metrics;
   private final ChainSettings.Cache settings;
-  private final FeedPlan plan;
+  private final Environment environment;
+  private final int nodeIndex;
   private final ChangeFeeds feeds;
   private final List<ShardClient> shards;
-  private final List<RpcClient> relays;
+  private final Map<Integer, RpcClient> relaysByNode = new TreeMap<>();
   private final boolean[] isShardUnanswered;
+  private FeedPlan plan;
   private boolean isRelayUnanswered;
   private int relayIndex;
   private long directDueNanos;
@@ -61,11 +68,16 @@ public final class FeedPoller {
     this.random = environment.random();
     this.metrics = metrics;
     this.settings = settings.cache();
-    this.plan = FeedPlan.of(settings.topology(), nodeIndex, settings.cache().maxStalenessNanos());
+    this.environment = environment;
+    this.nodeIndex = nodeIndex;
+    this.plan =
+        FeedPlan.of(
+            KeyRouter.createInitial(settings.topology()),
+            nodeIndex,
+            settings.cache().maxStalenessNanos());
     this.feeds = new ChangeFeeds(shards.size(), plan.isRelay(), loop);
     this.shards = shards;
-    this.relays =
-        plan.otherRelays().stream().map(relay -> new RpcClient(environment, relay)).toList();
+
     this.isShardUnanswered = new boolean[shards.size()];
   }
 
@@ -84,7 +96,7 @@ public final class FeedPoller {
                 QueueDelayLimit.DEFAULT,
                 metrics,
                 null,
-                new RecentReplies(environment.loop(), settings.topology().countNodes()))),
+                new RecentReplies(environment.loop(), settings.topology().countSlots()))),
         metrics);
   }
 
@@ -98,6 +110,17 @@ public final class FeedPoller {
       regularDueNanos = loop.nanoTime();
       directDueNanos = loop.nanoTime() + random.nextLong(plan.directIntervalNanos());
       pollSources();
+    }
+  }
+
+  /** Follows the relays of a new membership, of which this node may now be one. */
+  public void setMembership(KeyRouter router) {
+    plan = FeedPlan.of(router, nodeIndex, settings.maxStalenessNanos());
+    relayIndex %= plan.otherRelays().size();
+    for (int relay : List.copyOf(relaysByNode.keySet())) {
+      if (!plan.otherRelays().contains(relay)) {
+        requireNonNull(relaysByNode.remove(relay)).close();
+      }
     }
   }
 
@@ -131,7 +154,7 @@ public final class FeedPoller {
     }
     boolean shouldFailOver = isLagging || (isRelayUnanswered && !plan.isRelay());
     if (shouldFailOver) {
-      relayIndex = (relayIndex + 1) % relays.size();
+      relayIndex = (relayIndex + 1) % plan.otherRelays().size();
     }
     if (shouldFailOver || !plan.isRelay()) {
       pollRelay();
@@ -143,7 +166,8 @@ public final class FeedPoller {
   private void pollRelay() {
     isRelayUnanswered = true;
     sendPoll(
-        relays.get(relayIndex),
+        relaysByNode.computeIfAbsent(
+            plan.otherRelays().get(relayIndex), relay -> new RpcClient(environment, relay)),
         feeds.createPoll(),
         RequestContext.DEFAULT,
         reply -> {

@@ -3,6 +3,7 @@ package dev.marisol.services.availability;
 import dev.marisol.controls.cache.PopularityEstimator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 
 /**
@@ -24,8 +25,8 @@ public final class FrequencyEviction implements EvictionPolicy {
   private int victimIndex;
 
   /**
-   * The caller counts reads in {@code popularity}. {@code maxKeyCount} may grow, but must not
-   * shrink except at a {@link #clear}.
+   * The caller counts reads in {@code popularity}. {@code maxKeyCount} may change. If it falls
+   * below the number of keys, that number stops growing.
    */
   public FrequencyEviction(IntSupplier maxKeyCount, PopularityEstimator popularity) {
     this.maxKeyCount = maxKeyCount;
@@ -54,6 +55,13 @@ public final class FrequencyEviction implements EvictionPolicy {
     return !residents.isEmpty() && popularity.getCount(candidate) > sampleVictim()
         ? residents.set(victimIndex, candidate)
         : candidate;
+  }
+
+  @Override
+  public void removeKeys(IntPredicate isRemoved) {
+    window.removeIf(isRemoved);
+    residents.removeIf(isRemoved);
+    victimIndex = 0;
   }
 
   @Override

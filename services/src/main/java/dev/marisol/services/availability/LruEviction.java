@@ -1,6 +1,7 @@
 package dev.marisol.services.availability;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.function.IntPredicate;
 
 /** Evicts the least recently used key. */
 public final class LruEviction implements EvictionPolicy {
@@ -23,6 +24,11 @@ public final class LruEviction implements EvictionPolicy {
   public int addKey(int key) {
     keys.add(key);
     return keys.size() > maxKeyCount ? keys.removeFirstInt() : NO_KEY;
+  }
+
+  @Override
+  public void removeKeys(IntPredicate isRemoved) {
+    keys.removeIf(isRemoved);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.marisol.services.availability;
 
-import dev.marisol.services.settings.Placement;
+import dev.marisol.services.membership.KeyRouter;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,20 +12,50 @@ import java.util.BitSet;
  * cache node loses its entries, since that is when the near cache is needed.
  */
 public final class NearCacheQuota {
-  private final Topology topology;
+
   private final int bookingIndex;
   private final double gatewayEntryCount;
   private final int[] entryCounts;
   private final BitSet requestedCounts = new BitSet();
+  private final double maxEntriesPerCacheNode;
+
+  /** By cache node, the share of its keys that are in this node's hash range. */
+  private double[] sharedRanges;
+
+  private double hashShare;
   private double rangeEntryCount;
   private int minEntryCount;
 
   public NearCacheQuota(CacheLayout layout, int nodeIndex) {
-    topology = layout.settings().topology();
+    Topology topology = layout.settings().topology();
     bookingIndex = topology.getTierIndex(nodeIndex);
     gatewayEntryCount =
         (double) layout.countGatewayEntries() * topology.gateways() / topology.bookingNodes();
-    entryCounts = new int[topology.cacheNodes()];
+    entryCounts = new int[topology.countSlots(Tier.CACHE)];
+    maxEntriesPerCacheNode = layout.settings().cache().maxEntries();
+    KeyRouter router = KeyRouter.createInitial(topology);
+    sharedRanges = router.computeSharedRanges(bookingIndex);
+    hashShare = getHashShare(router);
+  }
+
+  /**
+   * Scales the size with this node's new hash range. The reports are forgotten, since they were of
+   * other ranges.
+   */
+  public void setMembership(KeyRouter router) {
+    double tierEntryCount = hashShare == 0 ? 0 : getMaxEntries() / hashShare;
+    double maxTierEntryCount =
+        CacheLayout.NEAR_SHARE
+            * maxEntriesPerCacheNode
+            * router.listServingNodes(Tier.CACHE).size();
+    sharedRanges = router.computeSharedRanges(bookingIndex);
+    hashShare = getHashShare(router);
+    reset((int) (hashShare * Math.min(tierEntryCount, maxTierEntryCount)));
+  }
+
+  /** Returns whether the cache node at {@code cacheIndex} has keys of this node's hash range. */
+  public boolean sharesKeys(int cacheIndex) {
+    return sharedRanges[cacheIndex] > 0;
   }
 
   /** Returns whether to ask a cache node for its count, which must then be recorded, or else 0. */
@@ -39,9 +70,7 @@ public final class NearCacheQuota {
   public void recordEntryCount(int cacheIndex, int entryCount) {
     requestedCounts.clear(cacheIndex);
     if (entryCount > entryCounts[cacheIndex]) {
-      rangeEntryCount +=
-          Placement.getSharedRange(cacheIndex, bookingIndex, topology)
-              * (entryCount - entryCounts[cacheIndex]);
+      rangeEntryCount += sharedRanges[cacheIndex] * (entryCount - entryCounts[cacheIndex]);
       entryCounts[cacheIndex] = entryCount;
     }
   }
@@ -56,5 +85,9 @@ public final class NearCacheQuota {
     Arrays.fill(entryCounts, 0);
     rangeEntryCount = 0;
     minEntryCount = entryCount;
+  }
+
+  private double getHashShare(KeyRouter router) {
+    return router.getMembership().bookingNodes().ranges().getShare(bookingIndex);
   }
 }

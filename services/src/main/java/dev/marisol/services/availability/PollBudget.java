@@ -3,6 +3,7 @@ package dev.marisol.services.availability;
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.Topology;
 
 /**
@@ -20,7 +21,7 @@ public final class PollBudget {
   public PollBudget(Topology topology, long maxStalenessNanos, NanoClock clock) {
     this.clock = clock;
     this.windowNanos = FeedPlan.getRelayIntervalNanos(maxStalenessNanos);
-    this.nanosPerPoll = windowNanos / FeedPlan.listRelays(topology).size();
+    this.nanosPerPoll = windowNanos / FeedPlan.listRelays(KeyRouter.createInitial(topology)).size();
     this.spentUntilNanos = clock.nanoTime();
   }
 

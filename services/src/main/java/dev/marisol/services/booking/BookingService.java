@@ -10,6 +10,7 @@ import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.FeedPoller;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RiderRequest;
@@ -33,6 +34,7 @@ public final class BookingService implements Service, CacheHolder {
   private final StagedHandler stagedHandler;
   private final Metrics metrics;
   private final boolean hasFailover;
+  private final int bookingIndex;
 
   public BookingService(
       ChainSettings settings,
@@ -59,6 +61,7 @@ public final class BookingService implements Service, CacheHolder {
             this::callShard, key -> downstream.getShardClient(key).findLeaderConnection(), metrics);
     this.stagedHandler = new StagedHandler(stage, this::executeRequest);
     this.metrics = metrics;
+    this.bookingIndex = settings.topology().getTierIndex(nodeIndex);
     this.hasFailover = controls.calls().getEndpoints().failover() != null;
     this.riderHandler = controls.calls().wrapHandler(controls.pool().wrap(this::submitRequest));
   }
@@ -67,6 +70,13 @@ public final class BookingService implements Service, CacheHolder {
   public void start() {
     downstream.start();
     poller.start();
+  }
+
+  @Override
+  public void setMembership(KeyRouter router) {
+    downstream.setMembership(router, bookingIndex);
+    poller.setMembership(router);
+    reader.getLocalCaches().setMembership(router, bookingIndex);
   }
 
   /**

@@ -9,7 +9,7 @@ import dev.marisol.controls.cache.CacheStore;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.availability.AvailabilityTable;
 import dev.marisol.services.protocol.SeatSnapshot;
-import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
@@ -36,7 +36,6 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
     private int probeCount;
   }
 
-  private final Topology topology;
   private final EventLoop loop;
   private final RemoteCacheStore cacheTier;
   private final AvailabilityTable near;
@@ -54,12 +53,12 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
       RemoteCacheStore cacheTier,
       AvailabilityTable near,
       AvailabilityTable fallback) {
-    this.topology = topology;
+
     this.loop = loop;
     this.cacheTier = cacheTier;
     this.near = near;
     this.fallback = fallback;
-    this.restoredAtNanos = new long[topology.cacheNodes()];
+    this.restoredAtNanos = new long[topology.countSlots(Tier.CACHE)];
     Arrays.fill(restoredAtNanos, loop.nanoTime());
   }
 
@@ -84,7 +83,7 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
     if (emptiedAtNanos > restoredAtNanos[cacheIndex]) {
       restoredAtNanos[cacheIndex] = loop.nanoTime();
       IntStream.concat(near.streamKeys(), fallback.streamKeys())
-          .filter(key -> Placement.getCacheNode(key, topology) == cacheIndex)
+          .filter(key -> cacheTier.getCacheIndex(key) == cacheIndex)
           .forEach(this::addKey);
     }
   }
@@ -96,7 +95,7 @@ final class CacheHandoff implements CacheStore<Integer, SeatSnapshot> {
   }
 
   private void addKey(int key) {
-    int cacheIndex = Placement.getCacheNode(key, topology);
+    int cacheIndex = cacheTier.getCacheIndex(key);
     Transfer transfer = transfers.get(cacheIndex);
     if (transfer == null) {
       transfer = new Transfer();

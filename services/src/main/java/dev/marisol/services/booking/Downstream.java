@@ -5,12 +5,15 @@ import dev.marisol.services.call.CallStacks;
 import dev.marisol.services.call.Destination;
 import dev.marisol.services.call.Endpoint;
 import dev.marisol.services.call.ShardClient;
+import dev.marisol.services.membership.ChainMembership;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.AdmissionPolicy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A booking node's clients of the cache and store tiers, addressed by key. */
@@ -21,6 +24,8 @@ final class Downstream {
   private final List<Destination> retryingShards = new ArrayList<>();
   private final List<Destination> singleAttemptShards = new ArrayList<>();
   private final @Nullable CacheClient[] caches;
+  private final long closeDelayNanos;
+  private KeyRouter router;
 
   Downstream(Topology topology, BookingControls controls) {
     this.topology = topology;
@@ -31,11 +36,47 @@ final class Downstream {
       retryingShards.add(calls.wrapShard(shard, limiter, /* isRetried= */ true));
       singleAttemptShards.add(calls.wrapShard(shard, limiter, /* isRetried= */ false));
     }
-    this.caches = new CacheClient[topology.cacheNodes()];
+    this.caches = new CacheClient[topology.countSlots(Tier.CACHE)];
+    this.closeDelayNanos = controls.caches().settings().riderTimeoutNanos();
+    this.router = KeyRouter.createInitial(topology);
   }
 
   void start() {
     shards.forEach(ShardClient::keepAlive);
+  }
+
+  /**
+   * Routes keys by {@code newRouter}. It connects to the cache nodes that will get keys of the
+   * booking node at {@code bookingIndex}, and closes the clients of those that have left once their
+   * lookups have ended.
+   */
+  void setMembership(KeyRouter newRouter, int bookingIndex) {
+    router = newRouter;
+    ChainMembership membership = router.getMembership();
+    Set<Integer> members = membership.cacheNodes().listMembers();
+    for (int index = 0; index < caches.length; index++) {
+      CacheClient cache = caches[index];
+      if (cache != null && !members.contains(index)) {
+        caches[index] = null;
+        calls
+            .getEndpoints()
+            .environment()
+            .loop()
+            .schedule(closeDelayNanos, cache.getEndpoint()::close);
+      }
+    }
+    membership
+        .cacheNodes()
+        .nextRanges()
+        .listOverlaps(membership.bookingNodes().nextRanges())
+        .stream()
+        .filter(overlap -> overlap.otherOwner() == bookingIndex)
+        .forEach(overlap -> connectCache(overlap.owner()));
+  }
+
+  /** Returns the index within the cache tier of the node that holds {@code key}. */
+  int getCacheIndex(int key) {
+    return router.getCacheNode(key);
   }
 
   /** Returns the shard of {@code key}, behind all its filters. */
@@ -53,7 +94,7 @@ final class Downstream {
    * that does not share that latency.
    */
   boolean prefersStore(int key) {
-    CacheClient cache = caches[Placement.getCacheNode(key, topology)];
+    CacheClient cache = caches[getCacheIndex(key)];
     if (cache == null || !cache.checkSlowForHoldTime()) {
       return false;
     }
@@ -64,10 +105,13 @@ final class Downstream {
   }
 
   CacheClient getCache(int key) {
-    int index = Placement.getCacheNode(key, topology);
+    return connectCache(getCacheIndex(key));
+  }
+
+  private CacheClient connectCache(int index) {
     CacheClient cache = caches[index];
     if (cache == null) {
-      cache = new CacheClient(topology.getFirstIndex(Tier.CACHE) + index, calls);
+      cache = new CacheClient(topology.getNodeIndex(Tier.CACHE, index), calls);
       caches[index] = cache;
     }
     return cache;

@@ -1,5 +1,7 @@
 package dev.marisol.services.booking;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.cache.CacheLoader;
 import dev.marisol.controls.cache.LookAsideCache;
@@ -18,13 +20,14 @@ import dev.marisol.services.availability.FrequencyEviction;
 import dev.marisol.services.availability.LruEviction;
 import dev.marisol.services.availability.NearCacheQuota;
 import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.membership.ChainMembership;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.CacheMessage.EntryCount;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.CacheMessage.ReadEntryCount;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.settings.ChainSettings;
-import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
@@ -33,6 +36,14 @@ import java.util.function.IntPredicate;
 
 /** The tables inside a booking node, and its counts of reads. */
 final class LocalCaches implements CacheHolder {
+  /**
+   * While cache nodes copy entries to each other, their counts include both copies. So the counts
+   * are ignored for this long after a change of that tier, which is longer than one step of a
+   * change.
+   */
+  private static final long COUNT_DELAY_NANOS = SECONDS.toNanos(1);
+
+  private final EventLoop loop;
   private final CacheControls controls;
   private final CacheLayout layout;
   private final NearCacheQuota quota;
@@ -41,6 +52,8 @@ final class LocalCaches implements CacheHolder {
   private final AvailabilityTable fallback;
   private final RemoteCacheStore cacheTier;
   private final CacheHandoff handoff;
+  private ChainMembership membership;
+  private long countsValidFromNanos;
 
   LocalCaches(
       CacheLayout layout,
@@ -51,6 +64,9 @@ final class LocalCaches implements CacheHolder {
       Metrics metrics) {
     ChainSettings settings = layout.settings();
     this.layout = layout;
+    this.loop = loop;
+    membership = ChainMembership.createInitial(settings.topology());
+    countsValidFromNanos = loop.nanoTime();
     controls = layout.controls();
     quota = new NearCacheQuota(layout, nodeIndex);
     popularity =
@@ -68,7 +84,7 @@ final class LocalCaches implements CacheHolder {
             downstream,
             this::recordMiss,
             key -> requestEntryCount(downstream, key),
-            createConnectionFilter(layout, nodeIndex, loop),
+            createConnectionFilter(controls, quota, loop),
             loop);
     handoff = new CacheHandoff(settings.topology(), loop, cacheTier, near, fallback);
     metrics.bind(Metric.NEAR_CACHE_ENTRIES, near::countRows);
@@ -91,6 +107,24 @@ final class LocalCaches implements CacheHolder {
           .nearCacheMode(layout.mayEvict() ? NearCacheMode.BACKUP : NearCacheMode.READ_FIRST);
     }
     return builder;
+  }
+
+  /** Resizes the near cache for the keys of the node at {@code bookingIndex}, and drops others. */
+  void setMembership(KeyRouter router, int bookingIndex) {
+    ChainMembership previous = membership;
+    membership = router.getMembership();
+    boolean hasNewCaches = !membership.cacheNodes().equals(previous.cacheNodes());
+    boolean hasNewKeys =
+        !membership.bookingNodes().ranges().equals(previous.bookingNodes().ranges());
+    if (hasNewCaches) {
+      countsValidFromNanos = loop.nanoTime() + COUNT_DELAY_NANOS;
+    }
+    if (hasNewCaches || hasNewKeys) {
+      quota.setMembership(router);
+    }
+    if (hasNewKeys) {
+      near.removeKeys(key -> router.getBookingNode(key) != bookingIndex);
+    }
   }
 
   RemoteCacheStore getCacheTier() {
@@ -122,7 +156,7 @@ final class LocalCaches implements CacheHolder {
 
   /** A miss reports its node's entry count, but a node that is warm may give only hits. */
   private void requestEntryCount(Downstream downstream, int key) {
-    int cacheIndex = Placement.getCacheNode(key, layout.settings().topology());
+    int cacheIndex = downstream.getCacheIndex(key);
     if (controls.hasNearCache() && quota.tryRequestEntryCount(cacheIndex)) {
       downstream
           .getCache(key)
@@ -133,14 +167,18 @@ final class LocalCaches implements CacheHolder {
               layout.settings().riderTimeoutNanos(),
               ReplyHandler.of(
                   reply ->
-                      quota.recordEntryCount(
+                      recordEntryCount(
                           cacheIndex, reply instanceof EntryCount count ? count.entryCount() : 0),
                   failure -> quota.recordEntryCount(cacheIndex, 0)));
     }
   }
 
+  private void recordEntryCount(int cacheIndex, int entryCount) {
+    quota.recordEntryCount(cacheIndex, loop.nanoTime() < countsValidFromNanos ? 0 : entryCount);
+  }
+
   private void recordMiss(Miss miss, int cacheIndex) {
-    quota.recordEntryCount(cacheIndex, miss.entryCount());
+    recordEntryCount(cacheIndex, miss.entryCount());
     if (controls.hasFallback()) {
       handoff.recordEmptying(cacheIndex, miss.emptiedAtNanos());
     }
@@ -148,15 +186,12 @@ final class LocalCaches implements CacheHolder {
 
   /** Paces the connections to the cache nodes of other booking nodes' keys. */
   private static IntPredicate createConnectionFilter(
-      CacheLayout layout, int nodeIndex, EventLoop loop) {
-    ChainSettings settings = layout.settings();
-    if (!layout.controls().hasFallback() || !layout.controls().hasKeyAffinity()) {
+      CacheControls controls, NearCacheQuota quota, EventLoop loop) {
+    if (!controls.hasFallback() || !controls.hasKeyAffinity()) {
       return cacheIndex -> true;
     }
-    int bookingIndex = settings.topology().getTierIndex(nodeIndex);
+
     ConnectionPacer pacer = new ConnectionPacer(loop, loop::getLagNanos);
-    return cacheIndex ->
-        Placement.getSharedRange(cacheIndex, bookingIndex, settings.topology()) > 0
-            || pacer.tryConnect(cacheIndex);
+    return cacheIndex -> quota.sharesKeys(cacheIndex) || pacer.tryConnect(cacheIndex);
   }
 }

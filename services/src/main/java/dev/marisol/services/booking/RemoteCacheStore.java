@@ -12,12 +12,12 @@ import dev.marisol.controls.routing.Health;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.ReplyHandler;
-import dev.marisol.services.protocol.CacheMessage.Fill;
-import dev.marisol.services.protocol.CacheMessage.FillToken;
+import dev.marisol.services.availability.ClockReading;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
@@ -29,20 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The cache tier, as a booking node's {@link CacheStore}. */
 final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
-
-  /** NTP slews a clock by at most 500 parts per million, so two differ by at most a thousandth. */
-  private static final long CLOCK_DRIFT_DIVISOR = 1000;
-
-  /** A cache node's clock showed at least the time in {@code token} at {@code receivedAtNanos}. */
-  private record ClockReading(FillToken token, long receivedAtNanos) {
-    /** Returns a token that is no later on that clock than {@code localNanos} is on this node's. */
-    FillToken createToken(long localNanos) {
-      long offsetNanos = localNanos - receivedAtNanos;
-      return new FillToken(
-          token.incarnation(),
-          token.issuedAtNanos() + offsetNanos - Math.abs(offsetNanos) / CLOCK_DRIFT_DIVISOR);
-    }
-  }
 
   private final Topology topology;
   private final Downstream downstream;
@@ -70,12 +56,12 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     this.hitListener = hitListener;
     this.mayConnect = mayConnect;
     this.clock = clock;
-    this.readings = new ClockReading[topology.cacheNodes()];
+    this.readings = new ClockReading[topology.countSlots(Tier.CACHE)];
   }
 
   @Override
   public CompletionStage<CacheLookup<SeatSnapshot>> get(Integer key, RequestContext context) {
-    if (isBypassed || !mayConnect.test(Placement.getCacheNode(key, topology))) {
+    if (isBypassed || !mayConnect.test(downstream.getCacheIndex(key))) {
       return completedFuture(new CacheLookup.Unavailable<>());
     }
     CacheClient cache = downstream.getCache(key);
@@ -101,21 +87,9 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
 
   @Override
   public void put(Integer key, CacheEntry<SeatSnapshot> entry) {
-    ClockReading reading = readings[Placement.getCacheNode(key, topology)];
+    ClockReading reading = readings[downstream.getCacheIndex(key)];
     if (reading != null) {
-      FillToken token = reading.createToken(entry.currentAtNanos());
-      SeatSnapshot value = entry.value();
-      downstream
-          .getCache(key)
-          .getEndpoint()
-          .send(
-              new Fill(
-                  key,
-                  token,
-                  value.sold(),
-                  value.version(),
-                  value.salesHash(),
-                  entry.expiresAtNanos() - entry.currentAtNanos()));
+      downstream.getCache(key).getEndpoint().send(reading.createFill(key, SeatSnapshot.of(entry)));
     }
   }
 
@@ -133,6 +107,11 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     return acceptsFills(key) && !staleFeeds.get(getFeedIndex(key));
   }
 
+  /** Returns the index within the cache tier of the node that holds {@code key}. */
+  int getCacheIndex(int key) {
+    return downstream.getCacheIndex(key);
+  }
+
   /** Runs {@code read}, whose lookups find this store unavailable and send nothing. */
   void runBypassed(Runnable read) {
     isBypassed = true;
@@ -145,7 +124,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
 
   /** Returns whether the node of {@code key} has room for a fill, and would store it. */
   boolean acceptsFills(int key) {
-    int cacheIndex = Placement.getCacheNode(key, topology);
+    int cacheIndex = downstream.getCacheIndex(key);
     if (readings[cacheIndex] == null) {
       return false;
     }
@@ -160,7 +139,7 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
 
   /** Looks {@code key} up if its node is healthy and has given no token, as only a miss does. */
   boolean tryRequestToken(int key) {
-    int cacheIndex = Placement.getCacheNode(key, topology);
+    int cacheIndex = downstream.getCacheIndex(key);
     boolean isNeeded =
         readings[cacheIndex] == null
             && mayConnect.test(cacheIndex)
@@ -172,15 +151,17 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
   }
 
   private int getFeedIndex(int key) {
-    return Placement.getCacheNode(key, topology) * topology.storeShards()
-        + Placement.getShard(key, topology);
+    return getFeedIndex(key, downstream.getCacheIndex(key));
   }
 
-  private CacheLookup<SeatSnapshot> recordMiss(int key, Miss miss) {
-    int cacheIndex = Placement.getCacheNode(key, topology);
+  private int getFeedIndex(int key, int cacheIndex) {
+    return cacheIndex * topology.storeShards() + Placement.getShard(key, topology);
+  }
+
+  private CacheLookup<SeatSnapshot> recordMiss(int key, int cacheIndex, Miss miss) {
     missListener.accept(miss, cacheIndex);
     readings[cacheIndex] = new ClockReading(miss.token(), clock.nanoTime());
-    staleFeeds.set(getFeedIndex(key), !miss.feedCurrent());
+    staleFeeds.set(getFeedIndex(key, cacheIndex), !miss.feedCurrent());
     return CacheLookup.of(miss.expired() == null ? null : miss.expired().toEntry(clock));
   }
 
@@ -195,12 +176,16 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
     /** After a silence, completes with the first reply to the original or the repeated call. */
     private @Nullable CompletableFuture<CacheLookup<SeatSnapshot>> lateResult;
 
+    /** The node that was last asked. The key may have moved by the time of its reply. */
+    private int cacheIndex;
+
     PendingGet(int key, RequestContext context) {
       this.key = key;
       this.context = context;
     }
 
     PendingGet send() {
+      cacheIndex = downstream.getCacheIndex(key);
       downstream.getCache(key).call(new Get(key), context, Deadline.NEVER, this);
       return this;
     }
@@ -216,7 +201,9 @@ final class RemoteCacheStore implements CacheStore<Integer, SeatSnapshot> {
         complete(new CacheLookup.Hit<>(hit.toEntry(clock)));
       } else {
         complete(
-            reply instanceof Miss miss ? recordMiss(key, miss) : new CacheLookup.Unavailable<>());
+            reply instanceof Miss miss
+                ? recordMiss(key, cacheIndex, miss)
+                : new CacheLookup.Unavailable<>());
       }
     }
 

@@ -15,10 +15,12 @@ import dev.marisol.services.availability.FeedPoller;
 import dev.marisol.services.availability.FrequencyEviction;
 import dev.marisol.services.availability.LruEviction;
 import dev.marisol.services.availability.WarmState;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.CacheMessage.EntryCount;
 import dev.marisol.services.protocol.CacheMessage.Fill;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.ReadEntryCount;
+import dev.marisol.services.protocol.CacheMessage.ReadFillToken;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.settings.ChainSettings;
@@ -35,6 +37,7 @@ public final class CacheService implements Service, CacheHolder {
 
   private final AvailabilityCache cache;
   private final FeedPoller poller;
+  private final EntryMigration migration;
   private final RequestHandler lookupHandler;
 
   public CacheService(
@@ -55,6 +58,7 @@ public final class CacheService implements Service, CacheHolder {
     AvailabilityTable table =
         new AvailabilityTable(settings, environment.loop(), poller.getFeeds(), eviction);
     cache = new AvailabilityCache(table, environment, metrics);
+    migration = new EntryMigration(settings.topology(), nodeIndex, environment, table);
 
     lookupHandler =
         new StagedHandler(
@@ -80,11 +84,19 @@ public final class CacheService implements Service, CacheHolder {
   }
 
   @Override
+  public void setMembership(KeyRouter router) {
+    poller.setMembership(router);
+    migration.setMembers(router.getMembership().cacheNodes());
+  }
+
+  @Override
   public void handle(Message request, RequestContext context, Responder responder) {
     if (request instanceof Get) {
       lookupHandler.handle(request, context, responder);
     } else if (request instanceof Fill fill) {
       cache.fill(fill);
+    } else if (request instanceof ReadFillToken) {
+      responder.reply(cache.issueToken());
     } else if (request instanceof ReadEntryCount) {
       responder.reply(new EntryCount(cache.countEntries()));
     } else if (request instanceof PollRelay poll) {

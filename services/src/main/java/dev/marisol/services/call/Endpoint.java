@@ -71,6 +71,11 @@ public class Endpoint implements Client<Message, Message>, Caller, RpcClient.Lis
     client.connectIfIdle();
   }
 
+  /** Ends the connection and its timers, for a node that has left its tier. */
+  public void close() {
+    client.close();
+  }
+
   /** Returns a lower bound on the backlog that the node last reported. */
   @Override
   public final long getBacklogNanos() {

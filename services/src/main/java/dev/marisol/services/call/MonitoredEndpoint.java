@@ -61,6 +61,12 @@ final class MonitoredEndpoint extends Endpoint implements FailureDetector.Target
   }
 
   @Override
+  public void close() {
+    detector.stop();
+    super.close();
+  }
+
+  @Override
   public void call(
       Message request, RequestContext context, long timeoutNanos, ReplyHandler handler) {
     boolean isSlow = getRoundTripNanos() > REFUSAL_MARGIN_NANOS;

@@ -7,15 +7,20 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.availability.CacheLayout;
+import dev.marisol.services.membership.ChainMembership;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.RiderRequest;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.StatusMessage.Capacity;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Placement;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Computes the chain's capacity from the nodes' reports: the answered request rate divided by the
@@ -38,7 +43,8 @@ final class CapacityAdvertiser {
 
   private final Topology topology;
   private final EventLoop loop;
-  private final RefillBound refillBound;
+  private final Environment environment;
+  private final CacheLayout caches;
   private final long intervalNanos;
   private final RpcClient[] clients;
 
@@ -46,6 +52,7 @@ final class CapacityAdvertiser {
   private final double[] bookingCounts;
 
   private final List<Responder> waiters = new ArrayList<>();
+  private KeyRouter router;
   private long advertisedCapacity;
   private double unsaturatedCapacity;
   private long surveyedNanos;
@@ -57,13 +64,29 @@ final class CapacityAdvertiser {
     ChainSettings settings = caches.settings();
     this.topology = settings.topology();
     this.loop = environment.loop();
-    this.refillBound = new RefillBound(caches);
+    this.environment = environment;
+    this.caches = caches;
+    this.router = KeyRouter.createInitial(topology);
     this.intervalNanos =
         Math.max(MIN_INTERVAL_NANOS, INTERVAL_NANOS_PER_NODE * topology.countNodes());
-    this.clients = new RpcClient[topology.countNodes()];
+    this.clients = new RpcClient[topology.countSlots()];
     this.bookingCounts = new double[topology.storeShards()];
     this.surveyedNanos = loop.nanoTime() - intervalNanos;
     Arrays.setAll(clients, nodeIndex -> new RpcClient(environment, nodeIndex));
+  }
+
+  /** Surveys the nodes of {@code newRouter} from now on, and stops reconnecting to the others. */
+  void setMembership(KeyRouter newRouter) {
+    KeyRouter previous = router;
+    router = newRouter;
+    for (Tier tier : ChainMembership.TIERS) {
+      Set<Integer> formerNodes = new TreeSet<>(previous.listServingNodes(tier));
+      router.listServingNodes(tier).forEach(formerNodes::remove);
+      for (int nodeIndex : formerNodes) {
+        clients[nodeIndex].close();
+        clients[nodeIndex] = new RpcClient(environment, nodeIndex);
+      }
+    }
   }
 
   void recordRequest(RiderRequest request) {
@@ -83,7 +106,7 @@ final class CapacityAdvertiser {
     }
     waiters.add(responder);
     if (waiters.size() == 1) {
-      new LoadSurvey(topology, this::finishSurvey).start(clients);
+      new LoadSurvey(router, this::finishSurvey).start(clients);
     }
   }
 
@@ -95,13 +118,14 @@ final class CapacityAdvertiser {
       // Nor may a survey without answers, in which the gateways were too busy to report.
       if (capacity > 0 && (utilization < SATURATED_UTILIZATION || unsaturatedCapacity == 0)) {
         unsaturatedCapacity =
-            refillBound.limitCapacity(
-                capacity,
-                smoothStoreCapacity(survey.getStoreCapacity()),
-                Arrays.stream(bookingCounts)
-                    .map(count -> count / Math.max(1, sampleCount))
-                    .summaryStatistics(),
-                survey.listPopularityReports());
+            new RefillBound(caches, router)
+                .limitCapacity(
+                    capacity,
+                    smoothStoreCapacity(survey.getStoreCapacity()),
+                    Arrays.stream(bookingCounts)
+                        .map(count -> count / Math.max(1, sampleCount))
+                        .summaryStatistics(),
+                    survey.listPopularityReports());
       }
       advertisedCapacity = Math.round(Math.min(capacity, unsaturatedCapacity));
     }

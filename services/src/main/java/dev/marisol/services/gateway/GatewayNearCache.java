@@ -20,6 +20,7 @@ import dev.marisol.services.availability.FrequencyEviction;
 import dev.marisol.services.availability.RefusalException;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.call.Destination;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.protocol.SeatSnapshot;
 import dev.marisol.services.settings.ChainSettings;
@@ -84,6 +85,10 @@ final class GatewayNearCache implements RequestHandler, CacheHolder {
 
   void start() {
     poller.start();
+  }
+
+  void setMembership(KeyRouter router) {
+    poller.setMembership(router);
   }
 
   @Override

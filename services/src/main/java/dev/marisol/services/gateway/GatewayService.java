@@ -12,6 +12,7 @@ import dev.marisol.services.availability.CacheHolder;
 import dev.marisol.services.availability.CacheLayout;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.call.CallStacks;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
@@ -66,7 +67,7 @@ public final class GatewayService implements Service, CacheHolder {
     this.bookingTier = new BookingTierClient(settings, controls);
 
     this.advertiser = new CapacityAdvertiser(controls.caches(), environment);
-    this.routes = new RouteReporter(controls.calls().wrapBookingTier(bookingTier.getBalancer()));
+    this.routes = new RouteReporter(controls.calls().wrapBookingTier(bookingTier));
     this.forwarder =
         controls.calls().hasBudget()
             ? new RepeatClassifier(settings.topology(), controls.balancing(), loop, routes::call)
@@ -92,6 +93,15 @@ public final class GatewayService implements Service, CacheHolder {
     bookingTier.start();
     if (nearCache != null) {
       nearCache.start();
+    }
+  }
+
+  @Override
+  public void setMembership(KeyRouter router) {
+    bookingTier.setMembership(router);
+    advertiser.setMembership(router);
+    if (nearCache != null) {
+      nearCache.setMembership(router);
     }
   }
 

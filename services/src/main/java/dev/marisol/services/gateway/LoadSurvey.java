@@ -6,6 +6,7 @@ import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.StatusMessage.LoadReport;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.protocol.StatusMessage.ReadLoad;
@@ -28,22 +29,24 @@ final class LoadSurvey {
   private static final int MAX_SAMPLED_BOOKING_NODES = 16;
 
   private final Topology topology;
+  private final KeyRouter router;
   private final Consumer<LoadSurvey> onDone;
   private final LoadReport[] loads;
   private final Map<Integer, PopularityReport> popularityByNode = new TreeMap<>();
   private int openCount;
 
-  LoadSurvey(Topology topology, Consumer<LoadSurvey> onDone) {
-    this.topology = topology;
+  LoadSurvey(KeyRouter router, Consumer<LoadSurvey> onDone) {
+    this.router = router;
+    this.topology = router.getTopology();
     this.onDone = onDone;
-    this.loads = new LoadReport[topology.countNodes()];
+    this.loads = new LoadReport[topology.countSlots()];
     Arrays.fill(loads, new LoadReport(0, 0, 0));
   }
 
   /** Asks {@code clients}, which are indexed by node. */
   void start(RpcClient[] clients) {
-    for (int nodeIndex = 0; nodeIndex < clients.length; nodeIndex++) {
-      askNode(clients, nodeIndex, new ReadLoad());
+    for (Tier tier : Tier.values()) {
+      listNodes(tier).forEach(nodeIndex -> askNode(clients, nodeIndex, new ReadLoad()));
     }
     listNodes(Tier.BOOKING)
         .limit(MAX_SAMPLED_BOOKING_NODES)
@@ -89,8 +92,7 @@ final class LoadSurvey {
   }
 
   private IntStream listNodes(Tier tier) {
-    return IntStream.range(
-        topology.getFirstIndex(tier), topology.getFirstIndex(tier) + topology.countNodes(tier));
+    return router.listServingNodes(tier).stream().mapToInt(Integer::intValue);
   }
 
   private void askNode(RpcClient[] clients, int nodeIndex, Message request) {

@@ -4,14 +4,16 @@ import dev.marisol.controls.cache.Expiry;
 import dev.marisol.controls.cache.KeyGroup;
 import dev.marisol.controls.cache.RefillModel;
 import dev.marisol.services.availability.CacheLayout;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.settings.Tier;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 
 /** Lowers a capacity until 80% of it recovers from an empty cache, as the recovery promise says. */
-record RefillBound(CacheLayout caches) {
+record RefillBound(CacheLayout caches, KeyRouter router) {
   private static final double PROMISED_LOAD_SHARE = 0.8;
 
   private static final double PROMISED_GOODPUT = 0.9;
@@ -45,7 +47,7 @@ record RefillBound(CacheLayout caches) {
     if (totalRate == 0 || storeCapacity == 0) {
       return capacity;
     }
-    double nodesPerReport = (double) caches.settings().topology().bookingNodes() / reports.size();
+    double nodesPerReport = (double) router.listServingNodes(Tier.BOOKING).size() / reports.size();
     List<KeyGroup> groups = new ArrayList<>();
     double nearEntryCount = 0;
     for (RatedReport rated : reports) {
@@ -66,7 +68,8 @@ record RefillBound(CacheLayout caches) {
             groups,
             storeCapacity,
             bookingShare,
-            (double) caches.getTierCapacity(),
+            (double) caches.settings().cache().maxEntries()
+                * router.listServingNodes(Tier.CACHE).size(),
             getLifetimeSeconds());
     double windowSeconds = caches.settings().cache().recoveryWindowNanos() / 1e9;
     double rate = rateFactor * PROMISED_LOAD_SHARE * capacity / MODEL_MARGIN;

@@ -14,8 +14,11 @@ public sealed interface CacheMessage extends Message {
   /** As in a {@link Miss}, for a caller that has had none. */
   record EntryCount(int entryCount) implements CacheMessage {}
 
-  /** The cache process and its clock at a miss. A later store read is at least this recent. */
-  record FillToken(long incarnation, long issuedAtNanos) {}
+  /** Answered at once by {@link FillToken}, for a cache node that copies entries to another. */
+  record ReadFillToken() implements CacheMessage {}
+
+  /** The cache process and its clock at a reply. A later store read is at least this recent. */
+  record FillToken(long incarnation, long issuedAtNanos) implements CacheMessage {}
 
   /**
    * No entry is within its TTL and the staleness bound.

@@ -9,6 +9,7 @@ import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.CacheMessage.ReadEntryCount;
+import dev.marisol.services.protocol.CacheMessage.ReadFillToken;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
@@ -202,6 +203,8 @@ public final class ProtocolCodec implements MessageCodec {
         EntryCount.class,
         (message, output) -> output.writeInt(message.entryCount()),
         input -> new EntryCount(input.readInt())),
+    new Format<>(ReadFillToken.class, (message, output) -> {}, input -> new ReadFillToken()),
+    new Format<>(FillToken.class, ProtocolCodec::writeToken, ProtocolCodec::readToken),
     new Format<>(ReadSyncTime.class, (message, output) -> {}, input -> new ReadSyncTime()),
     new Format<>(Ping.class, (message, output) -> {}, input -> new Ping()),
     new Format<>(

@@ -3,11 +3,14 @@ package dev.marisol.services.settings;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * Maps keys to nodes. The shard hash is part of the store's disk format. Cache and booking nodes
- * divide one hash range, so that a booking node's keys are on few cache nodes. With {@link
- * CachePlacement#ALIGNED} it is the shards' range.
+ * Maps keys to shards, and to the nodes with which a chain starts. The shard hash is part of the
+ * store's disk format. Cache and booking nodes divide one hash range, so that a booking node's keys
+ * are on few cache nodes. With {@link CachePlacement#ALIGNED} it is the shards' range.
  */
 public final class Placement {
+  /** The size of the hash range that the booking and cache nodes divide. */
+  public static final long HASH_COUNT = 1L << 32;
+
   private static final long SHARD_SALT = 1L << 32;
   private static final long CACHE_SALT = 2L << 32;
   private static final long FALLBACK_SALT = 3L << 32;
@@ -38,8 +41,22 @@ public final class Placement {
 
   /** Returns the index within the booking tier of the node that {@code key} has affinity to. */
   public static int getBookingNode(int key, Topology topology) {
+    return (int) ((getHash(key, topology) * topology.bookingNodes()) >>> 32);
+  }
+
+  /** Returns the position of {@code key} in the hash range of the booking and cache nodes. */
+  public static long getHash(int key, Topology topology) {
     long salt = topology.cachePlacement() == CachePlacement.ALIGNED ? SHARD_SALT : CACHE_SALT;
-    return hashToRange(salt + key, topology.bookingNodes());
+    return HashCommon.murmurHash3(salt + key) >>> 32;
+  }
+
+  /** Returns the lowest hash of the node at {@code tierIndex}, in a tier other than the store. */
+  public static long getFirstHash(Tier tier, int tierIndex, Topology topology) {
+    CacheRange range =
+        tier == Tier.CACHE
+            ? getCacheRange(tierIndex, topology)
+            : new CacheRange(tierIndex, tierIndex + 1L, topology.countNodes(tier));
+    return -Math.floorDiv(-range.start() * HASH_COUNT, range.partCount());
   }
 
   /** Returns the share of a cache node's keys that have affinity to one booking node. */

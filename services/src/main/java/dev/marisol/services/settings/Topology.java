@@ -1,7 +1,15 @@
 package dev.marisol.services.settings;
 
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
 /**
- * Node counts. Node indexes run through the tiers in order, and through the store shard by shard.
+ * The node counts with which a chain starts. Node indexes run through the tiers in order, and
+ * through the store shard by shard. The indexes of the {@link Spares} follow, again by tier.
+ *
+ * <p>A <em>slot</em> is a node index, whether or not a process runs there. It always has the same
+ * tier and name.
  */
 public record Topology(
     int gateways,
@@ -9,9 +17,81 @@ public record Topology(
     int cacheNodes,
     int storeShards,
     int replicas,
-    CachePlacement cachePlacement) {
+    CachePlacement cachePlacement,
+    Spares spares) {
+
+  /** The slots in which each tier can start further nodes while the chain runs. */
+  public record Spares(int gateways, int bookingNodes, int cacheNodes) {
+    public static final Spares NONE = new Spares(0, 0, 0);
+
+    int countSlots(Tier tier) {
+      return switch (tier) {
+        case GATEWAY -> gateways;
+        case BOOKING -> bookingNodes;
+        case CACHE -> cacheNodes;
+        case STORE -> 0;
+      };
+    }
+  }
+
+  public Topology(
+      int gateways,
+      int bookingNodes,
+      int cacheNodes,
+      int storeShards,
+      int replicas,
+      CachePlacement cachePlacement) {
+    this(gateways, bookingNodes, cacheNodes, storeShards, replicas, cachePlacement, Spares.NONE);
+  }
+
   public Topology(int gateways, int bookingNodes, int cacheNodes, int storeShards, int replicas) {
     this(gateways, bookingNodes, cacheNodes, storeShards, replicas, CachePlacement.INDEPENDENT);
+  }
+
+  /** Returns this topology with the spares that let each tier grow to {@code maxCountOfTier}. */
+  public Topology withMaxCounts(ToIntFunction<Tier> maxCountOfTier) {
+    ToIntFunction<Tier> spareCount =
+        tier -> Math.max(0, maxCountOfTier.applyAsInt(tier) - countNodes(tier));
+    return new Topology(
+        gateways,
+        bookingNodes,
+        cacheNodes,
+        storeShards,
+        replicas,
+        cachePlacement,
+        new Spares(
+            spareCount.applyAsInt(Tier.GATEWAY),
+            spareCount.applyAsInt(Tier.BOOKING),
+            spareCount.applyAsInt(Tier.CACHE)));
+  }
+
+  /** Returns the number of node indexes, spares included. */
+  public int countSlots() {
+    return getFirstSpareIndex(Tier.STORE);
+  }
+
+  /** Returns the most nodes that {@code tier} can have. */
+  public int countSlots(Tier tier) {
+    return countNodes(tier) + spares.countSlots(tier);
+  }
+
+  /** Returns the node indexes of {@code tier}, spares included, in tier order. */
+  public List<Integer> listSlots(Tier tier) {
+    return IntStream.range(0, countSlots(tier))
+        .mapToObj(index -> getNodeIndex(tier, index))
+        .toList();
+  }
+
+  /** Returns the node index of the node at {@code tierIndex} within {@code tier}. */
+  public int getNodeIndex(Tier tier, int tierIndex) {
+    return tierIndex < countNodes(tier)
+        ? getFirstIndex(tier) + tierIndex
+        : getFirstSpareIndex(tier) + tierIndex - countNodes(tier);
+  }
+
+  /** Returns whether {@code nodeIndex} has no process when the chain starts. */
+  public boolean isSpare(int nodeIndex) {
+    return nodeIndex >= countNodes();
   }
 
   public int countNodes() {
@@ -42,17 +122,24 @@ public record Topology(
 
   public Tier getTier(int nodeIndex) {
     for (Tier tier : Tier.values()) {
-      if (nodeIndex >= 0 && nodeIndex < getFirstIndex(tier) + countNodes(tier)) {
+      int endIndex =
+          isSpare(nodeIndex)
+              ? getFirstSpareIndex(tier) + spares.countSlots(tier)
+              : getFirstIndex(tier) + countNodes(tier);
+      if (nodeIndex >= 0 && nodeIndex < endIndex) {
         return tier;
       }
     }
     throw new IllegalArgumentException(
-        "nodeIndex must be in [0, " + countNodes() + "), got " + nodeIndex);
+        "nodeIndex must be in [0, " + countSlots() + "), got " + nodeIndex);
   }
 
   /** Returns a node's index within its tier. */
   public int getTierIndex(int nodeIndex) {
-    return nodeIndex - getFirstIndex(getTier(nodeIndex));
+    Tier tier = getTier(nodeIndex);
+    return isSpare(nodeIndex)
+        ? countNodes(tier) + nodeIndex - getFirstSpareIndex(tier)
+        : nodeIndex - getFirstIndex(tier);
   }
 
   public int getShard(int storeNodeIndex) {
@@ -69,5 +156,15 @@ public record Topology(
     return tier == Tier.STORE
         ? "store-" + getShard(nodeIndex) + "-" + getReplica(nodeIndex)
         : tier.getName() + "-" + getTierIndex(nodeIndex);
+  }
+
+  private int getFirstSpareIndex(Tier tier) {
+    return countNodes()
+        + switch (tier) {
+          case GATEWAY -> 0;
+          case BOOKING -> spares.gateways();
+          case CACHE -> spares.gateways() + spares.bookingNodes();
+          case STORE -> spares.gateways() + spares.bookingNodes() + spares.cacheNodes();
+        };
   }
 }

@@ -7,6 +7,7 @@ import dev.marisol.controls.cache.Expiry;
 import dev.marisol.controls.cache.KeyGroup;
 import dev.marisol.services.availability.CacheControls;
 import dev.marisol.services.availability.CacheLayout;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.protocol.StatusMessage.PopularityReport;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
@@ -50,7 +51,8 @@ class RefillBoundTest {
     RefillBound bound =
         new RefillBound(
             new CacheLayout(
-                settings, new CacheControls(true, true, true, true, true, Expiry.DEFERRED)));
+                settings, new CacheControls(true, true, true, true, true, Expiry.DEFERRED)),
+            KeyRouter.createInitial(settings.topology()));
 
     double capacity =
         bound.limitCapacity(

@@ -11,6 +11,7 @@ import dev.marisol.services.protocol.CacheMessage.FillToken;
 import dev.marisol.services.protocol.CacheMessage.Get;
 import dev.marisol.services.protocol.CacheMessage.Miss;
 import dev.marisol.services.protocol.CacheMessage.ReadEntryCount;
+import dev.marisol.services.protocol.CacheMessage.ReadFillToken;
 import dev.marisol.services.protocol.RelayMessage.PollRelay;
 import dev.marisol.services.protocol.RelayMessage.RelayedChanges;
 import dev.marisol.services.protocol.RelayMessage.ShardChanges;
@@ -66,6 +67,8 @@ class ProtocolCodecTest {
           new BookingResult(BookingResult.Status.EXISTING, 6, 7),
           new ReadBooking(5, "b_2"),
           new ReadEntryCount(),
+          new ReadFillToken(),
+          new FillToken(-3, 4),
           new EntryCount(7),
           new PollChanges(6),
           new PollRelay(List.of(1L, PollChanges.LATEST)),
