@@ -57,31 +57,33 @@ public final class Http1Client {
   }
 
   /**
-   * Resolves the host of {@code origin}, once. With https, the server's certificate must be trusted
-   * by this JVM and match that host.
+   * Creates a client that connects to {@code address}. With https, the server's certificate must be
+   * trusted by this JVM and match the host name of that address.
    *
-   * @param origin gives the scheme, host and port; its path is not used
+   * @param origin gives the scheme and the {@code Host} header; its path is not used
    * @param maxBodyBytes how much of each response's body is kept
    */
-  public Http1Client(NettyEventLoop loop, URI origin, int maxBodyBytes) {
-    this(loop, origin, maxBodyBytes, false);
+  public Http1Client(NettyEventLoop loop, URI origin, InetSocketAddress address, int maxBodyBytes) {
+    this(loop, origin, address, maxBodyBytes, false);
   }
 
   /** {@code variesLocalAddress} is for a server that accepts every loopback address. */
-  Http1Client(NettyEventLoop loop, URI origin, int maxBodyBytes, boolean variesLocalAddress) {
-    this.variesLocalAddress = variesLocalAddress;
+  Http1Client(
+      NettyEventLoop loop,
+      URI origin,
+      InetSocketAddress address,
+      int maxBodyBytes,
+      boolean variesLocalAddress) {
     boolean isSecure = "https".equalsIgnoreCase(origin.getScheme());
-    if (origin.getHost() == null || !(isSecure || "http".equalsIgnoreCase(origin.getScheme()))) {
+    if (origin.getRawAuthority() == null
+        || !(isSecure || "http".equalsIgnoreCase(origin.getScheme()))) {
       throw new IllegalArgumentException("origin must be an http or https URL, got " + origin);
     }
     this.loop = loop;
+    this.address = address;
     this.maxBodyBytes = maxBodyBytes;
-    int port = origin.getPort();
-    authority = port < 0 ? origin.getHost() : origin.getHost() + ":" + port;
-    address = new InetSocketAddress(origin.getHost(), port >= 0 ? port : isSecure ? 443 : 80);
-    if (address.isUnresolved()) {
-      throw new IllegalArgumentException("cannot resolve the host of " + origin);
-    }
+    this.variesLocalAddress = variesLocalAddress;
+    authority = origin.getRawAuthority();
     tls = isSecure ? createTlsContext() : null;
   }
 

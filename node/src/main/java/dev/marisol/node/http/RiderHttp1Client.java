@@ -46,7 +46,11 @@ public final class RiderHttp1Client implements Caller {
     URI origin = URI.create("http://" + NetUtil.toSocketAddressString(gateway));
     client =
         new Http1Client(
-            loop, origin, HttpLimits.MAX_RESPONSE_BODY_BYTES, /* variesLocalAddress= */ true);
+            loop,
+            origin,
+            gateway,
+            HttpLimits.MAX_RESPONSE_BODY_BYTES,
+            /* variesLocalAddress= */ true);
     requestCodec = new RequestCodec(inventory, shadowTrains);
     responseCodec = new ResponseCodec(inventory);
   }

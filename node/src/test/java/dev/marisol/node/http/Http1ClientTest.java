@@ -164,7 +164,9 @@ class Http1ClientTest implements Http1Client.ResponseHandler {
   }
 
   private Http1Client createClient(String origin) {
-    return new Http1Client(loop, URI.create(origin), MAX_BODY_BYTES);
+    URI url = URI.create(origin);
+    return new Http1Client(
+        loop, url, new InetSocketAddress(url.getHost(), url.getPort()), MAX_BODY_BYTES);
   }
 
   private String fetchOutcome(String origin) throws InterruptedException {

@@ -95,6 +95,7 @@ public final class GeneratorMain {
           Runtime.getRuntime().halt(1);
         });
     TlsProperties.importProperties();
+    AddressBalancer.disableJvmCache();
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     String launchLine = input.readLine();
     if (launchLine != null) {

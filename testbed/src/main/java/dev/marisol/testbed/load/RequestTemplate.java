@@ -49,7 +49,8 @@ public final class RequestTemplate {
       throw new ScenarioException(
           "a header of %s has {key}, so service.keys.file must be ASCII".formatted(spec.name()));
     }
-    texts.addAll(List.of(spec.path(), spec.body(), spec.expected().bodyText()));
+    texts.addAll(List.of(spec.path(), spec.body()));
+    texts.addAll(spec.expected().body().listTexts());
     texts.stream()
         .flatMap(text -> Placeholders.PATTERN.matcher(text).results())
         .map(match -> match.group(1))
@@ -99,7 +100,7 @@ public final class RequestTemplate {
         fillText(spec.path(), values, RequestTemplate::encodeForUrl),
         headers,
         fillText(spec.body(), values, bodyEncoder),
-        fillText(spec.expected().bodyText(), values, UnaryOperator.identity()));
+        spec.expected().body().fillTexts(text -> fillText(text, values, UnaryOperator.identity())));
   }
 
   /** Makes one pass, so that nothing in a value is taken for a placeholder. */

@@ -8,6 +8,8 @@ import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.ServiceSpec;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 
@@ -22,10 +24,17 @@ final class ServiceClients {
    */
   static Caller createClient(
       NettyEventLoop loop, URI url, Scenario.Rider.Protocol protocol, int maxBodyBytes) {
-    return switch (protocol) {
-      case HTTP1 -> new Http1Caller(new Http1Client(loop, url, maxBodyBytes), url.getRawPath());
-      case H2C -> new ServiceHttp2Client(loop, url, maxBodyBytes);
-    };
+    return new AddressBalancer(
+        loop,
+        ServiceSpec.getUnresolvedAddress(url),
+        InetAddress::getAllByName,
+        address ->
+            switch (protocol) {
+              case HTTP1 ->
+                  new Http1Caller(
+                      new Http1Client(loop, url, address, maxBodyBytes), url.getRawPath());
+              case H2C -> new ServiceHttp2Client(loop, url, address, maxBodyBytes);
+            });
   }
 
   private record Http1Caller(Http1Client client, String basePath) implements Caller {

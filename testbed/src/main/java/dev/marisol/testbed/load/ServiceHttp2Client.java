@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the stream.
 final class ServiceHttp2Client implements Caller {
-  private static final int DEFAULT_PORT = 80;
+
   private static final long MAX_IDLE_NANOS = Duration.ofSeconds(4).toNanos();
 
   private record IdleConnection(Channel channel, long sinceNanos) {}
@@ -57,12 +57,11 @@ final class ServiceHttp2Client implements Caller {
   /** The most recently used is first. */
   private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
 
-  ServiceHttp2Client(NettyEventLoop loop, URI url, int maxBodyBytes) {
+  ServiceHttp2Client(NettyEventLoop loop, URI url, InetSocketAddress address, int maxBodyBytes) {
     this.maxBodyBytes = maxBodyBytes;
     this.loop = loop;
     this.url = url;
-    address =
-        new InetSocketAddress(url.getHost(), url.getPort() < 0 ? DEFAULT_PORT : url.getPort());
+    this.address = address;
   }
 
   @Override

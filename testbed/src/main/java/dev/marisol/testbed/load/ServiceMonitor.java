@@ -45,7 +45,7 @@ public final class ServiceMonitor implements Closeable {
       throws IOException {
     ServiceSpec service = Objects.requireNonNull(scenario.service());
     boolean checksBodies =
-        service.requests().stream().anyMatch(kind -> !kind.expected().bodyText().isEmpty());
+        service.requests().stream().anyMatch(kind -> kind.expected().body().hasChecks());
     int maxBodyBytes = checksBodies ? ExpectedResponse.MAX_BODY_BYTES : 0;
     Scenario.Rider.Protocol protocol = scenario.rider().protocol();
     clients =

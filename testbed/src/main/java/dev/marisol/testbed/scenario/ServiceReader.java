@@ -46,6 +46,15 @@ final class ServiceReader {
           "upgrade");
   private static final Pattern HEADER_NAME = Pattern.compile("[-!#$%&'*+.^_`|~0-9A-Za-z]+");
   private static final Pattern PATH = Pattern.compile("/[!-~&&[^{}#]]*");
+  private static final Pattern GRAPHQL_PATH =
+      Pattern.compile("(?i)[^?]*/graphql(\\.json)?/?(\\?|$)");
+
+  /** Matches a document that starts with a selection or an operation, bare or in a JSON member. */
+  private static final Pattern GRAPHQL_BODY =
+      Pattern.compile(
+          "(^|\"query\"\\s*:\\s*\")(\\s|\\\\[nrt])*+((query|mutation|fragment)\\b[^\"]*?)?\\{(\\s|\\\\[nrt])*+[A-Za-z_.]");
+
+  private static final Pattern UNDECODED_CODING = Pattern.compile("(?i)\\b(br|zstd)\\b|\\*");
   private static final int MAX_ENTRIES = 100;
   private static final int MAX_NAME_LENGTH = 60;
   private static final int MAX_PORT = 65_535;
@@ -141,12 +150,17 @@ final class ServiceReader {
     String requirement = "must be an http or https URL with no user, query or fragment";
     try {
       URI url = new URI(StringUtils.stripEnd(field.readText(), "/"));
-      if (url.getHost() == null
+      URI strict = ServiceSpec.replaceUnderscores(url);
+      if (strict.getHost() == null
           || !String.valueOf(url.getScheme()).matches("https?")
-          || url.getPort() > MAX_PORT
-          || Stream.of(url.getUserInfo(), url.getQuery(), url.getFragment())
+          || strict.getPort() > MAX_PORT
+          || Stream.of(strict.getUserInfo(), url.getQuery(), url.getFragment())
               .anyMatch(Objects::nonNull)) {
         throw field.createError(requirement);
+      }
+      if (url.getScheme().equals("https") && url.getRawAuthority().contains("_")) {
+        throw field.createError(
+            "must be http if its host name has an underscore, since no certificate is valid for such a name");
       }
       return URI.create(url.toASCIIString());
     } catch (URISyntaxException e) {
@@ -178,19 +192,37 @@ final class ServiceReader {
     }
     String method =
         entry.get("method").isAbsent() ? "GET" : entry.get("method").readChoice(METHODS);
-    ExpectedResponse expected = ExpectedResponse.readExpectedResponse(entry.get("expect"));
-    if (method.equals("HEAD") && !expected.bodyText().isEmpty()) {
-      throw entry.get("expect").get("body_contains").createError("must not be set for HEAD");
+    Map<String, String> headers = readHeaders(entry.get("headers"));
+    String body = entry.get("body").isAbsent() ? "" : Placeholders.readTemplate(entry.get("body"));
+    Field expect = entry.get("expect");
+    ExpectedResponse expected =
+        ExpectedResponse.readExpectedResponse(expect, looksLikeGraphQl(method, path, body));
+    if (method.equals("HEAD") && expected.body().hasChecks()) {
+      throw expect.createError("must have none of " + ExpectedBody.KEYS + " for HEAD");
+    }
+    if (!expected.body().excludedTexts().isEmpty()
+        && UNDECODED_CODING.matcher(headers.getOrDefault("accept-encoding", "")).find()) {
+      throw expect
+          .get("body_excludes")
+          .createError(
+              "needs an Accept-Encoding of only gzip and deflate, since no other coding is decoded");
     }
     return new ServiceSpec.RequestSpec(
         entry.get("name").isAbsent() ? entry.path() : entry.get("name").readLine(MAX_NAME_LENGTH),
         method,
         path,
-        readHeaders(entry.get("headers")),
-        entry.get("body").isAbsent() ? "" : Placeholders.readTemplate(entry.get("body")),
+        headers,
+        body,
         entry.get("share").isAbsent() ? defaultShare : entry.get("share").readDouble(0, 1),
         !entry.get("critical").isAbsent() && entry.get("critical").readBoolean(),
         expected);
+  }
+
+  /** A request is GraphQL by the conventional name of the endpoint, or by the query in its body. */
+  private static boolean looksLikeGraphQl(String method, String path, String body) {
+    return (method.equals("POST") || (method.equals("GET") && path.contains("?")))
+        && (GRAPHQL_PATH.matcher(path).lookingAt()
+            || GRAPHQL_BODY.matcher(Placeholders.PATTERN.matcher(body).replaceAll("0")).find());
   }
 
   private static Map<String, String> readHeaders(Field section) {

@@ -4,6 +4,7 @@ import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,9 @@ public record ServiceSpec(
   public static final ControlSet CONTROLS =
       new ControlSet("service", Set.of(Control.RETRY_BUDGET), null);
 
+  private static final int HTTP_PORT = 80;
+  private static final int HTTPS_PORT = 443;
+
   /**
    * One kind of request. Its texts still have their placeholders, and so hold no secret.
    *
@@ -52,6 +56,23 @@ public record ServiceSpec(
         .filter(request -> request.critical() == critical)
         .mapToDouble(RequestSpec::share)
         .sum();
+  }
+
+  /** Returns the host and port of one of {@link #urls}. */
+  public static InetSocketAddress getUnresolvedAddress(URI url) {
+    URI strict = replaceUnderscores(url);
+    int defaultPort = url.getScheme().equals("https") ? HTTPS_PORT : HTTP_PORT;
+    return InetSocketAddress.createUnresolved(
+        url.getRawAuthority().substring(0, strict.getHost().length()),
+        strict.getPort() < 0 ? defaultPort : strict.getPort());
+  }
+
+  /**
+   * Returns {@code url} with a letter for each underscore. {@link URI} finds no host or port in a
+   * name with one, although container tools create such names and resolvers accept them.
+   */
+  static URI replaceUnderscores(URI url) {
+    return URI.create(url.toString().replace('_', 'x'));
   }
 
   /** To the riders, each URL is a gateway. */

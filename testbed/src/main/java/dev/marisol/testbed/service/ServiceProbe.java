@@ -14,6 +14,7 @@ import dev.marisol.testbed.load.ServiceRequest;
 import dev.marisol.testbed.scenario.Durations;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
@@ -149,6 +150,7 @@ final class ServiceProbe {
         failProbe(
             "unhealthy",
             ServiceResponse.describeLabel(reply.getLabel())
+                + (reply.bodyProblem().isEmpty() ? "" : ": " + reply.bodyProblem())
                 + describeKey(reply)
                 + describeEncoding(reply));
       }
@@ -174,12 +176,19 @@ final class ServiceProbe {
           "down",
           switch (failure) {
             case TIMEOUT -> "no response within " + Durations.format(timeout);
-            case NOT_SENT, NO_LOCAL_SOCKET ->
-                url.getScheme().equals("https")
-                    ? "no connection or no trusted certificate"
-                    : "no connection";
+            case NOT_SENT, NO_LOCAL_SOCKET -> describeConnectFailure();
             case CONNECTION_LOST -> "no valid response before the connection closed";
           });
+    }
+
+    private String describeConnectFailure() {
+      InetSocketAddress host = ServiceSpec.getUnresolvedAddress(url);
+      if (new InetSocketAddress(host.getHostString(), host.getPort()).isUnresolved()) {
+        return "no connection, since its host name has no address";
+      }
+      return url.getScheme().equals("https")
+          ? "no connection or no trusted certificate"
+          : "no connection";
     }
 
     private void failProbe(String state, String outcome) {

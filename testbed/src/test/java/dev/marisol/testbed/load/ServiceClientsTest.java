@@ -15,6 +15,7 @@ import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.rpc.CallFailure;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.ReplyHandler;
+import dev.marisol.testbed.scenario.ExpectedBody;
 import dev.marisol.testbed.scenario.ExpectedResponse;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ServiceSpec;
@@ -72,7 +73,7 @@ class ServiceClientsTest {
   }
 
   private Outcome sendRequest(Caller client, String body, Duration timeout) throws Exception {
-    return sendRequest(client, body, timeout, new ExpectedResponse(Set.of(), ""));
+    return sendRequest(client, body, timeout, expectText(Set.of(), ""));
   }
 
   private Outcome sendRequest(
@@ -96,7 +97,7 @@ class ServiceClientsTest {
           }
         };
     var kind = new ServiceSpec.RequestSpec("", "PUT", "", Map.of(), "", 1, true, expected);
-    var request = new ServiceRequest(kind, 0, "/path", Map.of(), body, expected.bodyText());
+    var request = new ServiceRequest(kind, 0, "/path", Map.of(), body, expected.body());
     loop.execute(() -> client.call(request, RequestContext.DEFAULT, timeout.toNanos(), handler));
     return outcome;
   }
@@ -132,13 +133,13 @@ class ServiceClientsTest {
             Outcome.SERVER_ERROR);
 
     Duration timeout = Duration.ofSeconds(30);
-    var present = new ExpectedResponse(Set.of(200, 404), "price");
-    var missing = new ExpectedResponse(Set.of(200, 404), "fare");
+    var present = expectText(Set.of(200, 404), "price");
+    var missing = expectText(Set.of(200, 404), "fare");
     assertThat(sendRequest(client, "200", timeout, present)).isEqualTo(Outcome.BOOKED);
     assertThat(sendRequest(client, "201", timeout, present)).isEqualTo(Outcome.SERVER_ERROR);
     assertThat(sendRequest(client, "200", timeout, missing)).isEqualTo(Outcome.SERVER_ERROR);
     assertThat(sendRequest(client, "404", timeout, missing)).isEqualTo(Outcome.BOOKED);
-    assertThat(sendRequest(client, "404", timeout, new ExpectedResponse(Set.of(404), "fare")))
+    assertThat(sendRequest(client, "404", timeout, expectText(Set.of(404), "fare")))
         .isEqualTo(Outcome.SERVER_ERROR);
   }
 
@@ -168,7 +169,7 @@ class ServiceClientsTest {
             client,
             "",
             timesOut ? Duration.ofMillis(100) : Duration.ofHours(1),
-            new ExpectedResponse(Set.of(), ""));
+            expectText(Set.of(), ""));
     if (timesOut) {
       assertThat(unanswered.get()).isEqualTo(Outcome.TIMED_OUT);
     }
@@ -211,11 +212,16 @@ class ServiceClientsTest {
     }
     var kind =
         new ServiceSpec.RequestSpec(
-            "", "GET", "", Map.of(), "", 1, false, new ExpectedResponse(Set.of(), text));
+            "", "GET", "", Map.of(), "", 1, false, expectText(Set.of(), text));
 
     ServiceReply reply =
-        new ServiceRequest(kind, 0, "/", Map.of(), "", text).judgeResponse(200, body.toByteArray());
+        new ServiceRequest(kind, 0, "/", Map.of(), "", kind.expected().body())
+            .judgeResponse(200, body.toByteArray());
 
     assertThat(reply.isAnswer()).isEqualTo(expected);
+  }
+
+  private static ExpectedResponse expectText(Set<Integer> statusCodes, String text) {
+    return new ExpectedResponse(statusCodes, new ExpectedBody(text, List.of(), List.of(), false));
   }
 }

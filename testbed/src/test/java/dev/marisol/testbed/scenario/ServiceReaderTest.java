@@ -7,10 +7,12 @@ import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.load.RequestTemplate;
 import dev.marisol.testbed.load.ServiceRequest;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,15 @@ class ServiceReaderTest {
           """
           service.url=ftp://127.0.0.1                     | must be an http or https URL
           service.url=127.0.0.1:80                        | must be an http or https URL
+          service.url=https://shop_api                    | host name has an underscore
+          service.url=http://me@shop_api                  | with no user
+          service.url=http://shop_api:70000               | must be an http or https URL
+          service.requests.0.expect.json={path: price}    | must be a JSON path
+          service.requests.0.expect.json={path: '$.a[*]'} | must be a JSON path
+          service.requests.0.expect.json={path: $.a, equals: null} | exists: false tests for null
+          service.requests.0.expect.body_excludes=''      | must not be empty
+          service.requests=[{path: /, method: HEAD, expect: {json: {path: $}}}] | for HEAD
+          service.requests=[{path: /, headers: {Accept-Encoding: 'gzip, br'}, expect: {body_excludes: a}}] | only gzip and deflate
           service.requests=[]                             | must not be empty
           service.requests.0.path=/a b                    | must start with /, be URL-encoded
           service.requests.0.path=/{user}                 | no placeholder but {key} and {id}
@@ -74,6 +85,66 @@ class ServiceReaderTest {
     assertThatThrownBy(() -> DOCUMENT.withAssignment(assignment).resolve())
         .isInstanceOf(ScenarioException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "http://shop_api:8080/a_b, shop_api, 8080",
+    "http://_a.b_c, _a.b_c, 80",
+    "https://[::1], [::1], 443"
+  })
+  void findsHostAndPortOfAUrl(String url, String expectedHost, int expectedPort) {
+    ServiceSpec service = DOCUMENT.withAssignment("service.url='" + url + "'").resolve().service();
+
+    assertThat(ServiceSpec.getUnresolvedAddress(service.urls().get(0)))
+        .isEqualTo(InetSocketAddress.createUnresolved(expectedHost, expectedPort));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          path: /, expect: {body_excludes: [oops, 'no {key}']}            | no 7                      | body_excludes
+          path: /, expect: {body_excludes: [oops, 'no {key}']}            | no 8                      |
+          path: /, expect: {json: {path: '$.a[1].id', equals: '{key}'}}   | {"a": [0, {"id": 7.0}]}   |
+          path: /, expect: {json: {path: '$.a[1].id', equals: '{key}'}}   | {"a": [0, {"id": "7"}]}   |
+          path: /, expect: {json: {path: '$.a[1].id', equals: '{key}'}}   | {"a": [{"id": 7}]}        | json.0
+          path: /, expect: {json: {path: $.id, equals: 9007199254740993}} | {"id": 9007199254740992}  | json.0
+          path: /, expect: {json: {path: $.ok, equals: true}}             | {"ok": false}             | json.0
+          path: /, expect: {json: {path: '$["a/b.c"]', equals: ok}}       | {"a/b.c": "ok"}           |
+          path: /, expect: {json: [{path: $.a}, {path: $.b}]}             | {"a": 0, "b": null}       | json.1
+          path: /, expect: {json: {path: $.error, exists: false}}         | {"error": null}           |
+          path: /, expect: {json: {path: $.error, exists: false}}         | <html>                    | not JSON
+          path: /, expect: {json: {path: $.error, exists: false}}         | ``                        | not JSON
+          path: /v1/graphql, method: POST                                 | {"errors": [{}]}          | GraphQL errors
+          path: '/graphql?query=x'                                        | [{}, {"errors": [{}]}]    | GraphQL errors
+          path: /, method: POST, body: '{"query":"{ fare { price } }"}'   | {"errors": [{}]}          | GraphQL errors
+          path: /, method: POST, body: 'mutation M($a: ID) { buy }'       | {"errors": [{}]}          | GraphQL errors
+          path: /, expect: {graphql: true}                                | {"errors": [{}]}          | GraphQL errors
+          path: /graphql, method: POST                                    | {"errors": []}            |
+          path: /graphql, method: POST                                    | {"data": {"errors": [1]}} |
+          path: /graphql, method: POST, expect: {graphql: false}          | {"errors": [{}]}          |
+          path: /search, method: POST, body: '{"query":"{key}"}'          | {"errors": [{}]}          |
+          path: /search, method: POST, body: '{"query":{"match":1}}'      | {"errors": [{}]}          |
+          """)
+  void checksTheBodyOfAnAnswer(String keys, String body, String expectedProblem) {
+    Scenario scenario =
+        DOCUMENT
+            .withAssignment("service.keys={first: 7}")
+            .withAssignment("service.requests=[{" + keys + "}]")
+            .resolve();
+    ServiceRequest request =
+        createTemplate(ScenarioDocument.parse(scenario.yaml(), "copy"), "t").createRequest(0, 0);
+
+    Optional<String> problem = request.expectedBody().findProblem(body);
+
+    if (expectedProblem == null) {
+      assertThat(problem).isEmpty();
+    } else {
+      assertThat(problem.orElse("")).contains(expectedProblem);
+    }
   }
 
   private static RequestTemplate createTemplate(ScenarioDocument document, String token) {

@@ -59,7 +59,7 @@ class ServiceHealthTest {
     Caller client =
         (request, context, timeoutNanos, handler) -> {
           if (isServing) {
-            handler.onReply(new ServiceReply(new ServiceResponse(503, false), false));
+            handler.onReply(new ServiceReply(new ServiceResponse(503, false), false, ""));
             return;
           }
           isServing = true;
@@ -67,7 +67,7 @@ class ServiceHealthTest {
               MILLISECONDS.toNanos(50),
               () -> {
                 isServing = false;
-                handler.onReply(new ServiceReply(new ServiceResponse(200, false), true));
+                handler.onReply(new ServiceReply(new ServiceResponse(200, false), true, ""));
               });
         };
 
