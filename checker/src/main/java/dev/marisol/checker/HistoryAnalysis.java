@@ -157,11 +157,10 @@ final class HistoryAnalysis implements RiderHistoryVisitor {
       throw new HistoryFormatException("kind must be below " + kinds.size() + ", got " + kindIndex);
     }
     KindTraffic kind = kinds.get(kindIndex);
-    String label = response.getLabel(attempt.outcome());
-    kind.addAttempt(label);
+    kind.addAttempt(response.getLabel(attempt.outcome()));
     if (attempt.last()) {
       Attempt deciding = earlyAnswers.getOrDefault(attempt.requestId(), attempt);
-      kind.addRequest(deciding, isAnswerInTime(deciding), label);
+      kind.addRequest(deciding, isAnswerInTime(deciding), response);
     }
     addAttempt(attempt, kind.kind().critical());
   }

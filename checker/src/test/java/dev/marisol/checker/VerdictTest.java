@@ -286,6 +286,19 @@ class VerdictTest extends RunTest {
     assertThat(run.checkRun().getMaxP99LatencyMs()).isCloseTo(700, within(7.0));
   }
 
+  /** A second has 200 requests, so its p99 is the third slowest. */
+  @ParameterizedTest
+  @CsvSource({"2, 2, 2", "3, 2, Infinity", "100, 2, Infinity", "101, Infinity, Infinity"})
+  void countsARequestWithoutAnAnswerAsSlowerThanEveryAnswer(
+      int shedCount, double expectedP50, double expectedP99) {
+    shedReads(20_000, 20_000 + 5L * shedCount);
+    RunResult result = run.checkRun();
+    Figures second = result.timeline().get(20);
+    assertThat(second.get(Figure.P50_LATENCY_MS)).isCloseTo(expectedP50, within(0.02));
+    assertThat(second.get(Figure.ANSWER_P99_LATENCY_MS)).isCloseTo(2, within(0.02));
+    assertThat(result.getMaxP99LatencyMs()).isCloseTo(expectedP99, within(0.02));
+  }
+
   private void shedReads(long startMillis, long endMillis) {
     run.readOutcomes =
         time -> time >= startMillis && time < endMillis ? Outcome.SHED : Outcome.AVAILABILITY;

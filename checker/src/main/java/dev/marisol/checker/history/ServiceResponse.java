@@ -1,5 +1,6 @@
 package dev.marisol.checker.history;
 
+import java.net.HttpURLConnection;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -14,6 +15,13 @@ public record ServiceResponse(int statusCode, boolean hasWrongBody) {
   public static final ServiceResponse NONE = new ServiceResponse(0, false);
 
   private static final int MAX_STATUSES_NAMED = 4;
+
+  /** Returns whether the status is 401, 403 or 407, which blames the caller's credentials. */
+  public boolean rejectsCredentials() {
+    return statusCode == HttpURLConnection.HTTP_UNAUTHORIZED
+        || statusCode == HttpURLConnection.HTTP_FORBIDDEN
+        || statusCode == HttpURLConnection.HTTP_PROXY_AUTH;
+  }
 
   /** Returns a label such as {@code 401}, {@code 200_wrong_body} or {@code timed_out}. */
   public String getLabel(Outcome outcome) {

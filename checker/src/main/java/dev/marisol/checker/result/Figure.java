@@ -13,7 +13,9 @@ public enum Figure {
   ATTEMPT_RATE,
   /** 503 replies that riders received. */
   SHED_RATE,
-  /** From the scheduled arrival to the answer, late answers included. */
+  /**
+   * From the scheduled arrival to the answer, late answers included. Infinite without an answer.
+   */
   P50_LATENCY_MS,
   P99_LATENCY_MS,
   /** Of the reads whose {@code age_ms} proves that a cache answered them. */
@@ -61,5 +63,7 @@ public enum Figure {
   GATEWAY_CPU_CORES,
   BOOKING_CPU_CORES,
   CACHE_CPU_CORES,
-  STORE_CPU_CORES
+  STORE_CPU_CORES,
+  /** As {@link #P99_LATENCY_MS}, but of the answered requests alone. */
+  ANSWER_P99_LATENCY_MS
 }

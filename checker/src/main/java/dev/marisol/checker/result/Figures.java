@@ -12,6 +12,11 @@ public final class Figures {
     values.put(figure, Double.isFinite(value) ? value : Double.NaN);
   }
 
+  /** Sets a latency percentile, which is infinite if it falls on a request without an answer. */
+  public void putPercentile(Figure figure, double millis) {
+    values.put(figure, millis);
+  }
+
   /** Returns the value of {@code figure}, or NaN if there is no data. */
   public double get(Figure figure) {
     return values.getOrDefault(figure, Double.NaN);

@@ -49,11 +49,19 @@ public record RunResult(
     return Objects.requireNonNull(promises.get(promise));
   }
 
-  /** Returns the highest p99 latency of the answers of one second, or NaN if none was answered. */
+  /**
+   * Returns the highest p99 latency of one second. It is infinite if over 1% of the requests of a
+   * second got no answer, and NaN if the run had no request.
+   */
   public double getMaxP99LatencyMs() {
+    return findMaximum(Figure.P99_LATENCY_MS);
+  }
+
+  /** Returns the highest value of {@code figure} in one second, or NaN if it has no data. */
+  public double findMaximum(Figure figure) {
     return timeline.stream()
-        .mapToDouble(second -> second.get(Figure.P99_LATENCY_MS))
-        .filter(Double::isFinite)
+        .mapToDouble(second -> second.get(figure))
+        .filter(value -> !Double.isNaN(value))
         .max()
         .orElse(Double.NaN);
   }

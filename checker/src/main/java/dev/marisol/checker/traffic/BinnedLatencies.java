@@ -7,12 +7,21 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.IntCountsHistogram;
 import org.jspecify.annotations.Nullable;
 
-/** A latency histogram for each second of the run, in microseconds, accurate to 1%. */
+/**
+ * A latency histogram for each second of the run, in microseconds, accurate to 1%, and a count of
+ * the requests that never got an answer.
+ */
 final class BinnedLatencies {
   private static final int SIGNIFICANT_DIGITS = 2;
   private static final int NANOS_PER_MICROSECOND = 1000;
 
   private @Nullable IntCountsHistogram[] histograms = new IntCountsHistogram[128];
+
+  private final BinnedCounter unanswered = new BinnedCounter();
+
+  void recordUnanswered(long timeNanos) {
+    unanswered.increment(timeNanos);
+  }
 
   void recordLatency(long timeNanos, long latencyNanos) {
     getHistogram((int) (timeNanos / Nanos.SECOND))
@@ -20,6 +29,7 @@ final class BinnedLatencies {
   }
 
   void addAll(BinnedLatencies other) {
+    unanswered.addAll(other.unanswered);
     for (int second = 0; second < other.histograms.length; second++) {
       IntCountsHistogram histogram = other.histograms[second];
       if (histogram != null) {
@@ -28,8 +38,42 @@ final class BinnedLatencies {
     }
   }
 
-  /** Returns a percentile, or NaN. The bounds of {@code interval} are rounded down to seconds. */
-  double getPercentileMillis(double percentile, Interval interval) {
+  /**
+   * Returns a percentile of all requests, or NaN if there is none. A request without an answer is
+   * slower than every answer, so the p99 is infinite if over 1% have none. The bounds of {@code
+   * interval} are rounded down to seconds.
+   */
+  double getPercentileMillis(int percentile, Interval interval) {
+    Interval seconds =
+        new Interval(roundDown(interval.startNanos()), roundDown(interval.endNanos()));
+    return findPercentileMillis(percentile, sumAnswers(interval), unanswered.sumInterval(seconds));
+  }
+
+  /** As {@link #getPercentileMillis}, but leaves out the requests without an answer. */
+  double getAnswerPercentileMillis(int percentile, Interval interval) {
+    return findPercentileMillis(percentile, sumAnswers(interval), 0);
+  }
+
+  private static double findPercentileMillis(
+      int percentile, Histogram answers, long unansweredCount) {
+    long answerCount = answers.getTotalCount();
+    long rank = (percentile * (answerCount + unansweredCount) + 99) / 100;
+    if (rank == 0) {
+      return Double.NaN;
+    }
+    if (rank > answerCount) {
+      return Double.POSITIVE_INFINITY;
+    }
+    // The histogram rounds a percentile up to a rank, so half a rank less is safe from rounding.
+    long micros = answers.getValueAtPercentile(100 * ((double) rank - 0.5) / (double) answerCount);
+    return Nanos.toMillis((double) micros * NANOS_PER_MICROSECOND);
+  }
+
+  private static long roundDown(long timeNanos) {
+    return timeNanos / Nanos.SECOND * Nanos.SECOND;
+  }
+
+  private Histogram sumAnswers(Interval interval) {
     Histogram sum = new Histogram(SIGNIFICANT_DIGITS);
     long endSecond = Math.min(interval.endNanos() / Nanos.SECOND, histograms.length);
     for (int second = (int) (interval.startNanos() / Nanos.SECOND); second < endSecond; second++) {
@@ -38,9 +82,7 @@ final class BinnedLatencies {
         sum.add(histogram);
       }
     }
-    return sum.getTotalCount() == 0
-        ? Double.NaN
-        : Nanos.toMillis((double) sum.getValueAtPercentile(percentile) * NANOS_PER_MICROSECOND);
+    return sum;
   }
 
   private IntCountsHistogram getHistogram(int second) {

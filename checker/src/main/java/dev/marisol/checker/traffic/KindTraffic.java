@@ -11,28 +11,40 @@ import java.util.TreeMap;
  *
  * @param statuses the number of attempts by {@link ServiceResponse#getLabel label}
  * @param lostByStatus the lost requests by the label of their last attempt
+ * @param unauthorized the lost requests whose last attempt had its credentials rejected
  */
 public record KindTraffic(
-    RequestKind kind, Traffic traffic, Map<String, Long> statuses, Map<String, Long> lostByStatus) {
+    RequestKind kind,
+    Traffic traffic,
+    Map<String, Long> statuses,
+    Map<String, Long> lostByStatus,
+    BinnedCounter unauthorized) {
 
   public KindTraffic(RequestKind kind) {
-    this(kind, new Traffic(), new TreeMap<>(), new TreeMap<>());
+    this(kind, new Traffic(), new TreeMap<>(), new TreeMap<>(), new BinnedCounter());
   }
 
   public void addAttempt(String label) {
     statuses.merge(label, 1L, Long::sum);
   }
 
-  /** Counts the request that {@code deciding} decided, whose last attempt had {@code lastLabel}. */
-  public void addRequest(Attempt deciding, boolean answered, String lastLabel) {
+  /** Counts the request that {@code deciding} decided, whose last attempt got {@code last}. */
+  public void addRequest(Attempt deciding, boolean answered, ServiceResponse last) {
     traffic.addRequest(deciding, kind.critical(), answered);
     if (!answered) {
-      lostByStatus.merge(deciding.outcome().isAnswer() ? "late" : lastLabel, 1L, Long::sum);
+      lostByStatus.merge(
+          deciding.outcome().isAnswer() ? "late" : last.getLabel(deciding.outcome()),
+          1L,
+          Long::sum);
+    }
+    if (!deciding.outcome().isAnswer() && last.rejectsCredentials()) {
+      unauthorized.increment(deciding.arrivalNanos());
     }
   }
 
   public void addAll(KindTraffic other) {
     traffic.addAll(other.traffic);
+    unauthorized.addAll(other.unauthorized);
     other.statuses.forEach((label, count) -> statuses.merge(label, count, Long::sum));
     other.lostByStatus.forEach((label, count) -> lostByStatus.merge(label, count, Long::sum));
   }

@@ -40,6 +40,8 @@ public final class Traffic {
     }
     if (deciding.outcome().isAnswer()) {
       latencies.recordLatency(arrivalNanos, deciding.endNanos() - arrivalNanos);
+    } else {
+      latencies.recordUnanswered(arrivalNanos);
     }
   }
 
@@ -102,8 +104,9 @@ public final class Traffic {
     figures.put(Figure.LOST_RATE, all.getLostRate(interval));
     figures.put(Figure.ATTEMPT_RATE, attempts.getRate(interval));
     figures.put(Figure.SHED_RATE, shedReplies.getRate(interval));
-    figures.put(Figure.P50_LATENCY_MS, latencies.getPercentileMillis(50, interval));
-    figures.put(Figure.P99_LATENCY_MS, latencies.getPercentileMillis(99, interval));
+    figures.putPercentile(Figure.P50_LATENCY_MS, latencies.getPercentileMillis(50, interval));
+    figures.put(Figure.ANSWER_P99_LATENCY_MS, latencies.getAnswerPercentileMillis(99, interval));
+    figures.putPercentile(Figure.P99_LATENCY_MS, latencies.getPercentileMillis(99, interval));
     figures.put(
         Figure.CACHE_HIT_P99_LATENCY_MS, cacheHitLatencies.getPercentileMillis(99, interval));
     advertisedCapacityByTime.subMap(interval.startNanos(), interval.endNanos()).values().stream()

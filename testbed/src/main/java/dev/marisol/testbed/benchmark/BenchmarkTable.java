@@ -1,5 +1,6 @@
 package dev.marisol.testbed.benchmark;
 
+import dev.marisol.testbed.report.NoAnswer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -36,12 +38,12 @@ public final class BenchmarkTable {
           createMaxColumn("lost requests", "%,.0f", RunRecord::lostRequests),
           createMaxColumn("lost bookings", "%,.0f", RunRecord::lostBookings),
           createMaxColumn("lost after 50 ms", "%,.0f", RunRecord::slowLostRequests),
-          createMaxColumn("worst p99 ms", "%,.1f", RunRecord::maxP99LatencyMs),
+          createLatencyColumn("worst p99 ms", RunRecord::maxP99LatencyMs),
           createMaxColumn("recovery s", "%.1f", RunRecord::recoverySeconds),
           createMaxColumn("late failures", "%,.0f", RunRecord::lateFailures),
           createMaxColumn("exempt", "%,.0f", RunRecord::exemptLateFailures),
           createMaxColumn("slowest refusal ms", "%,.1f", RunRecord::maxShedLatencyMs),
-          createMaxColumn("pre-trigger p99 ms", "%,.1f", run -> run.preTrigger().p99LatencyMs()),
+          createLatencyColumn("pre-trigger p99 ms", run -> run.preTrigger().p99LatencyMs()),
           createMaxColumn("CPU us/request", "%.1f", run -> run.preTrigger().cpuUsPerRequest()),
           new Column("promises not kept", false, BenchmarkTable::listUnkeptPromises));
 
@@ -91,18 +93,35 @@ public final class BenchmarkTable {
     return cells;
   }
 
-  /** A figure that any run lacks has no worst value. */
   private static Column createMaxColumn(String title, String format, FigureReader reader) {
     return new Column(
         title,
         true,
-        runs -> {
-          List<Double> values =
-              runs.stream().map(reader::readFigure).filter(Objects::nonNull).toList();
-          return values.size() < runs.size()
-              ? NO_DATA
-              : String.format(Locale.ROOT, format, Collections.max(values));
-        });
+        runs ->
+            findMaximum(runs, reader)
+                .map(value -> String.format(Locale.ROOT, format, value))
+                .orElse(NO_DATA));
+  }
+
+  private static Column createLatencyColumn(String title, FigureReader reader) {
+    return new Column(
+        title,
+        true,
+        runs ->
+            findMaximum(runs, reader).map(millis -> formatLatency(millis, runs)).orElse(NO_DATA));
+  }
+
+  private static String formatLatency(double millis, List<RunRecord> runs) {
+    boolean isLowerBound = runs.stream().anyMatch(RunRecord::omitsUnanswered);
+    return NoAnswer.matchesLatency(millis)
+        ? NoAnswer.TEXT
+        : String.format(Locale.ROOT, isLowerBound ? "at least %,.1f" : "%,.1f", millis);
+  }
+
+  /** A figure that any run lacks has no worst value. */
+  private static Optional<Double> findMaximum(List<RunRecord> runs, FigureReader reader) {
+    List<Double> values = runs.stream().map(reader::readFigure).filter(Objects::nonNull).toList();
+    return values.size() < runs.size() ? Optional.empty() : Optional.of(Collections.max(values));
   }
 
   /** Escapes what starts markup, a link or a cell in CommonMark and its GitHub extensions. */

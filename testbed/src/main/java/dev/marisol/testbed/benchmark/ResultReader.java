@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Reads the runs of every {@code result.json} in directory trees. */
 public final class ResultReader {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MAX_DEPTH = 8;
   private static final List<String> KEYS_SINCE_0_3_0 =
       List.of("slow_lost_requests", "max_p99_latency_ms");
@@ -69,13 +69,18 @@ public final class ResultReader {
   private static List<RunRecord> readFile(Path file) throws IOException {
     try {
       JsonNode root = MAPPER.readTree(file.toFile());
-      if (root.path("format_version").asInt() != FORMAT_VERSION || root.path("runs").isEmpty()) {
+      int version = root.path("format_version").asInt();
+      if (version < 1 || version > FORMAT_VERSION || root.path("runs").isEmpty()) {
         throw new HistoryFormatException(
-            file + " must have format_version " + FORMAT_VERSION + " and at least one run");
+            file
+                + " must have a format_version from 1 to "
+                + FORMAT_VERSION
+                + " and at least one run");
       }
       for (JsonNode run : root.get("runs")) {
         if (run instanceof ObjectNode entry) {
           KEYS_SINCE_0_3_0.forEach(key -> entry.putIfAbsent(key, entry.nullNode()));
+          entry.put("omits_unanswered", version == 1 && entry.path("lost_requests").asLong(1) > 0);
           if (entry.path("variant").isTextual()) {
             entry.put(
                 "scenario", entry.path("scenario").asText() + ": " + entry.get("variant").asText());

@@ -3,7 +3,12 @@ package dev.marisol.testbed.benchmark;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The part of one entry of {@code runs} in {@code result.json} that the benchmark table shows. */
+/**
+ * The part of one entry of {@code runs} in {@code result.json} that the benchmark table shows.
+ *
+ * @param omitsUnanswered whether its latencies are only lower bounds, because format version 1 left
+ *     out the requests without an answer
+ */
 public record RunRecord(
     String scenario,
     String controls,
@@ -21,7 +26,8 @@ public record RunRecord(
     @Nullable Double exemptLateFailures,
     @Nullable Double maxShedLatencyMs,
     PreTrigger preTrigger,
-    Map<String, String> promises) {
+    Map<String, String> promises,
+    boolean omitsUnanswered) {
 
   /** The figures of the 10 s before the trigger. A simulated run has no CPU figure. */
   public record PreTrigger(@Nullable Double p99LatencyMs, @Nullable Double cpuUsPerRequest) {}

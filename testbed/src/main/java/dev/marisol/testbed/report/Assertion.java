@@ -77,7 +77,9 @@ record Assertion(String name, Status status, String message, List<String> exampl
     String measurement =
         Double.isNaN(limit.value())
             ? "The run did not recover"
-            : "The run had " + format.format(limit.value());
+            : NoAnswer.matchesLatency(limit.value())
+                ? "Over 1% of the requests of one second got no answer"
+                : "The run had " + format.format(limit.value());
     return new Assertion(
         limit.name(),
         limit.isMet() ? Status.PASSED : Status.FAILED,

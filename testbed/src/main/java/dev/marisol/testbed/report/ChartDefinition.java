@@ -133,11 +133,12 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
               "Sheds", "Replies/s with status 503 or 429", Axis.COUNT, Figure.SHED_RATE),
           new ChartDefinition(
               "Latency",
-              "From arrival to answer, late answers included",
+              "From arrival to answer, late answers included. A request without an answer is slower than all",
               Axis.LOG_MILLIS,
               List.of(
                   new Line("p99", Figure.P99_LATENCY_MS),
-                  new Line("median", Figure.P50_LATENCY_MS))));
+                  new Line("median", Figure.P50_LATENCY_MS),
+                  new Line("p99 of answers", Figure.ANSWER_P99_LATENCY_MS))));
 
   /** The charts of a cluster that is up, for which there is no rider history. */
   static final List<ChartDefinition> LIVE_CHARTS =

@@ -71,6 +71,8 @@ final class DetailTables {
             new PeriodRow("Goodput of bookings", Figure.BOOKING_GOODPUT, Formats::formatPercent),
             new PeriodRow("Latency, p99", Figure.P99_LATENCY_MS, Formats::formatMillis),
             new PeriodRow(
+                "Latency of answers, p99", Figure.ANSWER_P99_LATENCY_MS, Formats::formatMillis),
+            new PeriodRow(
                 "Cache hit latency, p99", Figure.CACHE_HIT_P99_LATENCY_MS, Formats::formatMillis),
             new PeriodRow("Hit ratio", Figure.HIT_RATIO, Formats::formatPercent),
             new PeriodRow(

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One limit of {@code expect}, with the figure of a run.
  *
- * @param value NaN without a recovery or an answer, which exceeds any limit
+ * @param value NaN without a recovery, and infinite for a latency without an answer. Both exceed
+ *     any limit
  */
 public record ExpectedLimit(String name, double limit, double value) {
   static final String MAX_LOST_BOOKINGS = "max_lost_bookings";

@@ -44,8 +44,10 @@ public final class Formats {
     return formatNumber(100 * ratio, distance >= 0.000005 && distance < 0.001 ? 3 : 1, "%");
   }
 
-  static String formatMillis(double millis) {
-    return formatNumber(millis, Math.abs(millis) < 100 ? 1 : 0, " ms");
+  public static String formatMillis(double millis) {
+    return NoAnswer.matchesLatency(millis)
+        ? NoAnswer.TEXT
+        : formatNumber(millis, Math.abs(millis) < 100 ? 1 : 0, " ms");
   }
 
   /** Formats the latency of the slowest refusal, which is no data if nothing was refused. */

@@ -30,10 +30,12 @@ final class ReportJson {
     @Override
     public void serialize(Double value, JsonGenerator generator, SerializerProvider provider)
         throws IOException {
-      if (Double.isFinite(value)) {
-        generator.writeNumber(Formats.roundValue(value));
-      } else {
+      if (!Double.isFinite(value)) {
         generator.writeNull();
+      } else if (NoAnswer.matchesLatency(value)) {
+        generator.writeNumber(value);
+      } else {
+        generator.writeNumber(Formats.roundValue(value));
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.report;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Nanos;
@@ -8,6 +9,7 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.ServiceResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes {@code result.json}. Its keys are a public interface: add freely, rename none. */
 final class ResultFile {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private record PeriodEntry(String label, double startSeconds, double endSeconds) {}
 
@@ -82,7 +84,11 @@ final class ResultFile {
     entry.put("min_lost_requests", minLoss == null ? null : minLoss.lostRequests());
     entry.put("min_lost_bookings", minLoss == null ? null : minLoss.lostBookings());
     entry.put("slow_lost_requests", complete ? result.loss().slowLostRequests() : null);
-    entry.put("max_p99_latency_ms", complete ? result.getMaxP99LatencyMs() : null);
+    entry.put(
+        "max_p99_latency_ms", complete ? NoAnswer.toFileValue(result.getMaxP99LatencyMs()) : null);
+    entry.put(
+        "max_answer_p99_latency_ms",
+        complete ? result.findMaximum(Figure.ANSWER_P99_LATENCY_MS) : null);
     entry.put("late_failures", complete ? result.refusals().lateFailures() : null);
     entry.put("exempt_late_failures", complete ? result.refusals().exemptLateFailures() : null);
     entry.put("max_shed_latency_ms", result.refusals().maxMs());
@@ -94,7 +100,11 @@ final class ResultFile {
     entry.put("invalid_reasons", result.invalidReasons());
     entry.put("expected_limits", result.run().limits());
     entry.put("collapsed_shards", result.collapsedShards());
-    entry.put("request_kinds", complete ? result.service().requestKinds() : null);
+    entry.put(
+        "request_kinds",
+        complete
+            ? result.service().requestKinds().stream().map(ResultFile::describeKind).toList()
+            : null);
     entry.put("verify_exit_status", result.service().verifyExitStatus());
     entry.put("warnings", result.warnings());
     entry.put("explanation", result.explanation());
@@ -127,6 +137,13 @@ final class ResultFile {
     return entry;
   }
 
+  private static ObjectNode describeKind(ServiceResult.RequestKind kind) {
+    return ReportJson.MAPPER
+        .<ObjectNode>valueToTree(kind)
+        .putPOJO("p50_latency_ms", NoAnswer.toFileValue(kind.p50LatencyMs()))
+        .putPOJO("p99_latency_ms", NoAnswer.toFileValue(kind.p99LatencyMs()));
+  }
+
   private static PeriodEntry describePeriod(String label, long startNanos, long endNanos) {
     return new PeriodEntry(
         label,
@@ -137,7 +154,7 @@ final class ResultFile {
   private static Map<Figure, Double> describeFigures(Figures figures) {
     Map<Figure, Double> values = new EnumMap<>(Figure.class);
     for (Figure figure : Figure.values()) {
-      values.put(figure, figures.get(figure));
+      values.put(figure, NoAnswer.toFileValue(figures.get(figure)));
     }
     return values;
   }

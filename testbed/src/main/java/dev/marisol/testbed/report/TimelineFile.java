@@ -32,6 +32,9 @@ final class TimelineFile {
   }
 
   private static String formatCell(double value) {
+    if (NoAnswer.matchesLatency(value)) {
+      return Double.toString(NoAnswer.toFileValue(value));
+    }
     return Double.isNaN(value) ? "" : Formats.roundValue(value).toPlainString();
   }
 }

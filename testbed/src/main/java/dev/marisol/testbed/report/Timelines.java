@@ -39,7 +39,9 @@ record Timelines(long firstSecond, int secondCount, List<Band> bands, List<Chart
       Source source = sources.get(runIndex);
       for (ChartDefinition.Line line : definition.lines()) {
         List<Double> values =
-            source.timeline().stream().map(row -> row.get(line.figure())).toList();
+            source.timeline().stream()
+                .map(row -> NoAnswer.toFileValue(row.get(line.figure())))
+                .toList();
         if (values.stream().anyMatch(line::hasData)) {
           String label =
               line.label().isEmpty() ? source.label() : source.label() + ": " + line.label();

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.sweep;
 
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.testbed.report.NoAnswer;
 import dev.marisol.testbed.run.ReplayCommands;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.sweep.PointClassifier.Classification;
@@ -33,7 +34,7 @@ public record CellFiles(Path outputDirectory) {
         outcomes.stream().map(Classification::region).toList(),
         Double.isNaN(worst.lossRatio()) ? null : worst.lossRatio(),
         worst.slowLostRequests(),
-        worst.maxP99LatencyMs(),
+        worst.maxP99LatencyMs() == null ? null : NoAnswer.toFileValue(worst.maxP99LatencyMs()),
         worst.withinLimits(),
         outcomes.stream().anyMatch(Classification::stoppedEarly),
         name,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param regionsBySeed the region that each seed gave, in seed order
  * @param lossRatio the lost share of the requests in the worst run; null if that stopped early
  * @param slowLostRequests of that run, at the simulated scale
- * @param maxP99LatencyMs of that run
+ * @param maxP99LatencyMs of that run, as in {@code result.json}
  * @param withinLimits whether every seed is stable and within its {@link LossLimits}
  * @param stoppedEarly whether any seed's run did
  * @param scenario the file of the run that decides the cell, relative to the output directory

@@ -135,7 +135,7 @@ public record MapSummary(VulnerabilityMap map) {
             cell.slowLostRequests())
         + (cell.maxP99LatencyMs() == null
             ? ""
-            : String.format(Locale.ROOT, ", p99 %,.0f ms", cell.maxP99LatencyMs()));
+            : ", p99 " + Formats.formatMillis(cell.maxP99LatencyMs()));
   }
 
   /** The search has a range of its own, from a very low load to the scenario's. */

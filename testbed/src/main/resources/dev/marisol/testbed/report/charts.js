@@ -7,8 +7,14 @@ const AXIS_FONT = '12px system-ui, sans-serif';
 const compactFormat = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3});
 const fullFormat = new Intl.NumberFormat('en', {maximumFractionDigits: 1});
 
-const formatMillis = value =>
-  value >= 1000 ? `${fullFormat.format(value / 1000)} s` : `${compactFormat.format(value)} ms`;
+/** The latency of a percentile that falls on a request without an answer, as in result.json. */
+const NO_ANSWER_MILLIS = 1e300;
+
+function formatMillis(value) {
+  if (value >= NO_ANSWER_MILLIS) return 'no answer';
+  return value >= 1000 ? `${fullFormat.format(value / 1000)} s` : `${compactFormat.format(value)} ms`;
+}
+
 const smallFormat = new Intl.NumberFormat('en', {maximumSignificantDigits: 2});
 const formatCount = value => (value < 1 ? smallFormat : fullFormat).format(value);
 
@@ -100,12 +106,21 @@ function describeSecond(second, bands) {
   return [`${second} s`, ...new Set(labels)].join(', ');
 }
 
+/** Returns the height at which "no answer" is drawn: the power of ten above every answer, if it occurs. */
+function findNoAnswerLevel(chart) {
+  const values = chart.series.flatMap(series => series.values);
+  if (!values.includes(NO_ANSWER_MILLIS)) return Infinity;
+  const slowest = values.reduce((max, value) => (value < NO_ANSWER_MILLIS ? Math.max(max, value) : max), 100);
+  return 10 ** Math.ceil(Math.log10(3 * slowest));
+}
+
 /** Returns uPlot's columns. A value describes a whole second and is drawn at its middle. */
 function createColumns(timelines, chart) {
   const floor = AXES[chart.axis].floor ?? -Infinity;
+  const ceiling = findNoAnswerLevel(chart);
   const times = Array.from({length: timelines.second_count}, (_, index) => timelines.first_second + index + 0.5);
   const toColumn = ({values}) =>
-    times.map((_, index) => (values[index] == null ? null : Math.max(floor, values[index])));
+    times.map((_, index) => (values[index] == null ? null : Math.min(ceiling, Math.max(floor, values[index]))));
   return [times, ...chart.series.map(toColumn)];
 }
 
@@ -122,16 +137,20 @@ function createPlot(container, timelines, chart, runs, leading) {
     ticks.map(tick => (Math.abs(Math.log10(tick) - Math.round(Math.log10(tick))) < 1e-9 ? tick : null));
   const logStyle = axis.floor ? {filter: keepPowersOfTen, grid: {...axisStyle.grid, filter: keepPowersOfTen}} : {};
   const formatTicks = format => (plot, ticks) => ticks.map(tick => (tick == null ? '' : format(tick)));
+  const noAnswerLevel = findNoAnswerLevel(chart);
+  const formatTick = tick => axis.formatTick(tick >= noAnswerLevel ? NO_ANSWER_MILLIS : tick);
+  const getRange = (plot, min, max) =>
+    [axis.getRange(plot, min, max)[0], max >= noAnswerLevel ? 1.5 * max : axis.getRange(plot, min, max)[1]];
   const height = leading ? 270 : 190;
   const plot = new uPlot({
     width: container.clientWidth,
     height,
     padding: [leading ? 20 : 10, 18, 0, 0],
     cursor: {y: false, sync: {key: 'time'}, drag: {setScale: false}},
-    scales: {x: {time: false, range: (plot, min, max) => zoomRange ?? [Math.floor(min), Math.ceil(max)]}, y: {distr: axis.floor ? 3 : 1, range: axis.getRange}},
+    scales: {x: {time: false, range: (plot, min, max) => zoomRange ?? [Math.floor(min), Math.ceil(max)]}, y: {distr: axis.floor ? 3 : 1, range: getRange}},
     axes: [
       {...axisStyle, size: 28, space: 64, values: formatTicks(seconds => `${seconds} s`)},
-      {...axisStyle, ...logStyle, size: 58, values: formatTicks(axis.formatTick)},
+      {...axisStyle, ...logStyle, size: noAnswerLevel < Infinity ? 78 : 58, values: formatTicks(formatTick)},
     ],
     series: [
       {label: ' ', value: (plot, value) => (value == null ? '' : describeSecond(Math.floor(value), content.bands))},

@@ -36,7 +36,8 @@ class BenchmarkTableTest {
         35.0,
         12.0,
         new RunRecord.PreTrigger(9.0, null),
-        Map.of("durability", "pass", "recovery", recovered ? "pass" : "fail"));
+        Map.of("durability", "pass", "recovery", recovered ? "pass" : "fail"),
+        false);
   }
 
   @Test
@@ -72,6 +73,13 @@ class BenchmarkTableTest {
           {%1$s, "controls": "on", "variant": "big store"}]}
         """
             .formatted(commonKeys));
+    Files.writeString(
+        Files.createDirectory(directory.resolve("later")).resolve("result.json"),
+        """
+        {"format_version": 2, "runs": [{%s, "controls": "a", "max_p99_latency_ms": 1.0E300},
+          {%1$s, "controls": "b", "max_p99_latency_ms": 70}]}
+        """
+            .formatted(commonKeys));
 
     assertThat(
             BenchmarkTable.formatTable(ResultReader.readRuns(List.of(directory)))
@@ -79,7 +87,9 @@ class BenchmarkTableTest {
         .contains(
             "| off | 1 | 1 recovered | 9 | 1 | - | - |",
             "| surge\\: big store | simulated, 43 nodes, scale 1.0 | on | 1 |",
-            "| on | 1 | 1 recovered | 9 | 1 | 4 | 81.5 |");
+            "| on | 1 | 1 recovered | 9 | 1 | 4 | at least 81.5 |",
+            "| a | 1 | 1 recovered | 9 | 1 | - | no answer |",
+            "| b | 1 | 1 recovered | 9 | 1 | - | 70.0 |");
   }
 
   @Test

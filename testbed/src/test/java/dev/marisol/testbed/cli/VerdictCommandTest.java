@@ -121,23 +121,30 @@ class VerdictCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0", "300, 1"})
-  void reportsSlowLossesAndLimitsLatency(int maxP99LatencyMs, int expectedFailures)
-      throws IOException {
+  @CsvSource({"0.0001, 1000, 0", "0.0001, 300, 1", "1, 1000, 1"})
+  void reportsSlowLossesAndLimitsLatency(
+      String errorShare, int maxP99LatencyMs, int expectedFailures) throws IOException {
     String yaml =
         SMALL_CHAIN
             + """
         faults:
-          - {at: 2s, type: error, target: booking, share: 1, duration: 3s}
+          - {at: 2s, type: error, target: booking, share: %s, duration: 3s}
           - {at: 6s, type: delay, target: gateway, latency: 200ms, duration: 2s}
         expect: {controls_on: {max_p99_latency_ms: %d}}
         """
-                .formatted(maxP99LatencyMs);
+                .formatted(errorShare, maxP99LatencyMs);
     runScenario(yaml, "0.04", "on");
     JsonNode run = readFirstRun();
     assertThat(run.required("slow_lost_requests").asLong())
         .isLessThanOrEqualTo(run.get("lost_requests").asLong());
-    assertThat(run.get("max_p99_latency_ms").asDouble()).isBetween(300.0, 1000.0);
+    double answerMillis = run.get("max_answer_p99_latency_ms").doubleValue();
+    boolean lostRequests = errorShare.equals("1");
+    assertThat(answerMillis).isBetween(300.0, 1000.0);
+    assertThat(run.get("max_p99_latency_ms").doubleValue())
+        .isEqualTo(lostRequests ? 1e300 : answerMillis);
+    assertThat(terminal.toString().contains("no answer")).isEqualTo(lostRequests);
+    assertThat(Files.readString(directory.resolve("output/on/timeline.csv")).contains(",1.0E300,"))
+        .isEqualTo(lostRequests);
     assertThat(terminal.toString()).contains("requests lost after over 50 ms");
     assertThat(Files.readString(directory.resolve("output/junit.xml")))
         .contains("\"max_p99_latency_ms\"><" + (expectedFailures == 0 ? "system-out" : "failure"));
