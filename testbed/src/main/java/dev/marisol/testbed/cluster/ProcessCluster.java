@@ -129,6 +129,11 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     return pids;
   }
 
+  /** Returns whether {@code node} has a process on this host, even a starting or paused one. */
+  public boolean hasProcess(int node) {
+    return limitersByNode.containsKey(node);
+  }
+
   /** Returns a line for each node that has died or had a file error since it was last killed. */
   public Map<Integer, String> getFailures() {
     return new TreeMap<>(failuresByNode);

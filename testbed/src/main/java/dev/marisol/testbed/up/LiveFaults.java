@@ -1,5 +1,6 @@
 package dev.marisol.testbed.up;
 
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.testbed.fault.DiskGuard;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
@@ -103,6 +104,7 @@ final class LiveFaults {
                       random.nextLong(), fault.getLabel(), keys, request.waitsForRemoval());
               otherHosts.requireHosts(targets, reports);
               requireApplicable(message, states);
+              Set<Integer> affected = requireAffectedNodes(fault, targets, states);
               Duration timeout =
                   request.waitsForRemoval()
                       ? FORWARD_TIMEOUT.plus(fault.duration()).plus(REMOVAL_TIMEOUT)
@@ -119,11 +121,12 @@ final class LiveFaults {
                       otherHosts.forwardFault(
                           message, targets, fault instanceof Fault.Partition, expiryNanos, timeout),
                       (localNotes, remoteNotes) ->
-                          "%s %s %s%n%s%s"
+                          "%s %s %s%n%s%s%s"
                               .formatted(
                                   Fault.formatType(fault.type()),
                                   request.waitsForRemoval() ? "ended on" : "applied to",
-                                  nodes.joinNames(targets),
+                                  nodes.joinNames(affected),
+                                  describeSkippedNodes(targets, affected),
                                   localNotes,
                                   remoteNotes));
             });
@@ -203,13 +206,34 @@ final class LiveFaults {
   private void requireApplicable(FaultKeys request, NodeStates states) {
     Fault fault = parseFault(request.keys());
     requireIntactMajority(request, fault, states);
-    Set<Integer> targets = collectTargets(fault);
-    requireNoTransition(request, targets, states);
-    if (fault instanceof Fault.Pause && states.killed().containsAll(targets)) {
-      throw new BadRequestException(
-          "%s was not applied: a kill keeps %s down until a restart"
-              .formatted(request.label(), nodes.joinNames(targets)));
+    requireNoTransition(request, collectTargets(fault), states);
+  }
+
+  /**
+   * Returns the {@code targets} on which {@code fault} takes effect now, and refuses it if there is
+   * none. A kill and a restart decide when a node has a process. Every other type acts on one.
+   */
+  private Set<Integer> requireAffectedNodes(Fault fault, Set<Integer> targets, NodeStates states) {
+    if (fault.type() == FaultType.KILL || fault.type() == FaultType.RESTART) {
+      return targets;
     }
+    Set<Integer> affected =
+        targets.stream().filter(node -> !states.down().contains(node)).collect(Collectors.toSet());
+    if (affected.isEmpty()) {
+      throw new BadRequestException(
+          "%s was not applied: no process runs for %s"
+              .formatted(fault.getLabel(), nodes.joinNames(targets)));
+    }
+    return affected;
+  }
+
+  /** Returns a line that names the {@code targets} that are not {@code affected}, if any. */
+  private String describeSkippedNodes(Set<Integer> targets, Set<Integer> affected) {
+    List<Integer> skipped = targets.stream().filter(node -> !affected.contains(node)).toList();
+    return skipped.isEmpty()
+        ? ""
+        : "no process runs for %s; one that starts while the fault lasts gets it too%n"
+            .formatted(nodes.joinNames(skipped));
   }
 
   /** An operation would wait for the one in progress, and so take effect at an unknown time. */

@@ -42,6 +42,7 @@ record LocalNodes(
   /** Returns the states, in which {@code reservedDisks} are not intact. */
   NodeStates getStates(List<NodeStates.FaultSummary> faults, Collection<Integer> reservedDisks) {
     return new NodeStates(
+        selectNodes(node -> !cluster.hasProcess(node)),
         selectNodes(node -> !injector.isRunning(node)),
         selectNodes(injector::isInTransition),
         Set.copyOf(injector.listKilledNodes()),

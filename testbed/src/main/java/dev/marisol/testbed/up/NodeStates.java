@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /**
  * What one host, or several, know of their own nodes. No host keeps such state about another's.
  *
+ * @param down the nodes without a process, because of a fault or a crash
  * @param stopped the nodes that a fault keeps down or paused
  * @param inTransition the nodes that are being killed, started, paused or resumed
  * @param killed the nodes that a {@code kill} keeps down
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  * @param failures a line for each node that has died or had a file error
  */
 record NodeStates(
+    Set<Integer> down,
     Set<Integer> stopped,
     Set<Integer> inTransition,
     Set<Integer> killed,
@@ -33,6 +35,7 @@ record NodeStates(
   }
 
   NodeStates {
+    down = Set.copyOf(down);
     stopped = Set.copyOf(stopped);
     inTransition = Set.copyOf(inTransition);
     killed = Set.copyOf(killed);
@@ -46,6 +49,7 @@ record NodeStates(
     List<NodeStates> all =
         Stream.concat(Stream.of(this), reports.stream().map(HostMessage.Report::states)).toList();
     return new NodeStates(
+        Set.copyOf(mergeValues(all, NodeStates::down)),
         Set.copyOf(mergeValues(all, NodeStates::stopped)),
         Set.copyOf(mergeValues(all, NodeStates::inTransition)),
         Set.copyOf(mergeValues(all, NodeStates::killed)),
@@ -57,11 +61,11 @@ record NodeStates(
   /** Returns these states, in which no replica outside {@code replicas} is intact. */
   NodeStates limitIntactTo(Set<Integer> replicas) {
     Set<Integer> limited = intact.stream().filter(replicas::contains).collect(Collectors.toSet());
-    return new NodeStates(stopped, inTransition, killed, limited, failures, faults);
+    return new NodeStates(down, stopped, inTransition, killed, limited, failures, faults);
   }
 
   Stream<Integer> streamNodes() {
-    return Stream.of(stopped, inTransition, killed, intact).flatMap(Set::stream);
+    return Stream.of(down, stopped, inTransition, killed, intact).flatMap(Set::stream);
   }
 
   private static <T> List<T> mergeValues(

@@ -24,6 +24,7 @@ class HostMessageTest {
     Controls controls = new Controls(1, "on");
     NodeStates states =
         new NodeStates(
+            Set.of(3),
             Set.of(1),
             Set.of(3),
             Set.of(1),

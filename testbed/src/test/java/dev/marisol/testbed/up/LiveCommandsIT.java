@@ -144,6 +144,35 @@ class LiveCommandsIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"kill store-0-1", "restart store-0-1 --duration=5s", "crash"})
+  void reportsNoFaultAsAppliedToNodeWithoutProcess(String outage) throws Exception {
+    if (outage.equals("crash")) {
+      LiveChain.sendSignal("KILL", getHost(1).getPid("store-0-1"));
+      first.waitForStatus("store-0-1 died");
+    } else {
+      first.injectFault(0, outage);
+    }
+    try {
+      for (String fault :
+          List.of(
+              "pause %s",
+              "partition %s",
+              "error %s",
+              "delay %s --latency=1ms",
+              "slowdown %s --factor=2",
+              "slow_disk %s --latency=1ms",
+              "cpu_limit %s --cpu=0.5")) {
+        assertThat(first.injectFault(2, fault.formatted("store-0-1") + " --duration=1ms"))
+            .contains("no process runs for store-0-1");
+      }
+      assertThat(first.injectFault(0, "slowdown store-0 --factor=2 --duration=1ms"))
+          .contains("applied to store-0-0, store-0-2", "no process runs for store-0-1");
+    } finally {
+      first.injectFault(0, "restart store-0-1 --duration=1ms --wait");
+    }
+  }
+
   @Test
   void refusesToEmptyDiskWhileAnotherReplicaIsDown() throws Exception {
     first.injectFault(0, "kill store-0-1");

@@ -220,7 +220,7 @@ class UpCommandIT {
         "store-0-0 has excluded the killed replica",
         () -> Files.readString(witnessLog).indexOf("replica 1 can restart", logLength) >= 0);
     assertThat(runCommand(2, "fault", "pause", "store-0-2", "--duration=1ms"))
-        .contains("a kill keeps store-0-2 down");
+        .contains("no process runs for store-0-2");
     // The witness must also have the other's log, which may take an election.
     assertThat(waitForReply("GET", "")).contains("\"rider\":42");
     runCommand(0, "fault", "restart", "store-0-1", "--duration=1ms", "--wait");
