@@ -23,6 +23,14 @@ public interface Storage {
   void append(String name, byte[] bytes) throws IOException;
 
   /**
+   * Passes the bytes appended to a file to the operating system, so that a program that copies the
+   * file sees them. They are not durable. A storage that no other program reads does nothing.
+   *
+   * @throws IOException as {@link #sync} does. The file may then lack any of the bytes
+   */
+  default void flush(String name) throws IOException {}
+
+  /**
    * Makes the file and all bytes appended to it durable.
    *
    * @throws FileChangedException if the file must be replaced, as {@link #append} may also report

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Storage in a directory that one process holds at a time. Appended bytes stay in this process
- * until {@link #sync}, so killing it loses them as a power failure would.
+ * until {@link #sync} or {@link #flush}, so killing it loses them as a power failure would.
  *
  * <p>Every call fails once the path no longer leads to the locked directory, since another process
  * may own the one that is there now.
@@ -110,19 +110,26 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
-  public void sync(String name) throws IOException {
+  public void flush(String name) throws IOException {
     FileChannel channel = openForAppend(name);
     ByteArrayOutputStream bytes = unsyncedBytes.remove(name);
     FileState previous = requireNonNull(writtenStates.get(name));
     if (bytes != null) {
-      waitForAddedLatency();
       if (channel.size() != previous.size()) {
         throw new FileChangedException(name);
       }
       bytes.writeTo(Channels.newOutputStream(channel));
       writtenStates.put(name, new FileState(previous.key(), previous.size() + bytes.size()));
     }
-    channel.force(false);
+  }
+
+  @Override
+  public void sync(String name) throws IOException {
+    if (unsyncedBytes.containsKey(name)) {
+      waitForAddedLatency();
+    }
+    flush(name);
+    openForAppend(name).force(false);
     verifyDirectory();
     verifyFile(name);
   }

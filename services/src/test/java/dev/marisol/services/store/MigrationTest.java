@@ -44,7 +44,7 @@ class MigrationTest {
     for (int delayMicros = 0; delayMicros < 6000; delayMicros += 250) {
       SimulatedShard shard = new SimulatedShard(delayMicros, replicaCount);
       shard.restartAll(disks);
-      shard.waitUntil("a write", 1000, () -> getLogVersion(shard, 0) == 3);
+      shard.waitUntil("a write", 1000, () -> getLogVersion(shard, 0) == 4);
       shard.runForNanos(MICROSECONDS.toNanos(delayMicros));
       IntStream.range(0, replicaCount).forEach(replica -> shard.getNode(replica).kill());
       logVersions.add(getLogVersion(shard, 0));
@@ -54,14 +54,14 @@ class MigrationTest {
       shard.bookSeats(shard.findLeader(), BOOKING_COUNT, 1);
       for (int replica = 0; replica < replicaCount; replica++) {
         shard.waitForBookingCount(replica, BOOKING_COUNT + 1);
-        assertThat(getLogVersion(shard, replica)).isEqualTo(3);
+        assertThat(getLogVersion(shard, replica)).isEqualTo(4);
       }
       assertThat(shard.getDisk(0).readFile("bookings.log"))
           .startsWith(disks.get(0).get("bookings.log"));
       shard.restartAll(shard.copyDisks());
       assertAllBookingsExist(shard);
     }
-    assertThat(logVersions).containsOnly(release.equals("0.3.0") ? 2 : 1, 3);
+    assertThat(logVersions).containsOnly(release.equals("0.3.0") ? 2 : 1, 4);
   }
 
   @ParameterizedTest

@@ -1,7 +1,10 @@
 package dev.marisol.services.store.disk;
 
 import dev.marisol.runtime.Storage;
+import dev.marisol.services.protocol.BookingResult;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.ledger.BookingLedger;
+import dev.marisol.services.store.ledger.SavedBooking;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -32,12 +35,14 @@ public final class DataDirectory {
    */
   private long discardedIndex;
 
+  /** The number of bookings in that snapshot. */
+  private int discardedCount;
+
   private DataDirectory(Storage storage, ReplicaIdentity identity, LedgerFile ledgerFile) {
     this.storage = storage;
     this.identity = identity;
     this.ledgerFile = ledgerFile;
-    // With other replicas, the start-up gate finds and repairs a lost end of the log.
-    logFile = new RecordFile(storage, RaftLogFile.NAME, identity, identity.replicaCount() == 1);
+    logFile = createLogFile(storage, identity);
     ledger = ledgerFile.getLedger();
     log = new RaftLogFile(logFile);
     historyReader = new HistoryReader(log, ledger);
@@ -56,7 +61,12 @@ public final class DataDirectory {
             new BookingLedger(identity.inventory().seats()));
     DataDirectory directory = new DataDirectory(storage, identity, ledgerFile);
     boolean isLogIntact = directory.log.load();
-    ledgerFile.loadBookings(directory.log.getSnapshot().bookingCount());
+    List<SavedBooking> unsavedBookings =
+        ledgerFile.loadBookings(directory.log.getSnapshot().bookingCount());
+    // In a copy, unsaved bookings can be newer than a log that is whole without them.
+    if (!isLogIntact || !directory.log.hasSnapshotRecord() || directory.canStartFromLedger()) {
+      unsavedBookings.forEach(directory.ledger::appendBooking);
+    }
     if (directory.canStartFromLedger() && directory.hasAcceptanceFile()) {
       directory.startFromLedger();
       isLogIntact = true;
@@ -73,6 +83,11 @@ public final class DataDirectory {
     DataDirectory directory = new DataDirectory(storage, identity, ledgerFile);
     directory.finishLoading(directory.log.load());
     return directory;
+  }
+
+  /** Only a single replica needs a sync mark: otherwise the start-up gate finds a lost end. */
+  static RecordFile createLogFile(Storage storage, ReplicaIdentity identity) {
+    return new RecordFile(storage, RaftLogFile.NAME, identity, identity.replicaCount() == 1);
   }
 
   public BookingLedger getLedger() {
@@ -128,14 +143,29 @@ public final class DataDirectory {
     }
     if (shardPosition.index() < discardedIndex) {
       throw new DataDirectoryException(
-          "%s lacks bookings up to log index %d, and the shard's log ends at %d%s"
+          "%s lacks bookings %d to %d, up to log index %d, and the shard's log ends at %d%s"
               .formatted(
-                  LEDGER_NAME, discardedIndex, shardPosition.index(), describeLedgerStart()));
+                  LEDGER_NAME,
+                  ledger.countBookings() + 1,
+                  discardedCount,
+                  discardedIndex,
+                  shardPosition.index(),
+                  describeLedgerStart()));
     }
     log.setTerm(term, identity.replica());
     // The log comes first, so that a ledger without a log is never the result of a crash.
     log.compact();
     ledgerFile.rewriteTail();
+  }
+
+  /**
+   * Applies the request that was committed at {@code logIndex}. A copy of {@code bookings.log} that
+   * begins after this call has the booking.
+   */
+  public BookingResult bookSeat(long logIndex, BookSeat request) {
+    BookingResult result = ledger.bookSeat(logIndex, request);
+    ledgerFile.flushBookings();
+    return result;
   }
 
   public int countUnsavedBookings() {
@@ -253,6 +283,7 @@ public final class DataDirectory {
     int expectedCount = log.getSnapshot().bookingCount();
     if (ledger.countBookings() < expectedCount) {
       discardedIndex = log.getSnapshot().position().index();
+      discardedCount = expectedCount;
       log.setSnapshot(Snapshot.NONE);
       return "%s has %d valid bookings, expected %d"
           .formatted(LEDGER_NAME, ledger.countBookings(), expectedCount);

@@ -39,6 +39,10 @@ final class RecordFile {
   private final boolean writesSyncMark;
   private ByteBuf unsyncedRecords = Unpooled.buffer();
   private boolean rewriting;
+
+  /** How many bytes of {@link #unsyncedRecords} the storage already has. */
+  private int flushedBytes;
+
   private boolean hasAmbiguousZeros;
   private long loadedMark = NO_MARK;
   private volatile FilePrefix syncedPrefix = FilePrefix.EMPTY;
@@ -124,7 +128,7 @@ final class RecordFile {
   /** Drops the buffered records and those after {@code prefix}. The file must have no sync mark. */
   void truncateTo(FilePrefix prefix) throws IOException {
     rewriting = false;
-    unsyncedRecords.clear();
+    clearUnsyncedRecords();
     storage.truncateFile(name, prefix.size());
     syncedPrefix = prefix;
   }
@@ -132,7 +136,7 @@ final class RecordFile {
   /** Makes the next {@link #sync} replace the file with the records appended from now on. */
   void beginRewrite() {
     rewriting = true;
-    unsyncedRecords.clear();
+    clearUnsyncedRecords();
     unsyncedRecords.writeBytes(createHeader(0));
   }
 
@@ -143,6 +147,15 @@ final class RecordFile {
 
   boolean isSynced() {
     return !unsyncedRecords.isReadable();
+  }
+
+  /**
+   * Makes the buffered records visible to other programs, but not durable. No rewrite must be in
+   * progress. After a failure, the file must be truncated or rewritten.
+   */
+  void flush() throws IOException {
+    appendUnflushedRecords();
+    storage.flush(name);
   }
 
   /**
@@ -160,13 +173,13 @@ final class RecordFile {
       rewriting = false;
       unsyncedRecords = Unpooled.buffer();
     } else {
-      storage.append(name, ByteBufUtil.getBytes(unsyncedRecords));
+      appendUnflushedRecords();
       storage.sync(name);
       // With one sync for both, a crash could leave the mark without its records.
       if (writesSyncMark) {
         storage.overwriteFileStart(name, createHeader(newPrefix.size()));
       }
-      unsyncedRecords.clear();
+      clearUnsyncedRecords();
     }
     syncedPrefix = newPrefix;
   }
@@ -174,6 +187,18 @@ final class RecordFile {
   /** Returns the file's valid records. Thread-safe. */
   FilePrefix getSyncedPrefix() {
     return syncedPrefix;
+  }
+
+  private void appendUnflushedRecords() throws IOException {
+    int endIndex = unsyncedRecords.writerIndex();
+    storage.append(
+        name, ByteBufUtil.getBytes(unsyncedRecords, flushedBytes, endIndex - flushedBytes));
+    flushedBytes = endIndex;
+  }
+
+  private void clearUnsyncedRecords() {
+    unsyncedRecords.clear();
+    flushedBytes = 0;
   }
 
   private boolean readRecords(

@@ -8,7 +8,7 @@ import java.util.Optional;
 /** The settings that a data directory is valid for. Every file begins with them. */
 public record ReplicaIdentity(
     int shard, int replica, int shardCount, int replicaCount, Inventory inventory) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** Later versions only add record types and optional fields, so one reader serves all. */
   private static final int MIN_FORMAT_VERSION = 1;

@@ -1,8 +1,8 @@
 package dev.marisol.services.store.replication;
 
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.LogEntryFormat;
-import dev.marisol.services.store.ledger.BookingLedger;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,13 +18,13 @@ final class BookingStateMachine implements StateMachine {
   /** The operation of a ReadIndex query, and the result of every operation that has none. */
   static final Object NO_OPERATION = new Object();
 
-  private final BookingLedger ledger;
+  private final DataDirectory directory;
   private final LongSupplier termIds;
   private @Nullable IllegalStateException failure;
 
-  BookingStateMachine(BookingLedger ledger, LongSupplier termIds) {
+  BookingStateMachine(DataDirectory directory, LongSupplier termIds) {
     this.termIds = termIds;
-    this.ledger = ledger;
+    this.directory = directory;
   }
 
   void throwIfFailed() {
@@ -37,9 +37,10 @@ final class BookingStateMachine implements StateMachine {
   public Object runOperation(long commitIndex, Object operation) {
     throwIfFailed();
     // The ledger is ahead of the log after an interrupted snapshot or the repair of a log file.
-    if (operation instanceof BookSeat request && commitIndex > ledger.getLastLogIndex()) {
+    if (operation instanceof BookSeat request
+        && commitIndex > directory.getLedger().getLastLogIndex()) {
       try {
-        return ledger.bookSeat(commitIndex, request);
+        return directory.bookSeat(commitIndex, request);
       } catch (RuntimeException | Error cause) {
         failure = new IllegalStateException("cannot apply log index " + commitIndex, cause);
         throw failure;

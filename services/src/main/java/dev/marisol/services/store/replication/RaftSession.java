@@ -76,7 +76,7 @@ final class RaftSession implements Leader {
     this.onFailure = onFailure;
     store = new RaftStoreAdapter(directory, context.loop());
     RestoredRaftState restoredState = store.restoreState(context.identity());
-    stateMachine = new BookingStateMachine(directory.getLedger(), this::createTermId);
+    stateMachine = new BookingStateMachine(directory, this::createTermId);
     node =
         RaftNodeFactory.createNode(
             restoredState,

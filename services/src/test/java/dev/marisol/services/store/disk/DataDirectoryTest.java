@@ -423,11 +423,11 @@ class DataDirectoryTest {
   void refusesOtherFormatVersion() throws IOException {
     SimulatedDisk disk = createDisk(REPLICATED);
     RecordFile file = new RecordFile(disk, "other", REPLICATED, false);
-    file.appendRecord(output -> output.writeInt(4));
+    file.appendRecord(output -> output.writeInt(5));
     file.sync();
     disk.replaceFile(RaftLogFile.NAME, disk.readFile("other"));
     assertThatThrownBy(() -> DataDirectory.load(disk, REPLICATED))
-        .hasMessage("raft.log has format version 4, expected 1 to 3");
+        .hasMessage("raft.log has format version 5, expected 1 to 4");
   }
 
   /** The checksums are valid, so the payloads reach the decoders. */

@@ -12,6 +12,7 @@ public final class Version1Files {
   private static final int PREFIX_BYTES = 12;
   private static final int VERSION_1_SNAPSHOT_BYTES = 17;
   private static final int VERSION_1_HEADER_BYTES = 32;
+  private static final int SEPARATOR_BYTES = 1;
   private static final int OPERATION_OFFSET = 13;
 
   private Version1Files() {}
@@ -40,7 +41,9 @@ public final class Version1Files {
       if (!output.isReadable()) {
         writeRecord(payload.setInt(0, 1).slice(0, VERSION_1_HEADER_BYTES), output);
       } else if (!name.equals(RaftLogFile.NAME)) {
-        writeRecord(payload, output);
+        if (length != SEPARATOR_BYTES) {
+          writeRecord(payload, output);
+        }
       } else {
         convertLogRecord(payload, output);
       }
