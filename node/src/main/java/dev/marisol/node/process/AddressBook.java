@@ -1,9 +1,8 @@
 package dev.marisol.node.process;
 
-import dev.marisol.runtime.netty.Sockets;
-import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 
 /**
@@ -14,10 +13,7 @@ import java.util.function.ToIntFunction;
 final class AddressBook {
   private final NodeLaunch launch;
   private final ToIntFunction<NodeAddress> port;
-
-  /** Nodes that are all on loopback use Unix sockets, whose system calls cost less than TCP's. */
-  private final boolean usesUnixSockets;
-
+  private final BiFunction<String, Integer, SocketAddress> resolver;
   private final AtomicReferenceArray<SocketAddress> addresses;
   private final long[] generations;
 
@@ -25,9 +21,7 @@ final class AddressBook {
   AddressBook(NodeLaunch launch, ToIntFunction<NodeAddress> port) {
     this.launch = launch;
     this.port = port;
-    usesUnixSockets =
-        launch.addresses().stream().allMatch(address -> address.host().equals("127.0.0.1"))
-            && Sockets.supportsUnixSockets();
+    resolver = NodeAddress.createResolver(launch.addresses(), launch.token());
     addresses =
         new AtomicReferenceArray<>(
             launch.addresses().stream()
@@ -55,9 +49,6 @@ final class AddressBook {
   }
 
   private SocketAddress resolveAddress(String host, NodeAddress ports) {
-    return usesUnixSockets
-        ? Sockets.getUnixAddress(
-            "marisol-" + launch.token().hashCode() + "-" + port.applyAsInt(ports))
-        : new InetSocketAddress(host, port.applyAsInt(ports));
+    return resolver.apply(host, port.applyAsInt(ports));
   }
 }

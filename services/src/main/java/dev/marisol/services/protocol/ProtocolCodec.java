@@ -29,16 +29,20 @@ import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.protocol.StoreMessage.FailedCall;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
+import dev.marisol.services.protocol.StoreMessage.LedgerPage;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
 import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.ReadLedger;
 import dev.marisol.services.protocol.StoreMessage.ReadSyncTime;
 import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -206,6 +210,21 @@ public final class ProtocolCodec implements MessageCodec {
     new Format<>(ReadFillToken.class, (message, output) -> {}, input -> new ReadFillToken()),
     new Format<>(FillToken.class, ProtocolCodec::writeToken, ProtocolCodec::readToken),
     new Format<>(ReadSyncTime.class, (message, output) -> {}, input -> new ReadSyncTime()),
+    new Format<>(
+        ReadLedger.class,
+        (message, output) -> output.writeInt(message.firstIndex()).writeInt(message.endIndex()),
+        input -> new ReadLedger(input.readInt(), input.readInt())),
+    new Format<>(
+        LedgerPage.class,
+        (message, output) ->
+            output
+                .writeInt(message.bookings().remaining())
+                .writeBytes(message.bookings().duplicate())
+                .writeLong(message.endHash()),
+        input ->
+            new LedgerPage(
+                ByteBuffer.wrap(ByteBufUtil.getBytes(input.readSlice(input.readInt()))),
+                input.readLong())),
     new Format<>(Ping.class, (message, output) -> {}, input -> new Ping()),
     new Format<>(
         Pong.class,

@@ -2,6 +2,7 @@ package dev.marisol.services.protocol;
 
 import dev.marisol.runtime.Message;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** What store replicas exchange with booking and cache nodes, besides rider requests. */
@@ -78,6 +79,21 @@ public sealed interface StoreMessage extends Message {
   record PollChanges(long version) implements StoreMessage {
     public static final long LATEST = -1;
   }
+
+  /**
+   * Asks any replica for the committed bookings from {@code firstIndex} on, and before {@code
+   * endIndex}. It is answered at once, by {@link LedgerPage}, or by {@link Refusal} if the replica
+   * has none of them. It is not a query.
+   */
+  record ReadLedger(int firstIndex, int endIndex) implements StoreMessage {}
+
+  /**
+   * The first bookings of a {@link ReadLedger}, at least one.
+   *
+   * @param bookings in the format of the ledger
+   * @param endHash the hash chain of the ledger up to the last of them
+   */
+  record LedgerPage(ByteBuffer bookings, long endHash) implements StoreMessage {}
 
   /** One sold seat. Each raises the shard's version by one. */
   record Sale(int key, int seat) {

@@ -22,6 +22,7 @@ import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.ReadLedger;
 import dev.marisol.services.protocol.StoreMessage.ReadSyncTime;
 import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
@@ -204,6 +205,12 @@ public final class StoreService implements Service {
       OptionalLong syncNanos = replica.findSyncNanos();
       responder.reply(
           syncNanos.isPresent() ? new Measurement(syncNanos.getAsLong()) : Refusal.UNAVAILABLE);
+    } else if (request instanceof ReadLedger read) {
+      // The directory of a replica that has not recovered may be foreign.
+      responder.reply(
+          replica.isRecovered()
+              ? LedgerDownload.answerRead(replica.getDirectory().getLedger(), read)
+              : Refusal.UNAVAILABLE);
     } else if (request instanceof MeasureReplica measurement) {
       measureReplica(measurement, context, responder);
     } else if (!(request instanceof PollChanges poll)) {

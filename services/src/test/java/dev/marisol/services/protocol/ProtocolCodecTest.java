@@ -31,17 +31,20 @@ import dev.marisol.services.protocol.StoreMessage.ConfirmTerm;
 import dev.marisol.services.protocol.StoreMessage.FailedCall;
 import dev.marisol.services.protocol.StoreMessage.LeaderComplaint;
 import dev.marisol.services.protocol.StoreMessage.LeaderStatus;
+import dev.marisol.services.protocol.StoreMessage.LedgerPage;
 import dev.marisol.services.protocol.StoreMessage.MeasureReplica;
 import dev.marisol.services.protocol.StoreMessage.Measurement;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.protocol.StoreMessage.ReadLeader;
+import dev.marisol.services.protocol.StoreMessage.ReadLedger;
 import dev.marisol.services.protocol.StoreMessage.ReadSyncTime;
 import dev.marisol.services.protocol.StoreMessage.RelayedComplaint;
 import dev.marisol.services.protocol.StoreMessage.Sale;
 import dev.marisol.services.protocol.StoreMessage.SoldOutConflict;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -81,6 +84,8 @@ class ProtocolCodecTest {
           new LeaderComplaint(3, 4),
           new FailedCall(3),
           new ReadSyncTime(),
+          new ReadLedger(3, 9),
+          new LedgerPage(ByteBuffer.wrap(new byte[] {1, 2, 3}), -4),
           MeasureReplica.REPLICATION_LATENCY,
           new Measurement(12),
           new ConfirmTerm(4, new IncarnationVector(2, List.of(-3L, 0L, -5L))),

@@ -345,6 +345,11 @@ final class SimulatedShard {
             request, context, timeoutNanos, ReplyHandler.of(onOutcome::accept, onOutcome::accept));
   }
 
+  /** Returns the client node's caller of each replica. */
+  List<RpcClient> getClients() {
+    return List.copyOf(clients);
+  }
+
   long getClientNanos() {
     return clientLoop.nanoTime();
   }

@@ -41,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       FaultCommand.class,
       ControlsCommand.class,
       StatusCommand.class,
+      BackupCommand.class,
       CheckCommand.class,
       CompareCommand.class,
       SweepCommand.class,

@@ -7,6 +7,7 @@ import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.up.BackupDirectory;
 import dev.marisol.testbed.up.ClusterData;
 import dev.marisol.testbed.up.DataLayout;
 import dev.marisol.testbed.up.InteractiveCluster;
@@ -16,12 +17,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** {@code marisol up}. */
@@ -29,7 +32,8 @@ import picocli.CommandLine.Spec;
     name = "up",
     description =
         "Starts the chain with no load and no faults, for curl, k6 or wrk, until Ctrl-C. Writes"
-            + " DIR/cluster.json once it serves. The same DIR again reopens the same bookings.",
+            + " DIR/cluster.json once it serves. The same DIR again reopens the same bookings, and"
+            + " the DESTINATION of marisol backup restores its bookings.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  marisol up --output demo",
@@ -54,7 +58,7 @@ final class UpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     // The scenario's faults are not applied, so they may name nodes that this topology lacks.
-    ScenarioDocument document = scenarioOptions.loadDocument().withoutFaults();
+    ScenarioDocument document = loadDocument().withoutFaults();
     Scenario scenario =
         hostOptions != null ? document.resolve() : resolveForDirectory(document, out);
     ControlLists.validateSets(spec.commandLine(), List.of(controls), scenario, false);
@@ -64,6 +68,21 @@ final class UpCommand implements Callable<Integer> {
             : hostOptions.createHostList(spec.commandLine(), scenario.topology());
     new InteractiveCluster(scenario, controls, hosts, output.createDirectory("up"), out).serve();
     return ExitStatus.EXPECTED;
+  }
+
+  /** A backup brings its own scenario, unless the command line selects or changes one. */
+  private ScenarioDocument loadDocument() throws IOException {
+    ParseResult arguments = spec.commandLine().getParseResult();
+    Optional<Path> directory = output.findDirectory();
+    Optional<Path> backupScenario =
+        directory.isEmpty()
+                || arguments.hasMatchedPositional(0)
+                || Stream.of("--set", "--scale").anyMatch(arguments::hasMatchedOption)
+            ? Optional.empty()
+            : new BackupDirectory(directory.get()).findScenarioFile();
+    return backupScenario
+        .map(file -> scenarioOptions.getOverrides().loadDocument(file.toString()))
+        .orElseGet(scenarioOptions::loadDocument);
   }
 
   /** Stored bookings fix the size of the chain, whichever would fit this machine. */

@@ -46,6 +46,10 @@ public final class JsonFiles {
     }
   }
 
+  public static byte[] encodeValue(Object value) throws IOException {
+    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
+  }
+
   /** Writes {@code file} in place, which keeps its permissions. */
   public static void writeFile(Path file, Object value) throws IOException {
     MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), value);

@@ -24,7 +24,8 @@ public final class LockedDirectory implements Closeable {
   /** The file by which {@code marisol up} marks a directory whose bookings it reopens. */
   public static final String LAYOUT_FILE = "data-layout.json";
 
-  private static final String LOCK_FILE = ".marisol.lock";
+  public static final String LOCK_FILE = ".marisol.lock";
+
   private static final String REPLICA_LOCK_FILE = ".lock";
   private static final String ARCHIVE_NAME = "previous";
   private static final Pattern REPORT_FILE =

@@ -2,6 +2,8 @@ package dev.marisol.testbed.up;
 
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.ActionExecutor;
@@ -9,14 +11,17 @@ import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.run.PinnedDirectory;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Scenario;
+import dev.marisol.testbed.scenario.Target;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Carries out control requests, and answers in text for a terminal. Confined to the event loop. */
 final class ClusterConsole {
   private final Scenario scenario;
+  private final ClusterLayout layout;
   private final PinnedDirectory directory;
   private final LocalNodes nodes;
   private final LiveFaults faults;
@@ -29,6 +34,7 @@ final class ClusterConsole {
   ClusterConsole(
       Scenario scenario,
       ControlSet controls,
+      ClusterLayout layout,
       ProcessGroup group,
       ProcessCluster cluster,
       FaultInjector injector,
@@ -36,6 +42,7 @@ final class ClusterConsole {
     this.otherHosts = otherHosts;
     latestControls = new HostMessage.Controls(0, controls.name());
     this.scenario = scenario;
+    this.layout = layout;
     directory = group.getDirectory();
     nodes =
         new LocalNodes(
@@ -66,6 +73,9 @@ final class ClusterConsole {
       }
       return CompletableFuture.completedFuture(Long.toString(nodes.loop().nanoTime()));
     }
+    if (request instanceof ControlRequest.DescribeStore) {
+      return CompletableFuture.completedFuture(StoreDescription.CODEC.encode(describeStore()));
+    }
     if (request instanceof ControlRequest.SetControls change) {
       return otherHosts
           .refreshReports()
@@ -94,6 +104,18 @@ final class ClusterConsole {
                         nodes.samples().getSamples(),
                         nodes::isCurrent)
                     .formatStatus(actions.getControls(), otherHosts.describeHosts()));
+  }
+
+  private StoreDescription describeStore() {
+    Topology topology = scenario.topology();
+    return new StoreDescription(
+        DataLayout.fromScenario(scenario),
+        scenario.yaml(),
+        layout.token(),
+        layout.addresses(),
+        IntStream.range(0, topology.storeShards())
+            .mapToObj(shard -> Target.parse("store-" + shard, topology).nodeIndexes())
+            .toList());
   }
 
   private void requireUnexpired(long expiryNanos) {

@@ -2,11 +2,13 @@ package dev.marisol.testbed.up;
 
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.testbed.cluster.NodeDisks;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.Target;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -31,6 +33,7 @@ public final class ClusterData {
   private final List<StoredReplica> replicas;
   private final Optional<DataLayout> recordedLayout;
   private final Optional<HostReplicas> recordedShare;
+  private final Optional<BackupDirectory.Manifest> backup;
 
   /** The replicas of one host among several. A directory with only the other file has all. */
   record HostReplicas(int formatVersion, List<String> replicas) {
@@ -46,6 +49,28 @@ public final class ClusterData {
     replicas = StoredReplica.listReplicas(dataDirectory);
     recordedLayout = readOwnFile(path.resolve(DataLayout.FILE_NAME), DataLayout.class);
     recordedShare = readOwnFile(path.resolve(SHARE_FILE_NAME), HostReplicas.class);
+    backup = new BackupDirectory(path).findManifest();
+  }
+
+  /**
+   * Checks that {@code path} suits the scenario. If it holds a backup, and no chain has started in
+   * it, it then restores the replicas among {@code localNodes}.
+   */
+  static ClusterData openForStart(
+      Path path, Scenario scenario, List<Integer> localNodes, PrintWriter out) throws IOException {
+    ClusterData data = new ClusterData(path);
+    data.checkLayout(scenario, localNodes);
+    if (data.backup.isEmpty()
+        || data.recordedLayout.isPresent()
+        || Files.exists(data.dataDirectory)) {
+      return data;
+    }
+    BackupDirectory.Manifest manifest = data.backup.get();
+    out.printf(
+        "Restoring the backup of %d bookings.%n",
+        manifest.shards().stream().mapToLong(HighWaterMark::bookingCount).sum());
+    new BackupDirectory(path).restoreReplicas(manifest, scenario, localNodes);
+    return new ClusterData(path);
   }
 
   /** Reads {@code file} if it exists, and refuses one that {@code up} did not write. */
@@ -63,17 +88,18 @@ public final class ClusterData {
     return value;
   }
 
-  /** Returns the layout of most replicas, or without any, the recorded one. */
+  /** Returns the layout of most replicas, or without any, the recorded one or the backup's. */
   public Optional<DataLayout> findLayout() {
     List<DataLayout> layouts =
         replicas.stream().flatMap(replica -> replica.layout().stream()).toList();
     return layouts.stream()
         .max(Comparator.comparingInt(layout -> Collections.frequency(layouts, layout)))
-        .or(() -> recordedLayout);
+        .or(() -> recordedLayout)
+        .or(() -> backup.map(BackupDirectory.Manifest::layout));
   }
 
   /** Refuses a start at which {@code localNodes} would misread bookings, or not find them. */
-  void checkLayout(Scenario scenario, List<Integer> localNodes) throws IOException {
+  private void checkLayout(Scenario scenario, List<Integer> localNodes) throws IOException {
     if (!StoredReplica.listReplicas(path).isEmpty() && replicas.isEmpty()) {
       throw new BadRequestException(
           "%s holds replicas' directories; move them into %s".formatted(path, dataDirectory));

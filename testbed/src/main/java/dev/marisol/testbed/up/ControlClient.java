@@ -69,6 +69,11 @@ public final class ControlClient {
     return sendRequest(expiryNanos -> new ControlRequest.SetControls(controls, expiryNanos));
   }
 
+  StoreDescription describeStore() throws IOException, InterruptedException {
+    return StoreDescription.CODEC.decode(
+        sendRequest(expiryNanos -> new ControlRequest.DescribeStore()));
+  }
+
   /** All waiting for a role or a node happens here, so that it ends with this process. */
   private String sendRequest(LongFunction<ControlRequest> requestForExpiry)
       throws IOException, InterruptedException {
@@ -108,11 +113,6 @@ public final class ControlClient {
   private long readClock(HttpRequest request) throws IOException, InterruptedException {
     try {
       HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-      if (response.body().equals("line is not a ControlRequest")) {
-        throw new BadRequestException(
-            "the cluster in %s runs another version of marisol; stop it with SIGTERM and run marisol up again"
-                .formatted(directory));
-      }
       return Long.parseLong(readBody(response));
     } catch (ConnectException | NumberFormatException killed) {
       throw new BadRequestException(describeNoCluster(), killed);
@@ -142,6 +142,11 @@ public final class ControlClient {
   }
 
   private String readBody(HttpResponse<String> response) throws IOException {
+    if (response.body().equals("line is not a ControlRequest")) {
+      throw new BadRequestException(
+          "the cluster in %s runs another version of marisol; stop it with SIGTERM and run marisol up again"
+              .formatted(directory));
+    }
     return switch (response.statusCode()) {
       case HttpURLConnection.HTTP_OK -> response.body();
       case HttpURLConnection.HTTP_BAD_REQUEST -> throw new BadRequestException(response.body());

@@ -3,10 +3,7 @@ package dev.marisol.testbed.up;
 import dev.marisol.node.process.JsonLineCodec;
 import java.util.Map;
 
-/**
- * The body of a request from {@code marisol fault}, {@code marisol controls} or {@code marisol
- * status} to the cluster.
- */
+/** The body of a request from a command such as {@code marisol fault} to the cluster. */
 sealed interface ControlRequest {
   JsonLineCodec<ControlRequest> CODEC = new JsonLineCodec<>(ControlRequest.class);
 
@@ -18,6 +15,9 @@ sealed interface ControlRequest {
 
   /** Asks for the table of nodes. */
   record GetStatus() implements ControlRequest {}
+
+  /** Asks for the {@link StoreDescription}. */
+  record DescribeStore() implements ControlRequest {}
 
   /** Switches every node to the control set named {@code controls}. */
   record SetControls(String controls, long expiryNanos) implements ControlRequest {}

@@ -39,6 +39,11 @@ public record DataLayout(
         inventory.seats());
   }
 
+  /** Returns the identity of the first replica of {@code shard}. */
+  ReplicaIdentity createIdentity(int shard) {
+    return new ReplicaIdentity(shard, 0, storeShards, replicas, new Inventory(trains, days, seats));
+  }
+
   String describeLayout() {
     return "store_shards %d, replicas %d, trains %d, days %d, seats %d"
         .formatted(storeShards, replicas, trains, days, seats);

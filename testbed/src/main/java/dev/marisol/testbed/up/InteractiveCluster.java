@@ -78,8 +78,7 @@ public final class InteractiveCluster {
               ? ClusterLayout.createLocal(topology, ports)
               : ClusterLayout.createDistributed(
                   topology, hosts, hosts.deriveRunToken(controls, "up\0" + scenario.yaml()));
-      ClusterData data = new ClusterData(path);
-      data.checkLayout(scenario, layout.listLocalNodes());
+      ClusterData data = ClusterData.openForStart(path, scenario, layout.listLocalNodes(), out);
       try (ProcessGroup group =
               new ProcessGroup(path, ClusterDirectory.ADDRESS_FILES, this::handleEvent);
           ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path)) {
@@ -126,7 +125,7 @@ public final class InteractiveCluster {
         new ConflictMonitor(
             scenario.topology(), group.getLoop(), group.getRecorder().getLatestSamples());
     ClusterConsole console =
-        new ClusterConsole(scenario, controls, group, cluster, injector, otherHosts);
+        new ClusterConsole(scenario, controls, layout, group, cluster, injector, otherHosts);
     group.getLoop().execute(() -> otherHosts.startReports(console));
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");

@@ -1,0 +1,108 @@
+package dev.marisol.services.store.disk;
+
+import dev.marisol.runtime.Storage;
+import dev.marisol.services.store.ledger.BookingFormat;
+import dev.marisol.services.store.ledger.HighWaterMark;
+import dev.marisol.services.store.ledger.LedgerDigest;
+import dev.marisol.services.store.ledger.SavedBooking;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * The backup of one shard: a file with the records of a {@code bookings.log}, and the header of the
+ * shard's first replica. It has no Raft state, so it can be restored to any of the replicas.
+ */
+public final class LedgerBackup {
+  private static final int BOOKINGS_PER_WRITE = 16_384;
+
+  private final RecordFile file;
+  private final String fileName;
+
+  /** Opens the backup of the shard of {@code identity}, which need not exist yet. */
+  public LedgerBackup(Storage storage, ReplicaIdentity identity) {
+    fileName = "store-" + identity.shard() + ".log";
+    ReplicaIdentity firstReplica =
+        new ReplicaIdentity(
+            identity.shard(),
+            0,
+            identity.shardCount(),
+            identity.replicaCount(),
+            identity.inventory());
+    file = new RecordFile(storage, fileName, firstReplica, false);
+  }
+
+  /** Returns the id of a shard that is restored from a backup, made from {@code randomBits}. */
+  public static long createShardId(long randomBits) {
+    return TermStart.createId(randomBits, /* followsColdStart= */ true);
+  }
+
+  /** Creates the file, or replaces it by one without bookings. */
+  public void createFile() throws IOException {
+    file.beginRewrite();
+    file.sync();
+  }
+
+  /** Appends {@code bookings} durably. {@link #createFile} must have come first. */
+  public void appendBookings(List<SavedBooking> bookings) throws IOException {
+    bookings.forEach(
+        booking -> file.appendRecord(output -> BookingFormat.writeBooking(booking, output)));
+    file.sync();
+  }
+
+  /**
+   * Writes the files of a replica that holds the backup's bookings. Its log starts a new history,
+   * with the id of {@code expected}, so that no directory of the original shard can join it.
+   *
+   * @throws DataDirectoryException unless the file has exactly the bookings of {@code expected}
+   */
+  public void restoreReplica(Storage destination, ReplicaIdentity identity, HighWaterMark expected)
+      throws IOException {
+    LedgerCopy copy =
+        new LedgerCopy(new RecordFile(destination, DataDirectory.LEDGER_NAME, identity, false));
+    file.readRecords((input, prefix) -> copy.addBooking(BookingFormat.readBooking(input)));
+    LedgerDigest digest = copy.finishFile();
+    if (!file.exists()
+        || digest.bookingCount() != expected.bookingCount()
+        || digest.hash() != expected.hash()) {
+      throw new DataDirectoryException(
+          "%s is missing, damaged or from another backup: it has %d valid bookings, expected %d"
+              .formatted(fileName, digest.bookingCount(), expected.bookingCount()));
+    }
+    TermStart origin = new TermStart(1, 1, expected.shardId());
+    LogPosition position =
+        new LogPosition(origin.term(), Math.max(origin.index(), digest.lastLogIndex()));
+    RaftLogFile log = new RaftLogFile(DataDirectory.createLogFile(destination, identity));
+    log.setTerm(origin.term(), identity.replica());
+    log.setSnapshot(new Snapshot(position, digest.bookingCount(), List.of(origin)));
+    log.compact();
+  }
+
+  /** A new {@code bookings.log}, which is written in steps to bound its memory. */
+  private static final class LedgerCopy {
+    private final RecordFile file;
+    private LedgerDigest digest = LedgerDigest.EMPTY;
+
+    LedgerCopy(RecordFile file) {
+      this.file = file;
+      file.beginRewrite();
+    }
+
+    void addBooking(SavedBooking booking) {
+      digest = digest.addBooking(booking);
+      file.appendRecord(output -> BookingFormat.writeBooking(booking, output));
+      if (digest.bookingCount() % BOOKINGS_PER_WRITE == 0) {
+        try {
+          file.sync();
+        } catch (IOException failure) {
+          throw new UncheckedIOException(failure);
+        }
+      }
+    }
+
+    LedgerDigest finishFile() throws IOException {
+      file.sync();
+      return digest;
+    }
+  }
+}

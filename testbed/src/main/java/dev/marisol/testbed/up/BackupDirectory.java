@@ -1,0 +1,145 @@
+package dev.marisol.testbed.up;
+
+import dev.marisol.runtime.file.FileStorage;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.store.disk.DataDirectoryException;
+import dev.marisol.services.store.disk.LedgerBackup;
+import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.ledger.HighWaterMark;
+import dev.marisol.testbed.cluster.NodeDisks;
+import dev.marisol.testbed.run.JsonFiles;
+import dev.marisol.testbed.run.LockedDirectory;
+import dev.marisol.testbed.scenario.Scenario;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.Validate;
+
+/**
+ * The {@code ledger-backup} directory that {@code marisol backup} writes into its destination: one
+ * {@link LedgerBackup} for each shard, the scenario, and a manifest. The directory is created first
+ * and the manifest last, so a backup without one is incomplete. A restore changes none of them.
+ */
+public final class BackupDirectory {
+  private static final String NAME = "ledger-backup";
+  private static final String MANIFEST_NAME = "manifest.json";
+  private static final String SCENARIO_NAME = "scenario.yaml";
+
+  private final Path outputDirectory;
+  private final Path path;
+
+  /** The contents of {@code manifest.json}, with one mark for each shard. */
+  record Manifest(int formatVersion, DataLayout layout, List<HighWaterMark> shards) {
+    static final int FORMAT_VERSION = 1;
+
+    Manifest {
+      shards = List.copyOf(shards);
+      Validate.isTrue(formatVersion == FORMAT_VERSION && shards.size() == layout.storeShards());
+    }
+  }
+
+  /** Refers to the backup in {@code outputDirectory}. Neither needs to exist. */
+  public BackupDirectory(Path outputDirectory) {
+    this.outputDirectory = outputDirectory;
+    path = outputDirectory.resolve(NAME);
+  }
+
+  /** Returns the file with the effective scenario of the chain that was copied, if there is one. */
+  public Optional<Path> findScenarioFile() throws IOException {
+    return findManifest().map(manifest -> path.resolve(SCENARIO_NAME)).filter(Files::exists);
+  }
+
+  /** Returns the manifest, or nothing without a backup. It refuses an incomplete backup. */
+  Optional<Manifest> findManifest() throws IOException {
+    if (isIncomplete()) {
+      throw new BadRequestException(
+          "%s is an incomplete backup: it has no %s. Run marisol backup again, or give another --output"
+              .formatted(path, MANIFEST_NAME));
+    }
+    return ClusterData.readOwnFile(path.resolve(MANIFEST_NAME), Manifest.class);
+  }
+
+  /**
+   * Creates the directory and locks it. The output directory must be missing or empty, or hold only
+   * an incomplete backup, which the new one replaces.
+   */
+  FileStorage createBackup() throws IOException {
+    requireNoOtherFiles();
+    FileStorage storage = FileStorage.open(path);
+    try {
+      // Another backup may have finished between the first check and the lock.
+      requireNoOtherFiles();
+      return storage;
+    } catch (IOException | RuntimeException refusal) {
+      storage.close();
+      throw refusal;
+    }
+  }
+
+  /** Completes the backup in {@code storage}, whose ledgers must be durable. */
+  void finishBackup(FileStorage storage, StoreDescription store, List<HighWaterMark> shards)
+      throws IOException {
+    storage.replaceFile(SCENARIO_NAME, store.scenarioYaml().getBytes(StandardCharsets.UTF_8));
+    storage.replaceFile(
+        MANIFEST_NAME,
+        JsonFiles.encodeValue(new Manifest(Manifest.FORMAT_VERSION, store.layout(), shards)));
+  }
+
+  /** Creates {@code data/} atomically, with a directory for each replica in {@code localNodes}. */
+  void restoreReplicas(Manifest manifest, Scenario scenario, List<Integer> localNodes)
+      throws IOException {
+    Path temporaryDirectory = path.resolve("restoring");
+    FileUtils.deleteDirectory(temporaryDirectory.toFile());
+    Files.createDirectory(temporaryDirectory);
+    try (FileStorage source = FileStorage.open(path)) {
+      for (int node : localNodes) {
+        if (scenario.topology().getTier(node) == Tier.STORE) {
+          ReplicaIdentity identity =
+              ReplicaIdentity.of(scenario.topology(), scenario.inventory(), node);
+          try (FileStorage destination =
+              FileStorage.open(temporaryDirectory.resolve(scenario.topology().getNodeName(node)))) {
+            new LedgerBackup(source, identity)
+                .restoreReplica(destination, identity, manifest.shards().get(identity.shard()));
+          }
+        }
+      }
+      Files.move(
+          temporaryDirectory,
+          outputDirectory.resolve(NodeDisks.DIRECTORY_NAME),
+          StandardCopyOption.ATOMIC_MOVE);
+    } catch (DataDirectoryException damage) {
+      throw new BadRequestException("cannot restore " + path + ": " + damage.getMessage(), damage);
+    } finally {
+      FileUtils.deleteDirectory(temporaryDirectory.toFile());
+    }
+  }
+
+  private boolean isIncomplete() {
+    return Files.exists(path) && !Files.exists(path.resolve(MANIFEST_NAME));
+  }
+
+  private void requireNoOtherFiles() throws IOException {
+    if (Files.exists(outputDirectory)
+        && !(Files.isDirectory(outputDirectory) && hasNoOtherEntry())) {
+      throw new BadRequestException(
+          "DESTINATION must be a new or empty directory, got " + outputDirectory);
+    }
+  }
+
+  /** A refused {@code up} leaves its lock file, and a file system has {@code lost+found}. */
+  private boolean hasNoOtherEntry() throws IOException {
+    try (Stream<Path> entries = Files.list(outputDirectory)) {
+      return entries.allMatch(
+          entry ->
+              (entry.equals(path) && isIncomplete())
+                  || entry.endsWith(LockedDirectory.LOCK_FILE)
+                  || entry.endsWith("lost+found"));
+    }
+  }
+}
