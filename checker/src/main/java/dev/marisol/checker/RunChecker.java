@@ -70,6 +70,7 @@ public final class RunChecker {
     RecoveryCheck recovery =
         new RecoveryCheck(events, history.traffic, history.shards, history.kinds);
     if (invalidReasons.isEmpty()) {
+      invalidReasons.addAll(service.findRejectedCredentials(recovery));
       invalidReasons.addAll(recovery.findProblems());
     }
     List<Event.RunFailed> failures = events.findEvents(Event.RunFailed.class);

@@ -102,6 +102,43 @@ class ExternalServiceTest {
     assertThat(result.service().verifyExitStatus()).isEqualTo(4);
   }
 
+  /**
+   * From 15 s on, {@code failedPercent} of the requests fail, some with 500 and the rest with
+   * {@code status}.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "401, 100, 0, INVALID",
+    "403, 100, 40, INVALID",
+    "401, 100, 60, COLLAPSED",
+    "404, 100, 0, COLLAPSED",
+    "403, 2, 0, RECOVERED"
+  })
+  @SuppressWarnings("try") // Closing the log records the history's checksum.
+  void rejectedCredentialsAreNoCollapse(
+      int status, int failedPercent, int serverErrorPercent, Verdict expected) throws IOException {
+    try (EventLogWriter unused = openLog(List.of(new RequestKind("fare", false)));
+        RiderHistoryWriter history = new RiderHistoryWriter(directory, 0)) {
+      for (int id = 0; id < REQUEST_COUNT; id++) {
+        boolean fails = getArrivalNanos(id) >= 15 * SECOND && id % 100 < failedPercent;
+        int failureStatus = id % 100 < serverErrorPercent ? 500 : status;
+        history.writeServiceAttempt(
+            createAttempt(id, fails ? Outcome.SERVER_ERROR : Outcome.AVAILABILITY),
+            0,
+            new ServiceResponse(fails ? failureStatus : 200, false));
+      }
+      history.writeEnd(REQUEST_COUNT);
+    }
+
+    RunResult result = RunChecker.checkRun(List.of(directory));
+
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.invalidReasons())
+        .allMatch(
+            reason ->
+                reason.contains("credentials of 'fare'") && reason.contains("status " + status));
+  }
+
   private static long getArrivalNanos(int id) {
     return id * 10L * MILLISECOND;
   }

@@ -37,6 +37,31 @@ public record ServiceCheck(RunEvents events, List<KindTraffic> kinds) {
     return problems;
   }
 
+  /**
+   * Returns a clause for each kind that did not recover mostly because its credentials were
+   * rejected. Such a run shows nothing about the service's recovery.
+   */
+  public List<String> findRejectedCredentials(RecoveryCheck recovery) {
+    List<String> problems = new ArrayList<>();
+    Interval period = events.getPeriodAfterRecoveryWindow();
+    for (KindTraffic kind : kinds) {
+      long lostCount = kind.traffic().getRequests().countLost(period);
+      long rejectedCount = kind.unauthorized().sumInterval(period);
+      if (2 * rejectedCount > lostCount
+          && recovery.getVerdict(kind.traffic()) != Verdict.RECOVERED) {
+        problems.add(
+            String.format(
+                Locale.ROOT,
+                "the service rejected the credentials of '%s' in %,d of the %,d requests that it lost after the recovery window (lost in the whole run: %s); use a token that outlasts the run",
+                kind.kind().name(),
+                rejectedCount,
+                lostCount,
+                ServiceResponse.describeCounts(kind.lostByStatus())));
+      }
+    }
+    return problems;
+  }
+
   public ServiceResult createResult(RecoveryCheck recovery, boolean valid) {
     return new ServiceResult(
         kinds.stream().map(kind -> judgeKind(kind, recovery, valid)).toList(),
