@@ -251,7 +251,7 @@ class SweepTest {
 
     assertThat(points.get(2).x()).isBetween(49_500.0, 55_000.0);
     assertThat(points.get(3).x()).isBetween(55_000.0, 60_500.0);
-    assertThat(json.get("format_version").asInt()).isEqualTo(1);
+    assertThat(json.get("format_version").asInt()).isEqualTo(2);
     assertThat(json.at("/panels/1/rows/0/samples/0").toString())
         .contains("\"slow_lost_requests\":0", "\"max_p99_latency_ms\":240");
     assertThat(json.at("/confirmations/0/simulated").asText()).isEqualTo("overloaded");
