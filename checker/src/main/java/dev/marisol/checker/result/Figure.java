@@ -65,5 +65,7 @@ public enum Figure {
   CACHE_CPU_CORES,
   STORE_CPU_CORES,
   /** As {@link #P99_LATENCY_MS}, but of the answered requests alone. */
-  ANSWER_P99_LATENCY_MS
+  ANSWER_P99_LATENCY_MS,
+  /** Requests that the gateways rejected for their path, method, headers or body. */
+  GATEWAY_INVALID_RATE
 }

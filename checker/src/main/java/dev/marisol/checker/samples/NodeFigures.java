@@ -81,6 +81,9 @@ public final class NodeFigures {
         samples.getRate(Tier.GATEWAY, SampledMetric.RIDER_FAILURE_NANOS, interval);
     figures.put(Figure.GATEWAY_ANSWER_RATE, answers);
     figures.put(Figure.GATEWAY_FAILURE_RATE, failures);
+    figures.put(
+        Figure.GATEWAY_INVALID_RATE,
+        samples.getRate(Tier.GATEWAY, SampledMetric.RIDER_INVALID_REQUESTS, interval));
     figures.put(Figure.GATEWAY_ANSWER_LATENCY_MS, Nanos.toMillis(answerNanos) / answers);
     figures.put(Figure.GATEWAY_FAILURE_LATENCY_MS, Nanos.toMillis(failureNanos) / failures);
   }

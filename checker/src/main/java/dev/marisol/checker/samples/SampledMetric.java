@@ -15,6 +15,7 @@ public enum SampledMetric {
   RIDER_ANSWER_NANOS(true),
   RIDER_FAILURES(true),
   RIDER_FAILURE_NANOS(true),
+  RIDER_INVALID_REQUESTS(true),
 
   RETRIES(true),
   CONNECTIONS_ACCEPTED(true),

@@ -16,6 +16,9 @@ public interface RiderHandler extends RequestHandler {
   /** Counts a request that the server has shed at one of its own limits. */
   default void countShed() {}
 
+  /** Counts a request that the API has rejected with a 4xx, without passing it on. */
+  default void countInvalidRequest() {}
+
   /** Returns true if the caller must refuse the next read as shed, instead of decoding it. */
   default boolean tryShedRead(boolean isRetry) {
     return false;

@@ -95,6 +95,11 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
+  public void countInvalidRequest() {
+    metrics.increment(Metric.RIDER_INVALID_REQUESTS);
+  }
+
+  @Override
   public boolean tryShedRead(boolean isRetry) {
     return admission != null && admission.tryShedRead(isRetry);
   }

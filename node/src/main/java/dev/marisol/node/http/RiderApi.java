@@ -8,6 +8,7 @@ import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.Inventory;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import java.util.function.Consumer;
 
 /** Validates the rider API's requests and passes them to a gateway. Confined to its event loop. */
@@ -83,6 +84,9 @@ public final class RiderApi implements HttpHandler {
           handler,
           responder);
     } catch (ProblemException exception) {
+      if (exception.getResponse().status().codeClass() == HttpStatusClass.CLIENT_ERROR) {
+        gateway.countInvalidRequest();
+      }
       responder.accept(exception.getResponse());
     }
   }

@@ -24,6 +24,9 @@ public enum Metric {
   RIDER_FAILURES(Kind.COUNTER, "Rider requests to which a gateway replied with 503 or 504."),
   RIDER_FAILURE_NANOS(Kind.COUNTER, "Total time that a gateway took for its failures."),
 
+  RIDER_INVALID_REQUESTS(
+      Kind.COUNTER,
+      "Rider requests that a gateway rejected for their path, method, headers or body."),
   FAILOVERS(Kind.COUNTER, "Times that a node was found silent or disconnected."),
 
   CONNECTIONS_ACCEPTED(Kind.COUNTER, "Rider connections that a gateway accepted."),

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * The verdict, one limit or one promise of a run, judged against what is required of that run. The
@@ -113,7 +114,7 @@ record Assertion(String name, Status status, String message, List<String> exampl
 
   static Assertion assessPromise(RunResult result, Promise promise) {
     PromiseResult checked = result.getPromise(promise);
-    boolean required = isRequired(result, promise);
+    boolean required = findWaiver(result, promise).isEmpty();
     Status status =
         switch (checked.status()) {
           case PASS -> Status.PASSED;
@@ -125,14 +126,21 @@ record Assertion(String name, Status status, String message, List<String> exampl
         Formats.formatName(promise), status, checked.summary(), checked.examples());
   }
 
-  private static boolean isRequired(RunResult result, Promise promise) {
+  /** Returns why a failure of {@code promise} would not fail this run, or nothing if it would. */
+  static Optional<String> findWaiver(RunResult result, Promise promise) {
     Verdict expected = result.run().expectedVerdict();
-    boolean mustResistOverload = !isBaseline(result) && expected != Verdict.COLLAPSED;
-    return switch (promise) {
-      case DURABILITY, NO_DOUBLE_SALE, STALENESS -> true;
-      case SHED_LATENCY -> mustResistOverload && !result.run().isExternalService();
-      case AMPLIFICATION -> mustResistOverload;
-      case RECOVERY -> mustResistOverload && expected != Verdict.DEGRADED;
-    };
+    if (promise.isSafety()) {
+      return Optional.empty();
+    }
+    if (isBaseline(result)) {
+      return Optional.of("with controls off, the run is a baseline that shows what overload does");
+    }
+    if (expected == Verdict.COLLAPSED
+        || (expected == Verdict.DEGRADED && promise == Promise.RECOVERY)) {
+      return Optional.of("the scenario expects the verdict " + Formats.formatName(expected));
+    }
+    return promise == Promise.SHED_LATENCY && result.run().isExternalService()
+        ? Optional.of("the 50 ms are the chain's promise, which your service has not made")
+        : Optional.empty();
   }
 }

@@ -145,11 +145,12 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
       prependCharts(
           new ChartDefinition(
               "Answered and failed requests",
-              "Replies/s of the gateways; a failure is any 503 or 504",
+              "Replies/s that gateways report, without requests that they never read",
               Axis.COUNT,
               List.of(
                   new Line("answered", Figure.GATEWAY_ANSWER_RATE),
-                  new Line("failed", Figure.GATEWAY_FAILURE_RATE))),
+                  new Line("503 or 504", Figure.GATEWAY_FAILURE_RATE),
+                  new Line("invalid", Figure.GATEWAY_INVALID_RATE))),
           new ChartDefinition(
               "Latency",
               "Mean time from a request's arrival at a gateway to its reply",

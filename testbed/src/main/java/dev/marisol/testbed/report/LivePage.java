@@ -33,6 +33,7 @@ public final class LivePage {
   private final FaultLog faultLog = new FaultLog();
   private final List<Event.ActionStarted> actionStarts = new ArrayList<>();
   private final List<Event.ActionEnded> actionEnds = new ArrayList<>();
+  private final ProbeHistory probes = new ProbeHistory();
   private String controls;
   private long nextDiscardNanos;
 
@@ -56,6 +57,14 @@ public final class LivePage {
       samples.discardBefore(event.timeNanos() - (RETAINED_SECONDS + 2) * Nanos.SECOND);
       nextDiscardNanos = event.timeNanos() + 10 * Nanos.SECOND;
     }
+  }
+
+  /**
+   * Records a probe of a gateway from outside; {@code roundTripMillis} is infinite if it failed.
+   */
+  public synchronized void recordProbe(int gatewayIndex, double roundTripMillis) {
+    int node = run.findNodes(RunDescription.Tier.GATEWAY).get(gatewayIndex);
+    probes.addProbe(run.nodes().get(node).name(), roundTripMillis);
   }
 
   /** Returns the page, which polls the relative URL {@code data.json} every second. */
@@ -93,6 +102,7 @@ public final class LivePage {
             figures.measureInterval(
                 Interval.createEndingAt(endSecond * Nanos.SECOND, STATUS_SECONDS * Nanos.SECOND)),
             listSilentNodes(nowNanos),
+            probes.findSlowestProbes(),
             activeFaults.stream().map(Fault::getLabel).toList(),
             activeFaults.stream().anyMatch(this::delaysRiderReplies));
     List<Band> bands =

@@ -4,15 +4,20 @@ import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
 import java.util.List;
+import java.util.Map;
+import java.util.function.DoublePredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The state of a cluster that is up, as its clients see it.
+ * The state of a cluster that is up. It has two sources: what the gateways count, and probes from
+ * outside. Neither sees every rider, so each sentence says whose observation it is, and the counts
+ * are taken as complete only while every gateway reports and answers its probes promptly.
  *
  * @param figures those of the last few seconds
  * @param silentNodes the nodes that have stopped sending samples
+ * @param probeMillisByGateway the slowest recent probe of each gateway, infinite if one failed
  * @param delaysReplies whether a fault delays answers after a gateway has counted them
  */
 record LiveStatus(
@@ -20,70 +25,120 @@ record LiveStatus(
     String controls,
     Figures figures,
     List<String> silentNodes,
+    Map<String, Double> probeMillisByGateway,
     List<String> activeFaults,
     boolean delaysReplies) {
   private static final int MAX_NODES_NAMED = 4;
 
+  /** A probe takes a few milliseconds unless it waits in the gateway's sockets. */
+  private static final double SLOW_PROBE_MILLIS = 100;
+
   String describeStatus() {
-    double failureRate = figures.get(Figure.GATEWAY_FAILURE_RATE);
-    double replyRate = failureRate + figures.get(Figure.GATEWAY_ANSWER_RATE);
-    String traffic;
-    if (failureRate > 0) {
-      traffic = Formats.formatPercent(failureRate / replyRate) + " of requests fail.";
-    } else if (lacksRequiredNodes()) {
-      traffic = "Too few nodes run to answer every request.";
-    } else if (!silentNodes.isEmpty()) {
-      // A silent gateway counts none of the requests that it fails.
-      traffic = "No running gateway reports a failed request.";
-    } else if (delaysReplies) {
-      traffic = "Gateways answer, but their replies reach riders late.";
-    } else if (replyRate > 0) {
-      traffic = "The chain answers every request.";
-    } else {
-      traffic =
-          figures.get(Figure.GATEWAY_RATE) > 0
-              ? "Requests arrive and get no reply."
-              : "No requests arrive.";
-    }
-    return describeSilentNodes()
-        + traffic
+    return describeNodes("No report from %s. ", silentNodes)
+        + describeNodes("Probes of %s fail. ", listGateways(millis -> Double.isInfinite(millis)))
+        + describeNodes(
+            "Probes of %s are slow. ",
+            listGateways(millis -> millis > SLOW_PROBE_MILLIS && Double.isFinite(millis)))
+        + describeTraffic()
         + (activeFaults.isEmpty()
             ? " No fault is active."
             : " Active faults: " + String.join(", ", activeFaults) + ".");
   }
 
-  private String describeSilentNodes() {
-    if (silentNodes.isEmpty()) {
+  private String describeTraffic() {
+    double failureRate = figures.get(Figure.GATEWAY_FAILURE_RATE);
+    double answerRate = figures.get(Figure.GATEWAY_ANSWER_RATE);
+    double invalidRate = figures.get(Figure.GATEWAY_INVALID_RATE);
+    String invalid =
+        invalidRate > 0
+            ? " Gateways reject " + formatRate(invalidRate) + " as invalid, such as with 404."
+            : "";
+    if (failureRate > 0) {
+      String share = Formats.formatPercent(failureRate / (failureRate + answerRate));
+      return "Gateways fail "
+          + share
+          + " of the requests that they read"
+          + (hasCompleteCounts() ? "." : ", and riders may lose more.")
+          + invalid;
+    }
+    if (lacksRequiredNodes()) {
+      return "Too few nodes report to answer every request." + invalid;
+    }
+    if (!hasCompleteCounts()) {
+      return "Riders may lose requests that no gateway counts." + invalid;
+    }
+    if (delaysReplies) {
+      return "Gateways answer, but their replies reach riders late." + invalid;
+    }
+    if (answerRate > 0) {
+      return "Gateways report answers and no failure." + invalid;
+    }
+    if (figures.get(Figure.GATEWAY_RATE) > 0) {
+      return "Requests arrive and get no reply." + invalid;
+    }
+    return "No gateway reports a valid request." + invalid;
+  }
+
+  private static String describeNodes(String format, List<String> nodes) {
+    if (nodes.isEmpty()) {
       return "";
     }
-    return "Down or paused: %s%s. "
-        .formatted(
-            silentNodes.stream().limit(MAX_NODES_NAMED).collect(Collectors.joining(", ")),
-            silentNodes.size() > MAX_NODES_NAMED
-                ? " and " + (silentNodes.size() - MAX_NODES_NAMED) + " more"
-                : "");
+    return format.formatted(
+        nodes.stream().limit(MAX_NODES_NAMED).collect(Collectors.joining(", "))
+            + (nodes.size() > MAX_NODES_NAMED
+                ? " and " + (nodes.size() - MAX_NODES_NAMED) + " more"
+                : ""));
+  }
+
+  private List<String> listGateways(DoublePredicate matchesProbeMillis) {
+    return probeMillisByGateway.entrySet().stream()
+        .filter(probe -> matchesProbeMillis.test(probe.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** A gateway counts no request that it does not read, and reports no count while it is silent. */
+  private boolean hasCompleteCounts() {
+    List<Integer> gateways = run.findNodes(RunDescription.Tier.GATEWAY);
+    return countRunning(gateways) == gateways.size()
+        && listGateways(millis -> millis > SLOW_PROBE_MILLIS).isEmpty();
   }
 
   Page.RunCard createCard() {
+    double slowestProbeMillis =
+        probeMillisByGateway.values().stream().max(Double::compare).orElse(Double.NaN);
     return new Page.RunCard(
         "controls " + controls,
+        ControlSetDescriptions.describeControls(controls),
         RunColors.assignIndexes(List.of(controls)).get(0),
         getState(),
         List.of(),
         List.of(
-            new Page.KeyFigure(
-                "answered", Formats.formatNumber(figures.get(Figure.GATEWAY_ANSWER_RATE), 1, "/s")),
-            new Page.KeyFigure(
-                "failed", Formats.formatNumber(figures.get(Figure.GATEWAY_FAILURE_RATE), 1, "/s")),
+            new Page.KeyFigure("answered", formatRate(figures.get(Figure.GATEWAY_ANSWER_RATE))),
+            new Page.KeyFigure("failed", formatFailureRate()),
             new Page.KeyFigure(
                 "mean latency of answers",
                 Formats.formatMillis(figures.get(Figure.GATEWAY_ANSWER_LATENCY_MS))),
             new Page.KeyFigure(
-                "nodes running",
+                "slowest probe of a gateway", Formats.formatMillis(slowestProbeMillis)),
+            new Page.KeyFigure(
+                "nodes that report",
                 (run.nodes().size() - silentNodes.size()) + " of " + run.nodes().size())),
         List.of(),
         List.of(),
         List.of());
+  }
+
+  private String formatFailureRate() {
+    double failureRate = figures.get(Figure.GATEWAY_FAILURE_RATE);
+    if (hasCompleteCounts()) {
+      return formatRate(failureRate);
+    }
+    return failureRate > 0 ? "at least " + formatRate(failureRate) : "unknown";
+  }
+
+  private static String formatRate(double rate) {
+    return Formats.formatNumber(rate, 1, "/s");
   }
 
   /** Returns whether no gateway or no booking node runs, or a shard has no majority. */
@@ -103,12 +158,20 @@ record LiveStatus(
   }
 
   private String getState() {
-    if (figures.get(Figure.GATEWAY_FAILURE_RATE) > 0 || lacksRequiredNodes()) {
+    if (figures.get(Figure.GATEWAY_FAILURE_RATE) > 0
+        || lacksRequiredNodes()
+        || !listGateways(millis -> Double.isInfinite(millis)).isEmpty()) {
       return "failing";
     }
-    if (!silentNodes.isEmpty() || delaysReplies) {
+    if (!silentNodes.isEmpty() || delaysReplies || !hasCompleteCounts()) {
       return "degraded";
     }
-    return figures.get(Figure.GATEWAY_ANSWER_RATE) > 0 ? "serving" : "idle";
+    if (figures.get(Figure.GATEWAY_ANSWER_RATE) > 0) {
+      return "serving";
+    }
+    if (figures.get(Figure.GATEWAY_RATE) > 0) {
+      return "degraded";
+    }
+    return figures.get(Figure.GATEWAY_INVALID_RATE) > 0 ? "rejecting" : "idle";
   }
 }

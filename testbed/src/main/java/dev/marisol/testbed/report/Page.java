@@ -1,7 +1,7 @@
 package dev.marisol.testbed.report;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import dev.marisol.checker.result.PromiseResult;
+import dev.marisol.checker.result.PromiseStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -33,12 +33,14 @@ record Page(
   /**
    * One run's state and main figures.
    *
+   * @param description what its control set means
    * @param state the verdict, or the state of a cluster that is up
    * @param overrides those that not all runs have
    * @param problems the reasons for a nonzero exit status
    */
   record RunCard(
       String label,
+      String description,
       int colorIndex,
       String state,
       List<String> overrides,
@@ -49,7 +51,10 @@ record Page(
 
   record KeyFigure(String label, String value) {}
 
-  record PromiseRow(String name, String statement, List<PromiseResult> results) {}
+  record PromiseRow(String name, String statement, List<PromiseCell> results) {}
+
+  /** {@code waiver} says why an unmet promise does not fail the run, and is otherwise empty. */
+  record PromiseCell(PromiseStatus status, String summary, List<String> examples, String waiver) {}
 
   String renderJson() {
     try {

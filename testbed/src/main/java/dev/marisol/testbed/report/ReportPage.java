@@ -3,6 +3,8 @@ package dev.marisol.testbed.report;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Promise;
+import dev.marisol.checker.result.PromiseResult;
+import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,6 +71,7 @@ final class ReportPage {
     problems.addAll(result.invalidReasons());
     return new Page.RunCard(
         run.label(),
+        ControlSetDescriptions.describeControls(result.run().controls()),
         colorIndex,
         Formats.formatName(result.verdict()),
         Stream.concat(
@@ -125,7 +128,18 @@ final class ReportPage {
         };
     return new Page.PromiseRow(
         Formats.formatName(promise),
-        promise.isSafety() ? statement : statement + " Not required with controls off.",
-        runs.stream().map(run -> run.result().getPromise(promise)).toList());
+        promise.isSafety() ? statement + " Always required." : statement,
+        runs.stream().map(run -> createPromiseCell(run.result(), promise)).toList());
+  }
+
+  private static Page.PromiseCell createPromiseCell(RunResult result, Promise promise) {
+    PromiseResult checked = result.getPromise(promise);
+    boolean isUnmet =
+        checked.status() == PromiseStatus.FAIL || checked.status() == PromiseStatus.UNKNOWN;
+    return new Page.PromiseCell(
+        checked.status(),
+        checked.summary(),
+        checked.examples(),
+        isUnmet ? Assertion.findWaiver(result, promise).orElse("") : "");
   }
 }

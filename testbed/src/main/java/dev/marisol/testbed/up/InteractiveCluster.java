@@ -172,6 +172,7 @@ public final class InteractiveCluster {
                 node -> Futures.call(done -> cluster.setWarmUp(node, false, done))));
     group.runOnLoop(() -> injector.limitTiers(scenario::getCpuLimit));
 
+    GatewayProbes.startProbes(gateways, page);
     ConsoleHandler handler = new ConsoleHandler(console, page, group.getRecorder());
     InetSocketAddress address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.acquirePort());

@@ -38,6 +38,15 @@ function createPromiseBadge({name, results}, runIndex) {
   return badge;
 }
 
+/** Returns a paragraph for each reason why unmet promises do not fail the run. */
+function describeWaivers(promises, runIndex) {
+  const getWaiver = promise => promise.results[runIndex].waiver;
+  return [...new Set(promises.map(getWaiver))].filter(Boolean).map(waiver => {
+    const names = promises.filter(promise => getWaiver(promise) === waiver).map(promise => promise.name);
+    return createElement('p', 'muted waiver', `Not required of this run: ${names.join(', ')}. The exit status ignores ${names.length > 1 ? 'them' : 'it'} because ${waiver}.`);
+  });
+}
+
 function createExplanation(lines, isOpen) {
   const details = createElement('details', 'explanation', createElement('summary', '', 'Why'), createList(lines));
   details.open = isOpen;
@@ -49,9 +58,11 @@ function createCard(run, runIndex, page) {
     createElement('div', '', createElement('dt', 'muted', label), createElement('dd', '', value)));
   const card = createElement('section', 'panel card',
     createElement('header', '', createElement('h3', '', run.label), createBadge(run.state)),
+    createElement('p', 'muted', run.description),
     createElement('p', 'muted overrides', run.overrides.join(', ')),
     createElement('dl', '', ...figures),
     createElement('div', 'statuses', ...page.promises.map(promise => createPromiseBadge(promise, runIndex))));
+  card.append(...describeWaivers(page.promises, runIndex));
   if (run.problems.length > 0) card.append(createList(run.problems));
   card.append(...run.warnings.map(warning => createElement('p', 'warning', `Warning: ${warning}`)));
   if (run.explanation.length > 0) card.append(createExplanation(run.explanation, page.runs.length <= 2));
@@ -105,8 +116,9 @@ function createTable(className, title, runs, rows) {
     [createElement('tr', '', createElement('th', '', title), ...headings), ...rows.map(cells => createRow('td', cells))]);
 }
 
-function createPromiseCell({status, summary, examples}) {
+function createPromiseCell({status, summary, examples, waiver}) {
   const cell = createElement('div', '', createBadge(status), createElement('p', 'muted', summary));
+  if (waiver) cell.append(createElement('p', 'muted waiver', `Not required: ${waiver}.`));
   if (examples.length > 0) {
     cell.append(createElement('details', 'muted', createElement('summary', '', 'Examples'), createList(examples)));
   }

@@ -38,6 +38,10 @@ class BrowserIT {
         .containsSubsequence(
             "<h1>With controls off the chain stayed collapsed and lost 1,000 requests; with controls"
                 + " on the chain recovered at once and lost no requests.</h1>",
+            "An ordinary chain without overload controls",
+            "Not required of this run: shed_latency",
+            "the run is a baseline",
+            "each tier admits work by measured capacity",
             "<h3>Goodput</h3>",
             "<canvas",
             "<h3>Store attempts</h3>",

@@ -63,7 +63,9 @@ final class Chromium {
       process.destroyForcibly();
     }
     assertThat(process.exitValue()).as(Files.readString(log)).isZero();
-    assertThat(Files.readAllLines(log)).noneMatch(line -> line.contains(":CONSOLE"));
+    // The browser's own interface logs to the console too, from chrome:// sources.
+    assertThat(Files.readAllLines(log))
+        .noneMatch(line -> line.contains(":CONSOLE") && !line.contains("source: chrome://"));
     return SCRIPT_OR_STYLE.matcher(Files.readString(dom)).replaceAll("");
   }
 

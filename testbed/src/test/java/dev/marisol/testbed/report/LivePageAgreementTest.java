@@ -74,8 +74,8 @@ class LivePageAgreementTest {
             .get(SECOND_OF_PAGE - 3)
             .get(Figure.GOODPUT);
 
-    assertThat(headline).doesNotContain("No requests arrive");
-    assertThat(goodput == 1 || !headline.contains("answers every request"))
+    assertThat(headline).doesNotContain("No gateway reports a valid request");
+    assertThat(goodput == 1 || !headline.contains("answers and no failure"))
         .as("goodput %s: %s", goodput, headline)
         .isTrue();
   }

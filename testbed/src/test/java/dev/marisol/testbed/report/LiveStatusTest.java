@@ -42,11 +42,12 @@ class LiveStatusTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, RIDER_ANSWERS, serving, The chain answers every request.",
-    "0, RIDER_FAILURES, failing, 100.0% of requests fail.",
-    "1, RIDER_ANSWERS, degraded, Down or paused: gateway-0.",
-    "1000, RIDER_ANSWERS, failing, Down or paused: gateway-0",
-    "0, FEED_POLLS, idle, No requests arrive."
+    "0, RIDER_ANSWERS, serving, Gateways report answers and no failure.",
+    "0, RIDER_FAILURES, failing, Gateways fail 100.0% of the requests that they read.",
+    "1, RIDER_ANSWERS, degraded, No report from gateway-0. Riders may lose",
+    "1000, RIDER_ANSWERS, failing, No report from gateway-0",
+    "0, RIDER_INVALID_REQUESTS, rejecting, No gateway reports a valid request. Gateways reject",
+    "0, FEED_POLLS, idle, No gateway reports a valid request. No fault"
   })
   void statesWhatClientsSee(
       int firstNode, Metric metric, String expectedState, String expectedHeadline)
@@ -57,6 +58,42 @@ class LiveStatusTest {
 
     assertThat(data.get("headline").asText()).startsWith(expectedHeadline);
     assertThat(data.at("/runs/0/state").asText()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 3, serving, 0.0/s, Gateways report answers and no failure.",
+    "0, 400, degraded, unknown, Probes of gateway-0 are slow. Riders may lose",
+    "0, Infinity, failing, unknown, Probes of gateway-0 fail. Riders may lose",
+    "1, 3, degraded, unknown, No report from gateway-0. Riders may lose"
+  })
+  void trustsTheCountOfFailuresOnlyWhileEveryGatewayResponds(
+      int firstNode,
+      double probeMillis,
+      String expectedState,
+      String expectedFailures,
+      String expectedHeadline)
+      throws IOException {
+    addSamples(firstNode, Metric.RIDER_ANSWERS);
+    page.recordProbe(0, probeMillis);
+    page.recordProbe(0, 2);
+
+    JsonNode data = new ObjectMapper().readTree(page.renderData(10 * SECOND));
+
+    assertThat(data.get("headline").asText()).startsWith(expectedHeadline);
+    assertThat(data.at("/runs/0/state").asText()).isEqualTo(expectedState);
+    assertThat(data.at("/runs/0/figures/1/value").asText()).isEqualTo(expectedFailures);
+  }
+
+  @Test
+  void forgetsAFailedProbe() {
+    addSamples(0, Metric.RIDER_ANSWERS);
+    page.recordProbe(0, Double.POSITIVE_INFINITY);
+    for (int probeCount = 0; probeCount < 6; probeCount++) {
+      page.recordProbe(0, 2);
+    }
+
+    assertThat(page.renderData(10 * SECOND)).contains("\"state\":\"serving\"");
   }
 
   @Test

@@ -1,0 +1,40 @@
+package dev.marisol.testbed.report;
+
+import dev.marisol.services.settings.PeerLimiter;
+import java.util.Arrays;
+import java.util.Map;
+import org.apache.commons.lang3.StringUtils;
+
+/** Explains the name of a control set to a reader who has not read the manual. */
+final class ControlSetDescriptions {
+  private static final Map<String, String> DESCRIPTIONS_BY_NAME =
+      Map.of(
+          "off",
+          "An ordinary chain without overload controls: fixed pools, FIFO queues, and a timeout and retries at each layer.",
+          "industry",
+          "Standard practice: Resilience4j's concurrency limits, with deadlines, a retry budget, failover, coalescing, a near cache and stale-while-revalidate.",
+          "on",
+          "This project's controls: each tier admits work by measured capacity and drops expired work, retries share a budget, and caches refill at a rate that the store can bear.",
+          "rescue",
+          "Starts with controls off, and switches them on 20 s after the trigger ends.");
+
+  private ControlSetDescriptions() {}
+
+  /**
+   * Returns one or two sentences, or an empty string for a name such as that of a user's service.
+   */
+  static String describeControls(String name) {
+    String baseName = StringUtils.substringBefore(name, "-with");
+    boolean isPeer =
+        Arrays.stream(PeerLimiter.values()).anyMatch(peer -> peer.getName().equals(baseName));
+    String base =
+        isPeer
+            ? "That library's limiter, with deadlines and a retry budget."
+            : DESCRIPTIONS_BY_NAME.getOrDefault(baseName, "");
+    String changes =
+        name.substring(baseName.length())
+            .replaceAll("-(with|without)-", ", $1 ")
+            .replace("+", " and ");
+    return changes.isEmpty() ? base : base + " Here" + changes.substring(1) + ".";
+  }
+}
