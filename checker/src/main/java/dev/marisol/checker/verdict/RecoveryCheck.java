@@ -132,7 +132,7 @@ public final class RecoveryCheck {
         .findFirst()
         .map(
             expiryNanos ->
-                "the chain can relapse when the entries that it refilled at a lower load expire;"
+                "the chain can relapse when the entries that it cached before the last change expire;"
                     + " lower cache.ttl, or raise duration to "
                     + Math.round(Nanos.toSeconds((double) (expiryNanos + RunEvents.PERIOD_NANOS)))
                     + "s");

@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -64,18 +63,6 @@ public record Scenario(
 
   /** A run is not prolonged by more than this. It is invalid if it would then be recovered. */
   private static final Duration MAX_EXTENSION = Duration.ofMinutes(15);
-
-  /** A refill above this share of the final rate counts as one at that rate. */
-  private static final double LOWER_LOAD_SHARE = 0.95;
-
-  /** Below this share of an earlier rate, many entries expire without being refilled. */
-  private static final double OUTAGE_RATE_SHARE = 0.5;
-
-  /** Outages that total less than the TTL divided by this leave nearly all entries in place. */
-  private static final int MIN_OUTAGE_TTL_DIVISOR = 100;
-
-  /** A rate above this multiple of the initial one finds most of its keys uncached. */
-  private static final double COLD_START_RATE_FACTOR = 10;
 
   /** With this mean, fewer than the five requests that a verdict needs arrive in 0.002% of runs. */
   private static final int EXPECTED_SAMPLE_SIZE = 20;
@@ -203,15 +190,18 @@ public record Scenario(
   /** Returns the measured period of a run whose trigger ends at {@code triggerEnd}. */
   public Duration getMeasuredDuration(Duration triggerEnd) {
     Duration windowStart = getRecoveryWindowStart(triggerEnd);
-    Duration shortest =
-        Collections.max(List.of(duration, windowStart.plus(recoveryWindow).plus(FINAL_PERIOD)));
+    Duration shortest = getMinDuration(windowStart);
     return Stream.concat(
-            streamRelapseDelays()
+            Stream.of(getRelapseDelay())
                 .filter(delay -> delay.compareTo(MAX_EXTENSION) <= 0)
                 .map(FINAL_PERIOD::plus),
             streamSamplePeriods(shortest))
         .map(windowStart::plus)
         .reduce(shortest, BinaryOperator.maxBy(Comparator.naturalOrder()));
+  }
+
+  private Duration getMinDuration(Duration windowStart) {
+    return Collections.max(List.of(duration, windowStart.plus(recoveryWindow).plus(FINAL_PERIOD)));
   }
 
   /** Returns how long the rate at {@code time} takes for enough reads, and for enough bookings. */
@@ -229,85 +219,9 @@ public record Scenario(
         .map(Duration::ofSeconds);
   }
 
-  /**
-   * Returns how long after its recovery the chain can still relapse. Entries that are refilled
-   * together also expire together, which is a new trigger if the load has risen in between.
-   */
+  /** Returns how long after the start of the recovery window the chain can still relapse. */
   public Duration getRelapseDelay() {
-    return streamRelapseDelays().max(Comparator.naturalOrder()).orElse(Duration.ZERO);
-  }
-
-  private Stream<Duration> streamRelapseDelays() {
-    RateProfile profile = workload.rateProfile();
-    double finalRate = profile.getRate(Long.MAX_VALUE);
-    boolean refillsAtLowerLoad =
-        actions.stream().anyMatch(Action.Throttle.class::isInstance)
-            || faults.stream()
-                .anyMatch(fault -> fault instanceof Fault.LoadChange && fault.factor() < 1)
-            || streamRefillStarts()
-                .anyMatch(start -> findLowestRateFrom(start) < LOWER_LOAD_SHARE * finalRate);
-    if (service != null || !refillsAtLowerLoad) {
-      return Stream.empty();
-    }
-    return streamEntryLifetimes();
-  }
-
-  private Stream<Duration> streamEntryLifetimes() {
-    return Stream.concat(
-            Stream.of(this),
-            actions.stream()
-                .filter(Action.SetKey.class::isInstance)
-                .map(action -> ((Action.SetKey) action).chain()))
-        .map(chain -> chain.cache().getEntryLifetime());
-  }
-
-  /** Entries may be refilled together after a fault, an action, an outage or a cold start. */
-  Stream<Duration> streamRefillStarts() {
-    Stream.Builder<Duration> starts = Stream.builder();
-    if (!faults.isEmpty()) {
-      starts.add(getFirstFaultTime());
-    }
-    actions.forEach(action -> starts.add(action.at()));
-    findOutageStart().ifPresent(starts::add);
-    double initialRate = workload.rateProfile().getRate(0);
-    workload.rateProfile().points().stream()
-        .filter(point -> point.rate() > COLD_START_RATE_FACTOR * initialRate)
-        .findFirst()
-        .ifPresent(point -> starts.add(point.at()));
-    return starts.build();
-  }
-
-  /** Returns the first deep fall of the rate, unless all of them together are brief for the TTL. */
-  private Optional<Duration> findOutageStart() {
-    List<RateProfile.Point> points = workload.rateProfile().points();
-    Duration start = null;
-    Duration outageDuration = Duration.ZERO;
-    double maxRate = points.get(0).rate();
-    boolean wasOutage = false;
-    for (int index = 1; index < points.size(); index++) {
-      RateProfile.Point point = points.get(index);
-      boolean isOutage = point.rate() < OUTAGE_RATE_SHARE * maxRate;
-      if (isOutage && start == null) {
-        start = point.at();
-      }
-      if (isOutage || wasOutage) {
-        outageDuration = outageDuration.plus(point.at().minus(points.get(index - 1).at()));
-      }
-      wasOutage = isOutage;
-      maxRate = Math.max(maxRate, point.rate());
-    }
-    Duration minLifetime = streamEntryLifetimes().min(Comparator.naturalOrder()).orElseThrow();
-    return outageDuration.compareTo(minLifetime.dividedBy(MIN_OUTAGE_TTL_DIVISOR)) < 0
-        ? Optional.empty()
-        : Optional.ofNullable(start);
-  }
-
-  private double findLowestRateFrom(Duration time) {
-    RateProfile profile = workload.rateProfile();
-    return profile.points().stream()
-        .filter(point -> point.at().compareTo(time) >= 0)
-        .mapToDouble(RateProfile.Point::rate)
-        .reduce(profile.getRate(time.toNanos()), Math::min);
+    return RelapseDelay.computeDelay(this, getMinDuration(getRecoveryWindowStart(getTriggerEnd())));
   }
 
   /** Returns whether a run that starts with {@code controls} later switches to others. */

@@ -305,7 +305,9 @@ public final class ScenarioShrinker {
     return Trigger.findEndOfRateChanges(full.workload().rateProfile())
         .filter(
             end ->
-                Stream.concat(full.faults().stream().map(Fault::at), full.streamRefillStarts())
+                Stream.concat(
+                        full.faults().stream().map(Fault::at),
+                        full.actions().stream().map(Action::at))
                     .anyMatch(start -> start.plus(shorterTtl).compareTo(end) <= 0))
         .isPresent();
   }

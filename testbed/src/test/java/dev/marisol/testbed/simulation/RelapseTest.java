@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RelapseTest {
   @Test
@@ -62,93 +62,86 @@ class RelapseTest {
     assertThat(result.invalidReasons()).allMatch(reason -> reason.contains("duration to 3614s"));
   }
 
+  /** Each incident collapses only when the entries that were filled in its first seconds expire. */
   @ParameterizedTest
-  @CsvSource({"1s, 100, false", "30s, 499, false", "30s, 400, true"})
-  void expectsARelapseOnlyIfTheLoadRisesAfterAFault(
-      String riseTime, int lowRate, boolean expected) {
-    String yaml =
+  @ValueSource(
+      strings = {
         """
-        workload: {rate_profile: [{at: 0s, rate: %d}, {at: %s, rate: 500}]}
-        faults: [{at: 10s, type: flush, target: cache}]
+        workload.rate_profile=[{at: 3s, rate: 1}, {at: 12s, rate: 4000}]
+        inventory.days=50
+        store={capacity: 300, service_time: 60ms}""",
         """
-            .formatted(lowRate, riseTime);
+        rider.retries=0
+        faults.0={at: 3s, type: error, target: gateway, share: 0.9, duration: 4s}
+        faults.1={at: 3s, type: flush, target: cache}"""
+      })
+  void isNotRecoveredIfALongerRunRelapses(String assignments, @TempDir Path directory)
+      throws Exception {
+    ScenarioDocument document =
+        ScenarioDocument.parse(
+            """
+            topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+            inventory: {trains: 3, days: 100}
+            workload: {rate: 4000, booking_share: 0.002, train_skew: 0, day_skew: 0}
+            cache: {ttl: 25s}
+            store: {capacity: 300}
+            duration: 1s
+            recovery_window: 2s
+            """,
+            "test");
+    for (String assignment : assignments.lines().toList()) {
+      document = document.withAssignment(assignment);
+    }
 
-    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay().isZero())
-        .isNotEqualTo(expected);
+    RunResult result =
+        SmallScenarios.simulateAndCheck(document.resolve(), "off", directory, SimulationHooks.NONE);
+
+    assertThat(result.verdict()).isIn(Verdict.COLLAPSED, Verdict.DEGRADED);
   }
 
   @ParameterizedTest
-  @CsvSource({"10s, 120", "40s, 0"})
-  void expectsARelapseOnlyIfTheLoadRisesAfterARestartAction(String at, long expectedSeconds) {
-    String yaml =
-        """
-        cache: {ttl: 2m}
-        workload: {rate_profile: [{at: 30s, rate: 400}, {at: 35s, rate: 4000}]}
-        actions: [{at: %s, type: restart, target: cache, duration: 1s}]
-        """
-            .formatted(at);
+  @ValueSource(
+      strings = {
+        "workload: {rate_profile: [{at: 10s, rate: 5}, {at: 50s, rate: 42000}]}",
+        "workload: {rate_profile: [{at: 10s, rate: 0}, {at: 11s, rate: 4000}, {at: 45s, rate: 42000}]}",
+        "workload: {rate_profile: [{at: 10s, rate: 400}, {at: 30s, rate: 500}]}",
+        "workload: {rate_profile: [{at: 9s, rate: 400}, {at: 10s, rate: 0}, {at: 50s, rate: 400}]}",
+        "actions: [{at: 10s, type: restart, target: cache, duration: 1s}]",
+        "actions: [{at: 10s, type: set_controls, controls: 'off'}]",
+        "faults: [{at: 9s, type: flush, target: cache}, {at: 20s, type: kill, target: cache-0}]",
+        "faults: [{at: 9s, type: flush, target: cache}, {at: 9s, type: error, target: booking, duration: 9s}]",
+        "faults: [{at: 9s, type: flush, target: cache}, {at: 9s, type: surge, train: 0, share: 0.9, duration: 9s}]"
+      })
+  void coversOneTtlIfARefillCanBeEasierThanItsRepetition(String keys) {
+    Scenario scenario = ScenarioDocument.parse("cache: {ttl: 2m}\n" + keys, "test").resolve();
 
-    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay())
-        .hasSeconds(expectedSeconds);
+    assertThat(scenario.getRelapseDelay()).hasSeconds(120);
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 120", "300, 0"})
-  void expectsARelapseAfterAnOutageInTheProfile(int lowRate, long expectedSeconds) {
-    String yaml =
-        """
-        cache: {ttl: 2m}
-        workload:
-          rate_profile: [{at: 9s, rate: 400}, {at: 10s, rate: %d}, {at: 150s, rate: 4000}]
-        """
-            .formatted(lowRate);
+  @ValueSource(
+      strings = {
+        "workload: {rate_profile: [{at: 10s, rate: 499}, {at: 30s, rate: 500}]}",
+        "workload: {rate_profile: [{at: 9s, rate: 400}, {at: 10s, rate: 900}, {at: 20s, rate: 400}]}",
+        "faults: [{at: 9s, type: pause, target: gateway, duration: 9s}]",
+        "faults: [{at: 9s, type: flush, target: cache}, {at: 20s, type: pause, target: store, duration: 1s}]"
+      })
+  void needsNoExtensionIfEveryRefillMetTheFinalConditions(String keys) {
+    Scenario scenario = ScenarioDocument.parse("cache: {ttl: 1h}\n" + keys, "test").resolve();
 
-    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay())
-        .hasSeconds(expectedSeconds);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"5, 4000, 120", "0, 4000, 120", "4000, 4000, 0", "5, 42000, 0"})
-  void expectsARelapseIfAQuietStartIsRefilledBelowTheFinalRate(
-      int initialRate, int refillRate, long expectedSeconds) {
-    String yaml =
-        """
-        cache: {ttl: 2m}
-        workload:
-          rate_profile: [{at: 10s, rate: %d}, {at: 11s, rate: %d}, {at: 45s, rate: 42000}]
-        """
-            .formatted(initialRate, refillRate);
-
-    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay())
-        .hasSeconds(expectedSeconds);
+    assertThat(scenario.getRelapseDelay()).isZero();
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void expectsARelapseAfterOneLinearRampFromAQuietStart() {
+  void countsFromARiseThatFollowsAnExplicitTrigger() {
     String yaml =
         """
-        cache: {ttl: 2m}
-        workload:
-          rate_profile: [{at: 10s, rate: 5}, {at: 50s, rate: 42000}]
+        trigger: {at: 10s, duration: 1s}
+        workload: {rate_profile: [{at: 70s, rate: 400}, {at: 80s, rate: 4000}]}
         """;
+    Scenario scenario = ScenarioDocument.parse(yaml, "test").resolve();
 
-    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay()).hasSeconds(120);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"12s, 0", "50s, 3600"})
-  void expectsNoRelapseAfterADipInWhichFewEntriesExpire(String dipEnd, long expectedSeconds) {
-    String yaml =
-        """
-        cache: {ttl: 1h}
-        workload:
-          rate_profile: [{at: 10s, rate: 4500}, {at: 11s, rate: 2000}, {at: %s, rate: 4500}]
-        """
-            .formatted(dipEnd);
-
-    assertThat(ScenarioDocument.parse(yaml, "test").resolve().getRelapseDelay())
-        .hasSeconds(expectedSeconds);
+    assertThat(scenario.getMeasuredDuration(scenario.getTriggerEnd())).hasSeconds(80 + 30 + 10);
   }
 
   @Test
