@@ -92,7 +92,8 @@
         <directory>../scenarios</directory>
         <targetPath>scenarios</targetPath>
         <includes>
-          <include>*.yaml</include>
+          <include>**/*.yaml</include>
+          <include>**/*.csv</include>
         </includes>
       </resource>
     </resources>

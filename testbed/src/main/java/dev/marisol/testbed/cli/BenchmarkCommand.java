@@ -125,9 +125,7 @@ final class BenchmarkCommand implements Callable<Integer> {
       for (long seed : batch.listSeeds(document.resolve().seed())) {
         ScenarioDocument seeded = document.withValue("seed", Long.toString(seed), "--seeds");
         ScenarioDocument sized =
-            simulated
-                ? seeded
-                : overrides.sizeForMachine(seeded, controlSets, spec.commandLine().getOut());
+            simulated ? seeded : overrides.sizeForMachine(seeded, spec.commandLine().getOut());
         List<Variant> variants = Variant.readVariants(sized);
         ControlLists.requireEffect(spec.commandLine(), variants);
         if (variants.isEmpty()) {

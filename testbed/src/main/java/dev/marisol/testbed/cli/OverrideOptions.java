@@ -1,12 +1,11 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.services.settings.ControlSet;
-import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testbed.scenario.ServingSize;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,8 @@ final class OverrideOptions {
   @Option(
       names = "--scale",
       paramLabel = "F",
-      description = "Multiplies rates, trains, riders and capacities. Turns automatic sizing off.")
+      description =
+          "Multiplies rates, trains, riders and capacities. Runs at that size even if it may not fit.")
   private @Nullable String scale;
 
   @Option(
@@ -49,49 +49,54 @@ final class OverrideOptions {
     return scale != null || assignments.stream().anyMatch(text -> text.startsWith("scale="));
   }
 
+  /** Returns the chain for {@code up}, reduced to fit this machine unless the scale was given. */
   Scenario resolveForServing(ScenarioDocument document, PrintWriter out) {
-    return shrinkDocument(document, MachineSizing::shrinkToServe, out).resolve();
+    return replaceDocument(document, ServingSize::reduceToFit, "", out).resolve();
   }
 
   /**
-   * Returns the scenario to run on this machine's processes. Unless the scale was given, a scenario
-   * that is too large is shrunk, and one line on {@code out} says so.
+   * Returns the scenario to run on this machine's processes. Unless the scale was given, one that
+   * is too large is replaced by its small form, which one line on {@code out} says, or refused.
    */
-  ScenarioDocument sizeForMachine(
-      ScenarioDocument document, List<ControlSet> controlSets, PrintWriter out) {
-    return shrinkDocument(
-        document, (full, machine) -> MachineSizing.shrinkToFit(full, machine, controlSets), out);
+  ScenarioDocument sizeForMachine(ScenarioDocument document, PrintWriter out) {
+    return replaceDocument(
+        document,
+        MachineSizing::selectSmallForm,
+        " This form has the verdicts of the full scenario, but not its counts.",
+        out);
   }
 
-  private ScenarioDocument shrinkDocument(
+  /** Refuses {@code document} if this machine cannot run it at its own size. */
+  void requireResources(ScenarioDocument document) {
+    if (hasScale()) {
+      MachineSizing.requireMemory(document, Machine.detectLocal());
+    } else {
+      MachineSizing.requireResources(document, Machine.detectLocal());
+    }
+  }
+
+  private ScenarioDocument replaceDocument(
       ScenarioDocument document,
-      BiFunction<ScenarioDocument, Machine, Optional<ScenarioDocument>> shrinker,
+      BiFunction<ScenarioDocument, Machine, Optional<ScenarioDocument>> selector,
+      String note,
       PrintWriter out) {
     if (document.hasService()) {
       return document;
     }
     Machine machine = Machine.detectLocal();
-    Optional<ScenarioDocument> shrunk =
-        hasScale() ? Optional.empty() : shrinker.apply(document, machine);
-    MachineSizing.requireMemory(shrunk.orElse(document), machine);
-    Scenario scenario = shrunk.orElse(document).resolve();
-    if (shrunk.isPresent()) {
+    Optional<ScenarioDocument> smaller =
+        hasScale() ? Optional.empty() : selector.apply(document, machine);
+    MachineSizing.requireMemory(smaller.orElse(document), machine);
+    if (smaller.isPresent()) {
+      Scenario scenario = smaller.get().resolve();
       out.printf(
-          "Reduced to scale %s on %d nodes to fit this machine (%d cores, %s); --scale overrides.%n",
+          "Reduced to scale %s on %d nodes to fit this machine (%d cores, %s); --scale overrides.%s%n",
           scenario.scale(),
           scenario.topology().countNodes(),
           machine.cores(),
-          ResourceEstimate.formatMemory(machine.memoryBytes()));
-      if (!listFaultLabels(scenario).equals(listFaultLabels(document.resolve()))) {
-        out.printf(
-            "This is the one-shard form of %s, with the fault '%s'. Its verdicts apply, but not its counts.%n",
-            scenario.name(), String.join("; ", listFaultLabels(scenario)));
-      }
+          ResourceEstimate.formatMemory(machine.memoryBytes()),
+          note);
     }
-    return shrunk.orElse(document);
-  }
-
-  private static List<String> listFaultLabels(Scenario scenario) {
-    return scenario.faults().stream().map(Fault::getLabel).toList();
+    return smaller.orElse(document);
   }
 }

@@ -80,7 +80,7 @@ final class RunCommand implements Callable<Integer> {
     ScenarioDocument document =
         simulated || hostOptions != null
             ? loaded
-            : scenarioOptions.getOverrides().sizeForMachine(loaded, controlSets, out);
+            : scenarioOptions.getOverrides().sizeForMachine(loaded, out);
     document.describeRateCsv().ifPresent(out::println);
     List<PlannedRun> runs = planRuns(document);
     Scenario scenario = Variant.resolveWithVariants(document);

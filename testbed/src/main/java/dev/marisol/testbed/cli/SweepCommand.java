@@ -23,7 +23,6 @@ import dev.marisol.testbed.sweep.VulnerabilityMap;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Confirmation;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,9 +121,7 @@ final class SweepCommand implements Callable<Integer> {
     int jobCount = batch.getJobCount();
     if (confirmsBoundary || randomPointCount > 0) {
       // Refuses a scenario that this machine cannot run before the map is simulated.
-      scenarioOptions
-          .getOverrides()
-          .sizeForMachine(document, controlSets, new PrintWriter(Writer.nullWriter()));
+      scenarioOptions.getOverrides().requireResources(document);
     }
     try (LockedDirectory directory =
         LockedDirectory.acquire(output.createDirectory(scenario.name() + "-sweep"))) {
@@ -169,12 +166,7 @@ final class SweepCommand implements Callable<Integer> {
             simulatedPlan,
             simulation,
             plan,
-            new RunClassifier(new ProcessRunner(), directory, false),
-            document ->
-                scenarioOptions
-                    .getOverrides()
-                    .sizeForMachine(document, controlSets, out)
-                    .resolve());
+            new RunClassifier(new ProcessRunner(), directory, false));
     int status = confirmPoints(map, confirmer, directory);
     out.println("Map: " + directory.resolve(MapFiles.HTML_FILE));
     return ExitStatus.combine(

@@ -8,6 +8,7 @@ import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.up.BackupDirectory;
+import dev.marisol.testbed.scenario.ServingSize;
 import dev.marisol.testbed.up.ClusterData;
 import dev.marisol.testbed.up.DataLayout;
 import dev.marisol.testbed.up.InteractiveCluster;
@@ -97,7 +98,7 @@ final class UpCommand implements Callable<Integer> {
     }
     Machine machine = Machine.detectLocal();
     ScenarioDocument sized =
-        MachineSizing.shrinkToLayout(
+        ServingSize.reduceToLayout(
                 document, machine, overrides.hasScale(), layout.trains(), layout.storeShards())
             .filter(candidate -> DataLayout.fromScenario(candidate.resolve()).equals(layout))
             .orElse(document);

@@ -1,20 +1,18 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Durations;
-import dev.marisol.testbed.scenario.IrreducibleScenarioException;
+import dev.marisol.testbed.scenario.MachineSizing;
+import dev.marisol.testbed.scenario.OversizedScenarioException;
 import dev.marisol.testbed.scenario.Prediction;
 import dev.marisol.testbed.scenario.ResourceEstimate;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
-import dev.marisol.testbed.scenario.ScenarioShrinker;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Trigger;
 import dev.marisol.testbed.scenario.Variant;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.commons.lang3.StringUtils;
 import picocli.CommandLine.Command;
@@ -74,13 +72,11 @@ final class ValidateCommand implements Callable<Integer> {
     return ExitStatus.EXPECTED;
   }
 
-  /** A scenario that cannot be reduced enough is still valid, since it can be simulated. */
+  /** A scenario that does not fit this machine is still valid, since it can be simulated. */
   private ScenarioDocument sizeForMachine(ScenarioDocument document, PrintWriter out) {
     try {
-      return scenarioOptions
-          .getOverrides()
-          .sizeForMachine(document, List.of(ControlSet.OFF, ControlSet.ON), out);
-    } catch (IrreducibleScenarioException e) {
+      return scenarioOptions.getOverrides().sizeForMachine(document, out);
+    } catch (OversizedScenarioException e) {
       out.println("Warning: " + e.getMessage() + ".");
       return document;
     }
@@ -157,11 +153,11 @@ final class ValidateCommand implements Callable<Integer> {
           100 * MAX_STABLE_UTILIZATION);
     }
     double shardCapacity = scenario.store().capacity() / scenario.topology().storeShards();
-    if (shardCapacity < ScenarioShrinker.MIN_SHARD_CAPACITY) {
+    if (shardCapacity < MachineSizing.MIN_SHARD_CAPACITY) {
       out.printf(
           "Warning: a shard serves %.0f queries/s. Below %.0f it can collapse with no trigger;"
               + " lower topology.store_shards.%n",
-          shardCapacity, ScenarioShrinker.MIN_SHARD_CAPACITY);
+          shardCapacity, MachineSizing.MIN_SHARD_CAPACITY);
     }
   }
 }

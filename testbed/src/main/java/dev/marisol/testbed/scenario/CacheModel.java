@@ -26,17 +26,9 @@ public final class CacheModel {
 
   /** Models {@code scenario} at {@code requestRate} requests/s, bookings included. */
   public CacheModel(Scenario scenario, double requestRate) {
-    this(
-        scenario,
-        requestRate * (1 - scenario.workload().bookingShare()),
-        scenario.createKeyDistribution()::getProbability);
-  }
-
-  /** Models {@code readRate} reads/s, of which each key has {@code probabilityOfKey}. */
-  CacheModel(Scenario scenario, double readRate, IntToDoubleFunction probabilityOfKey) {
-    this.probabilityOfKey = probabilityOfKey;
+    probabilityOfKey = scenario.createKeyDistribution()::getProbability;
     keyCount = scenario.inventory().countKeys();
-    this.readRate = readRate;
+    readRate = requestRate * (1 - scenario.workload().bookingShare());
     lifetimeSeconds = scenario.cache().getEntryLifetime().toNanos() / 1e9;
     eviction = scenario.cache().eviction();
     characteristicSeconds =

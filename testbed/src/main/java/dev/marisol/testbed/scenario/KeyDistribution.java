@@ -38,12 +38,8 @@ public final class KeyDistribution {
 
   /** Returns the share of requests that are for {@code key}. */
   public double getProbability(int key) {
-    return getTrainProbability(key) * days.getProbability(inventory.getDay(key));
-  }
-
-  /** Returns the share of requests that are for the train of {@code key}, on any day. */
-  double getTrainProbability(int key) {
-    return trains.getProbability(inventory.getTrain(key));
+    return trains.getProbability(inventory.getTrain(key))
+        * days.getProbability(inventory.getDay(key));
   }
 
   /** Inverse-transform sampling in constant expected time, with Chen and Asau's guide table. */

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario;
 
-import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Placement;
+import java.util.Arrays;
 
 /**
  * The predicted steady state of a scenario at one request rate.
@@ -22,17 +23,19 @@ public record Prediction(
     double readShare = 1 - scenario.workload().bookingShare();
     CacheModel cache = new CacheModel(scenario, rate);
     KeyDistribution keys = scenario.createKeyDistribution();
-    TierLoad store =
-        TierLoad.predictLoad(
-            scenario,
-            Tier.STORE,
-            key -> {
-              double queriesPerRequest =
-                  (1 - readShare) * scenario.store().costs().bookingCost()
-                      + readShare * (1 - cache.getPresenceProbability(key));
-              return rate * keys.getProbability(key) * queriesPerRequest;
-            });
+    double[] queryRates = new double[scenario.topology().storeShards()];
+    for (int key = 0; key < scenario.inventory().countKeys(); key++) {
+      double queriesPerRequest =
+          (1 - readShare) * scenario.store().costs().bookingCost()
+              + readShare * (1 - cache.getPresenceProbability(key));
+      queryRates[Placement.getShard(key, scenario.topology())] +=
+          rate * keys.getProbability(key) * queriesPerRequest;
+    }
+    double capacity = scenario.store().capacity();
     return new Prediction(
-        rate, cache.computeHitRatio(), store.meanUtilization(), store.maxUtilization());
+        rate,
+        cache.computeHitRatio(),
+        Arrays.stream(queryRates).sum() / capacity,
+        Arrays.stream(queryRates).max().orElseThrow() * queryRates.length / capacity);
   }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RateCsvImport {
   private final Path directory;
 
-  /** Sizing and sweeps resolve one document many times, and all must see the same rows. */
+  /** Variants and sweeps resolve one document many times, and all must see the same rows. */
   private final Map<Field, List<RateCsv.Row>> rowsBySection = new ConcurrentHashMap<>();
 
   private final Map<Field, Value> profilesBySection = new ConcurrentHashMap<>();

@@ -119,33 +119,6 @@ public record Scenario(
     return text.toString();
   }
 
-  /** Returns this scenario with {@code newCache}, for predictions. Its text is unchanged. */
-  Scenario withCache(Cache newCache) {
-    return new Scenario(
-        name,
-        description,
-        seed,
-        duration,
-        recoveryWindow,
-        scale,
-        topology,
-        inventory,
-        workload,
-        rider,
-        gateway,
-        booking,
-        newCache,
-        store,
-        cpuLimits,
-        trigger,
-        faults,
-        actions,
-        controlParameters,
-        expectations,
-        service,
-        text);
-  }
-
   /** Returns the popularity of the keys before any day is released. */
   public KeyDistribution createKeyDistribution() {
     Set<Integer> unreleasedDays = Fault.Release.collectDays(faults.stream());

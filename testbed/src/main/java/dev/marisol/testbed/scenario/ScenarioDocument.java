@@ -20,7 +20,7 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 public final class ScenarioDocument {
   private static final String DEFAULTS_ORIGIN = "defaults";
   private static final String ASSIGNMENT_ORIGIN = "--set";
-  private static final Value DEFAULTS = readDefaults();
+  private static final Value DEFAULTS = readResource("defaults.yaml", DEFAULTS_ORIGIN);
 
   private final Value.Mapping root;
   private final String defaultName;
@@ -30,19 +30,12 @@ public final class ScenarioDocument {
   /** The YAML text of each value that was set after loading, by path. */
   private final Map<String, String> overrides;
 
-  private final Reduction reduction;
-
   private ScenarioDocument(Value root, String defaultName, RateCsvImport csvImport) {
-    this(root, defaultName, csvImport, Map.of(), Reduction.NONE);
+    this(root, defaultName, csvImport, Map.of());
   }
 
   private ScenarioDocument(
-      Value root,
-      String defaultName,
-      RateCsvImport csvImport,
-      Map<String, String> overrides,
-      Reduction reduction) {
-    this.reduction = reduction;
+      Value root, String defaultName, RateCsvImport csvImport, Map<String, String> overrides) {
     this.overrides = overrides;
     this.root = new Field("", root).readMapping();
     this.defaultName = defaultName;
@@ -65,8 +58,12 @@ public final class ScenarioDocument {
 
   /** Parses {@code yaml} as if it were a file called {@code name} in the working directory. */
   public static ScenarioDocument parse(String yaml, String name) {
+    return parse(yaml, name, Path.of(""));
+  }
+
+  static ScenarioDocument parse(String yaml, String name, Path directory) {
     Value root = YamlCodec.parse(new StringReader(yaml), line -> name + ":" + line);
-    return new ScenarioDocument(root, name, new RateCsvImport(Path.of("")));
+    return new ScenarioDocument(root, name, new RateCsvImport(directory));
   }
 
   /** Parses one fault, given as the keys of a {@code faults} entry, for a running scenario. */
@@ -104,22 +101,13 @@ public final class ScenarioDocument {
     changedOverrides.remove(path);
     changedOverrides.put(path, YamlCodec.formatInline(value));
     return new ScenarioDocument(
-        KeyPaths.replaceValue(root, path, value),
-        defaultName,
-        csvImport,
-        changedOverrides,
-        reduction);
+        KeyPaths.replaceValue(root, path, value), defaultName, csvImport, changedOverrides);
   }
 
   ScenarioDocument withoutVariants() {
     Value none = new Value.Sequence(DEFAULTS_ORIGIN, List.of());
     return new ScenarioDocument(
-        root.withEntry("variants", none), defaultName, csvImport, overrides, reduction);
-  }
-
-  ScenarioDocument withReduction(Reduction further) {
-    return new ScenarioDocument(
-        root, defaultName, csvImport, overrides, reduction.multiplyBy(further));
+        root.withEntry("variants", none), defaultName, csvImport, overrides);
   }
 
   public boolean hasService() {
@@ -128,12 +116,7 @@ public final class ScenarioDocument {
 
   /** Returns each change since loading as {@code KEY=VALUE}, in the order of the changes. */
   public List<String> listOverrides() {
-    Map<String, String> changes = new LinkedHashMap<>(overrides);
-    if (reduction.ttlFactor() != 1) {
-      Field ttl = reduction.convertKeys(getRootField()).get("cache").get("ttl");
-      changes.put(ttl.path(), ttl.readText());
-    }
-    return changes.entrySet().stream()
+    return overrides.entrySet().stream()
         .map(entry -> entry.getKey() + "=" + entry.getValue())
         .toList();
   }
@@ -160,9 +143,7 @@ public final class ScenarioDocument {
   /** Validates the document and returns the effective scenario. */
   public Scenario resolve() {
     Field document =
-        ServiceKeys.resolveFile(
-            csvImport.inlineProfile(reduction.convertKeys(getRootField())),
-            csvImport.getDirectory());
+        ServiceKeys.resolveFile(csvImport.inlineProfile(getRootField()), csvImport.getDirectory());
     if (isAssigned(document.get("workload").get("rate"))) {
       rejectIneffectiveKey("workload.rate");
     }
@@ -243,10 +224,11 @@ public final class ScenarioDocument {
     return new Value.Mapping(field.value().origin(), entries);
   }
 
-  private static Value readDefaults() {
+  /** Parses a YAML resource of this package, whose values get {@code origin}. */
+  static Value readResource(String fileName, String origin) {
     try (InputStream input =
-        Objects.requireNonNull(ScenarioDocument.class.getResourceAsStream("defaults.yaml"))) {
-      return YamlCodec.parse(new UnicodeReader(input), line -> DEFAULTS_ORIGIN);
+        Objects.requireNonNull(ScenarioDocument.class.getResourceAsStream(fileName))) {
+      return YamlCodec.parse(new UnicodeReader(input), line -> origin);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOFunction;
 
 /** The files of the {@code scenarios} directory, which the build copies into the jar. */
 public final class ShippedScenarios {
@@ -37,15 +38,32 @@ public final class ShippedScenarios {
 
   /** Returns the names of all shipped scenarios in alphabetical order. */
   public static List<String> listNames() {
+    return readDirectory(ShippedScenarios::listNames);
+  }
+
+  /**
+   * Loads a file of the directory, such as {@code tutorial/tonight}, with its CSV file already
+   * read.
+   */
+  static ScenarioDocument loadEffectiveDocument(String path) {
+    return readDirectory(
+        directory -> {
+          Path file = directory.resolve(path + EXTENSION);
+          return ScenarioDocument.parse(Files.readString(file), path, file.resolveSibling(""))
+              .toEffectiveDocument();
+        });
+  }
+
+  private static <T> T readDirectory(IOFunction<Path, T> reader) {
     try {
       Path location =
           Path.of(
               ShippedScenarios.class.getProtectionDomain().getCodeSource().getLocation().toURI());
       if (Files.isDirectory(location)) {
-        return listNames(location.resolve(DIRECTORY));
+        return reader.apply(location.resolve(DIRECTORY));
       }
       try (FileSystem jar = FileSystems.newFileSystem(location)) {
-        return listNames(jar.getPath(DIRECTORY));
+        return reader.apply(jar.getPath(DIRECTORY));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

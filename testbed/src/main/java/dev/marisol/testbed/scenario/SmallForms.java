@@ -1,63 +1,82 @@
 package dev.marisol.testbed.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.Map;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * One-shard forms of the shipped scenarios that name one of five shards, which need four cores. No
- * rule can rewrite a fault without changing some verdict, so each form is written out, and a test
- * compares its verdicts with the original's.
+ * The fixed smaller versions of the shipped scenarios, from {@code small-forms.yaml}. No rule can
+ * reduce an arbitrary scenario and keep its verdicts, so each form is written out and compared with
+ * its full scenario by simulation. See journal/fixed-small-forms.md.
  */
-final class SmallForms {
+public final class SmallForms {
   private static final String ORIGIN = "small form";
-  private static final Map<String, Map<String, String>> VALUES_BY_SCENARIO =
-      Map.of(
-          "leader-failover",
-          Map.of("faults.0.target", "store-0-leader"),
-          "cache-flush",
-          Map.of(
-              "faults.0.target", "cache-0",
-              "topology.cache_nodes", "1",
-              "cache.max_entries", "500000"),
-          "machine-loss",
-          Map.of(
-              "faults.0.target", "[gateway-3, booking-3, cache-3, store-0-0]",
-              "topology.booking_nodes", "4",
-              "booking.max_concurrency", "1024",
-              "topology.cache_nodes", "4",
-              "cache.max_entries", "400000"));
+  private static final List<Field> ENTRIES =
+      new Field("", ScenarioDocument.readResource("small-forms.yaml", ORIGIN)).readList();
 
   private SmallForms() {}
 
-  /** Returns the form of {@code document}, if only its seed differs from a scenario with one. */
-  static Optional<ScenarioDocument> findForm(ScenarioDocument document) {
-    Scenario scenario = document.resolve();
-    Map<String, String> values = VALUES_BY_SCENARIO.get(scenario.name());
-    if (values == null || !isShipped(scenario)) {
-      return Optional.empty();
-    }
-    ScenarioDocument form = document.withValue("topology.store_shards", "1", ORIGIN);
-    for (Map.Entry<String, String> entry : new TreeMap<>(values).entrySet()) {
-      form = form.withValue(entry.getKey(), entry.getValue(), ORIGIN);
-    }
-    return Optional.of(form);
+  /** Returns the scenarios that have forms, as paths under {@code scenarios/} without extension. */
+  public static List<String> listScenarioPaths() {
+    return ENTRIES.stream().flatMap(SmallForms::streamPaths).distinct().sorted().toList();
   }
 
-  private static boolean isShipped(Scenario scenario) {
-    try (InputStream input = ShippedScenarios.openScenario(scenario.name())) {
-      return ScenarioDocument.parse(new String(input.readAllBytes(), UTF_8), scenario.name())
-          .withValue("seed", Long.toString(scenario.seed()), ORIGIN)
-          .resolve()
-          .yaml()
-          .equals(scenario.yaml());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /**
+   * Returns the forms of {@code document}, in descending order of their cores. It has none unless
+   * it equals a shipped scenario, apart from its name, description and seed, and from omitting all
+   * variants.
+   */
+  public static List<ScenarioDocument> listForms(ScenarioDocument document) {
+    String chain = formatChain(document);
+    return listScenarioPaths().stream()
+        .filter(
+            path -> {
+              ScenarioDocument shipped = ShippedScenarios.loadEffectiveDocument(path);
+              return formatChain(shipped).equals(chain) && hasOnlyVariantsOf(shipped, document);
+            })
+        .limit(1)
+        .flatMap(
+            path -> ENTRIES.stream().filter(entry -> streamPaths(entry).anyMatch(path::equals)))
+        .map(entry -> applyChanges(document, entry.get("set")))
+        .sorted(Comparator.comparingDouble(form -> -ResourceEstimate.of(form.resolve()).cores()))
+        .toList();
+  }
+
+  /** Returns the smallest form of {@code document} that has all its nodes. */
+  public static Optional<ScenarioDocument> findFormWithAllNodes(ScenarioDocument document) {
+    return listForms(document).stream()
+        .filter(form -> form.resolve().topology().equals(document.resolve().topology()))
+        .reduce((larger, smaller) -> smaller);
+  }
+
+  private static Stream<String> streamPaths(Field entry) {
+    return entry.get("scenarios").readList().stream().map(Field::readText);
+  }
+
+  /** Returns the effective text of the keys for which a form was verified. */
+  private static String formatChain(ScenarioDocument document) {
+    return document
+        .withoutVariants()
+        .withValue("name", "chain", ORIGIN)
+        .withValue("description", "null", ORIGIN)
+        .withValue("seed", "1", ORIGIN)
+        .resolve()
+        .yaml();
+  }
+
+  private static boolean hasOnlyVariantsOf(ScenarioDocument shipped, ScenarioDocument document) {
+    Field variants = document.getRootField().get("variants");
+    return variants.readList().isEmpty()
+        || YamlCodec.formatInline(variants.value())
+            .equals(YamlCodec.formatInline(shipped.getRootField().get("variants").value()));
+  }
+
+  private static ScenarioDocument applyChanges(ScenarioDocument document, Field changes) {
+    ScenarioDocument form = document;
+    for (String path : changes.listKeys()) {
+      form = form.withValue(path, changes.get(path).value());
     }
+    return form;
   }
 }

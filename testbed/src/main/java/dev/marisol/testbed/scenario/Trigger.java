@@ -3,7 +3,6 @@ package dev.marisol.testbed.scenario;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +27,6 @@ public record Trigger(Duration start, Duration end, boolean explicit) {
     }
     Trigger changes = findRateChanges(profile.points(), NOISE_SHARE);
     return changes != null || hasFaults ? changes : findRateChanges(profile.points(), 0);
-  }
-
-  /** Returns when the rate reaches its last level, or empty if it changes only by noise. */
-  static Optional<Duration> findEndOfRateChanges(RateProfile profile) {
-    return Optional.ofNullable(findRateChanges(profile.points(), NOISE_SHARE)).map(Trigger::end);
   }
 
   /** Returns the span from where the rate leaves its first level to where it reaches its last. */

@@ -123,10 +123,6 @@ public record Variant(String name, @Nullable ControlSet controls, ScenarioDocume
         throw change.createError("must not be set by a variant");
       }
       Field current = KeyPaths.findField(changed.getRootField(), path);
-      if (ScenarioShrinker.isShrunkSize(current)) {
-        throw change.createError(
-            "must not be set in a scenario that was reduced to fit this machine (give --simulate or --scale)");
-      }
       boolean merges =
           change.value() instanceof Value.Mapping mapping
               && !mapping.entries().isEmpty()

@@ -2,28 +2,24 @@ package dev.marisol.testbed.sweep;
 
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Scenario;
-import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Confirmation;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Function;
 
 /**
  * Runs points of a map again on real processes.
  *
  * @param simulatedPlan the plan that produced the map
  * @param realPlan the same plan at the scenario's own scale
- * @param machineSizing resolves a point of {@code realPlan} to a size that this machine can run
  */
 public record MapConfirmer(
     SweepPlan simulatedPlan,
     PointClassifier simulation,
     SweepPlan realPlan,
-    PointClassifier processes,
-    Function<ScenarioDocument, Scenario> machineSizing) {
+    PointClassifier processes) {
 
   /** The distance of a boundary point from the boundary, as a share of its value. */
   private static final double MARGIN = 0.05;
@@ -79,7 +75,7 @@ public record MapConfirmer(
         simulatedOutcome = outcome;
       }
     }
-    Scenario real = machineSizing.apply(realPlan.createPoint(point.x(), point.y(), worstSeed));
+    Scenario real = realPlan.createPoint(point.x(), point.y(), worstSeed).resolve();
     PointClassifier.Classification realOutcome =
         processes.classifyPoint(real, ControlSet.parse(point.controls()), false);
     return new Confirmation(

@@ -8,7 +8,7 @@ import dev.marisol.testbed.scenario.RateProfile;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioException;
-import dev.marisol.testbed.scenario.ScenarioShrinker;
+import dev.marisol.testbed.scenario.SmallForms;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -31,13 +31,6 @@ public record SweepPlan(
 
   static final String RATE_KEY = "workload.rate";
 
-  /** No one reduction keeps the hit ratio for every value of these keys. */
-  private static final List<String> FULL_SCALE_KEYS =
-      List.of("scale", "inventory.trains", "workload.train_skew");
-
-  /** The values of each axis at which a reduction is compared with the full scale. */
-  private static final int CHECKED_VALUE_COUNT = 5;
-
   private static final String RATE_FACTOR_KEY = "workload.rate_factor";
 
   /** How long the load stays up after the trigger, before the hidden capacity search lowers it. */
@@ -45,9 +38,6 @@ public record SweepPlan(
 
   private static final String ORIGIN = "sweep";
   private static final String TRIGGER_DURATION_KEY = "faults.0.duration";
-
-  /** The requests/s to which a scenario is reduced, as far as its shards allow. */
-  private static final double REDUCED_RATE = 9_000;
 
   /** The lowest requests/s, after scaling, that the hidden capacity search tries. */
   private static final double MIN_MEASURABLE_RATE = 5;
@@ -91,37 +81,16 @@ public record SweepPlan(
   }
 
   /**
-   * Returns this plan at the lowest scale that keeps the topology, the store's load, stable shards
-   * and the meaning of every key, across the map.
+   * Returns this plan on the small form that has all the nodes of a shipped scenario, if the axes
+   * are the load and the trigger's duration. Returns any other plan unchanged.
    */
   public SweepPlan withReducedScale() {
-    Scenario scenario = document.resolve();
-    ScenarioShrinker shrinker = new ScenarioShrinker(document, listCorners(document, x, y));
-    double factor =
-        Math.max(
-            REDUCED_RATE / scenario.workload().rateProfile().getMaxRate(),
-            shrinker.getMinScaleFactor());
-    if (factor >= 1 || Stream.of(x.key(), y.key()).anyMatch(FULL_SCALE_KEYS::contains)) {
+    if (!isLoadKey(x.key()) || !y.key().equals(TRIGGER_DURATION_KEY)) {
       return this;
     }
-    ScenarioDocument reduced = shrinker.restoreHitRatio(shrinker.reduceScale(factor));
-    SweepPlan plan = new SweepPlan(reduced, x, y, rowCount, controls, seeds);
-    return shrinker.keepsStoreLoad(reduced) && keepsUtilization(plan) ? plan : this;
-  }
-
-  /** The reduction was fitted at the scenario's own point, and may not suit the rest of the map. */
-  private boolean keepsUtilization(SweepPlan reduced) {
-    for (double xValue : x.listValues(CHECKED_VALUE_COUNT)) {
-      for (double yValue : y.listValues(CHECKED_VALUE_COUNT)) {
-        Scenario fullPoint = createPoint(xValue, yValue, 1).resolve();
-        Scenario reducedPoint = reduced.createPoint(xValue, yValue, 1).resolve();
-        if (!ScenarioShrinker.keepsUtilization(fullPoint, reducedPoint)
-            || !ScenarioShrinker.keepsHomeLoad(fullPoint, reducedPoint, controls)) {
-          return false;
-        }
-      }
-    }
-    return true;
+    return SmallForms.findFormWithAllNodes(document)
+        .map(form -> new SweepPlan(form, x, y, rowCount, controls, seeds))
+        .orElse(this);
   }
 
   /** Returns the scenario's own value of {@code axis}, or its upper bound if it has none. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,18 +30,14 @@ class VariantTest {
         ""
       })
   void effectiveScenarioRepeatsTheVariant(String changes) throws IOException {
-    ScenarioDocument original = loadDocument(changes);
-    ScenarioShrinker shrinker = new ScenarioShrinker(original);
+    ScenarioDocument document = loadDocument(changes);
 
-    for (ScenarioDocument document :
-        List.of(original, shrinker.restoreHitRatio(shrinker.shrinkChain(0.5)))) {
-      String yaml = Variant.resolveWithVariants(document).yaml();
+    String yaml = Variant.resolveWithVariants(document).yaml();
 
-      assertThat(resolveVariant(ScenarioDocument.parse(yaml, "scenario.yaml")))
-          .usingRecursiveComparison()
-          .ignoringFields("text")
-          .isEqualTo(resolveVariant(document));
-    }
+    assertThat(resolveVariant(ScenarioDocument.parse(yaml, "scenario.yaml")))
+        .usingRecursiveComparison()
+        .ignoringFields("text")
+        .isEqualTo(resolveVariant(document));
   }
 
   @ParameterizedTest

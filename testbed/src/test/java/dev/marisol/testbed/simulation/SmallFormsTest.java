@@ -15,10 +15,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The expected verdicts are those of the full scenarios in docs/benchmarks.md. */
+/**
+ * The expected verdicts are those of the full scenarios in docs/benchmarks.md. {@link
+ * SmallFormsMain} compares every form.
+ */
 class SmallFormsTest {
   @ParameterizedTest
   @CsvSource({
+    "cache-restart, off, COLLAPSED",
+    "cache-restart, on, RECOVERED",
     "leader-failover, off, RECOVERED",
     "leader-failover, on, RECOVERED",
     "machine-loss, off, COLLAPSED",
@@ -29,7 +34,7 @@ class SmallFormsTest {
   void hasTheVerdictOfTheFullScenarioOnTwoCores(
       String name, String controls, Verdict expected, @TempDir Path directory) throws Exception {
     Scenario scenario =
-        MachineSizing.shrinkToFit(ScenarioDocument.load(name), new Machine(2, 24L << 30))
+        MachineSizing.selectSmallForm(ScenarioDocument.load(name), new Machine(2, 24L << 30))
             .orElseThrow()
             .resolve();
 

@@ -242,8 +242,7 @@ class SweepTest {
     PointClassifier alwaysStable =
         (scenario, controls, mayStopEarly) -> createOutcome(Region.STABLE, false, 0);
     MapConfirmer confirmer =
-        new MapConfirmer(
-            plan, SweepTest::classifyByFormula, plan, alwaysStable, ScenarioDocument::resolve);
+        new MapConfirmer(plan, SweepTest::classifyByFormula, plan, alwaysStable);
     List<MapConfirmer.Point> points = MapConfirmer.listBoundaryPoints(map);
     Confirmation outside = confirmer.confirmPoint(points.get(3));
     MapFiles.writeFiles(map.withConfirmations(List.of(outside)), directory);
@@ -299,12 +298,7 @@ class SweepTest {
   void confirmsTheSeedThatDecidesTheMap() throws Exception {
     SweepPlan plan = createPlan(SweepPlan.createDefaultX(DOCUMENT));
     MapConfirmer confirmer =
-        new MapConfirmer(
-            plan,
-            SweepTest::classifyByFormula,
-            plan,
-            SweepTest::classifyByFormula,
-            ScenarioDocument::resolve);
+        new MapConfirmer(plan, SweepTest::classifyByFormula, plan, SweepTest::classifyByFormula);
 
     Confirmation confirmation = confirmer.confirmPoint(new MapConfirmer.Point("off", 18_000, 5));
 
