@@ -16,14 +16,17 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces {@code workload.rate_csv} by its points, so that the document is self-contained. */
 final class RateCsvImport {
+  private static final int MAX_PRINTED_ROW_COUNT = 20;
+
   private final Path directory;
 
   /** Variants and sweeps resolve one document many times, and all must see the same rows. */
-  private final Map<Field, List<RateCsv.Row>> rowsBySection = new ConcurrentHashMap<>();
+  private final Map<Field, RateCsv.Contents> contentsBySection = new ConcurrentHashMap<>();
 
   private final Map<Field, Value> profilesBySection = new ConcurrentHashMap<>();
 
@@ -47,7 +50,7 @@ final class RateCsvImport {
     if (!document.get("workload").get("rate_profile").readList().isEmpty()) {
       throw file.createError("must not be combined with workload.rate_profile");
     }
-    List<RateCsv.Row> rows = rowsBySection.computeIfAbsent(section, this::readRows);
+    List<RateCsv.Row> rows = contentsBySection.computeIfAbsent(section, this::readFile).rows();
     Duration span = divideDuration(rows.get(rows.size() - 1).elapsed(), speedup);
     if (span.compareTo(Field.MAX_DURATION) > 0) {
       throw section
@@ -78,20 +81,37 @@ final class RateCsvImport {
     if (section.get("file").isAbsent()) {
       return Optional.empty();
     }
-    List<RateCsv.Row> rows = rowsBySection.computeIfAbsent(section, this::readRows);
+    RateCsv.Contents contents = contentsBySection.computeIfAbsent(section, this::readFile);
+    List<RateCsv.Row> rows = contents.rows();
     RateCsv.Row peak = Collections.max(rows, Comparator.comparingDouble(RateCsv.Row::rate));
     NumberFormat format = NumberFormat.getNumberInstance(Locale.ROOT);
     return Optional.of(
-        "Read %s: %s rows, span %s s, peak %s requests/s at %s s."
+        "Read %s: %s rows, span %s s, peak %s requests/s at %s s.%s"
             .formatted(
                 section.get("file").readText(),
                 format.format(rows.size()),
                 format.format(rows.get(rows.size() - 1).elapsed().toMillis() / 1000.0),
                 format.format(peak.rate()),
-                format.format(peak.elapsed().toMillis() / 1000.0)));
+                format.format(peak.elapsed().toMillis() / 1000.0),
+                describeSkippedRows(contents.skippedRows())));
   }
 
-  private List<RateCsv.Row> readRows(Field section) {
+  private static String describeSkippedRows(Map<Long, String> skippedRows) {
+    String lines =
+        skippedRows.entrySet().stream()
+            .limit(MAX_PRINTED_ROW_COUNT)
+            .map(
+                row ->
+                    "%n  Skipped row %d: %.120s"
+                        .formatted(row.getKey(), row.getValue().replaceAll("\\p{Cc}", " ")))
+            .collect(Collectors.joining());
+    int remainingCount = skippedRows.size() - MAX_PRINTED_ROW_COUNT;
+    return remainingCount > 0
+        ? lines + "%n  Skipped %d more rows.".formatted(remainingCount)
+        : lines;
+  }
+
+  private RateCsv.Contents readFile(Field section) {
     Field unit = section.get("rate_unit");
     Field separator = section.get("decimal_separator");
     RateCsv.Options options =
@@ -106,7 +126,7 @@ final class RateCsvImport {
     // A path on the command line is relative to the working directory, like any other argument.
     Path base = ScenarioDocument.isAssigned(file) ? Path.of("") : directory;
     try {
-      return RateCsv.readRows(base.resolve(file.readText()), options);
+      return RateCsv.readFile(base.resolve(file.readText()), options);
     } catch (RateCsvException e) {
       throw new ScenarioException(file.readText() + ": " + e.getMessage(), e);
     } catch (IOException | InvalidPathException e) {

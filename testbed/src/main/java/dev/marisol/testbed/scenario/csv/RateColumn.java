@@ -3,6 +3,7 @@ package dev.marisol.testbed.scenario.csv;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,16 +14,23 @@ import java.util.Set;
 import java.util.function.DoubleSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Converts the cells of a rate column to requests/s.
  *
  * @param notes the cells outside the column that may state its unit or multiplier
+ * @param footerRows the rows below the last time
  * @param bucketSeconds supplies the time between two rows, for {@link RateUnit#PER_ROW}
  */
 record RateColumn(
-    List<Cell> notes, String header, RateCsv.Options options, DoubleSupplier bucketSeconds) {
+    List<Cell> notes,
+    List<FooterRow> footerRows,
+    String header,
+    RateCsv.Options options,
+    DoubleSupplier bucketSeconds) {
   private static final Set<String> MISSING_VALUES =
       Set.of("", "null", "nan", "undefined", "n/a", "na", "#n/a", "-");
 
@@ -31,20 +39,30 @@ record RateColumn(
 
   private static final String MALFORMED_CAUSE = "is not a rate such as 45000, 45.2K or 45.2K req/s";
 
+  /** The share by which a spreadsheet's rounded total or mean may differ from the exact one. */
+  private static final double SUMMARY_TOLERANCE = 0.005;
+
   /** How the number of a cell is read. */
-  private record Scale(RateUnit unit, double multiplier) {}
+  record Scale(RateUnit unit, double multiplier) {}
+
+  /** A row without a time, such as {@code Total,63000}, and its cell in the rate column. */
+  record FooterRow(List<Cell> cells, Cell rateCell) {}
 
   static boolean isMissing(Cell cell) {
     return MISSING_VALUES.contains(cell.text().toLowerCase(Locale.ROOT));
   }
 
   List<Double> parseRates(List<Cell> cells) {
+    Optional<RateUnit> queryUnit = findQueryUnit();
     // The header "rate" means what the scenario key of that name does.
     boolean hasDefaultUnit = header.equalsIgnoreCase("rate");
-    RateLabel label = RateLabel.parseLabel(hasDefaultUnit ? "req/s" : header);
+    RateLabel label =
+        RateLabel.parseLabel(hasDefaultUnit || queryUnit.isPresent() ? "req/s" : header);
     Set<Scale> scales = new LinkedHashSet<>();
-    Optional<RateUnit> columnUnit = Optional.ofNullable(options.rateUnit()).or(label::findUnit);
-    double secondsPerRow = options.rateUnit() == RateUnit.PER_ROW ? bucketSeconds.getAsDouble() : 1;
+    Optional<RateUnit> columnUnit =
+        Optional.ofNullable(options.rateUnit()).or(() -> queryUnit).or(label::findUnit);
+    double secondsPerRow =
+        columnUnit.equals(Optional.of(RateUnit.PER_ROW)) ? bucketSeconds.getAsDouble() : 1;
     Map<String, RateLabel> cellLabels = new HashMap<>();
     List<Cell> numberCells = new ArrayList<>();
     List<Double> multipliers = new ArrayList<>();
@@ -83,46 +101,51 @@ record RateColumn(
       numberCells.add(new Cell(cell.rowNumber(), matcher.group(1)));
       multipliers.add(label.multiplier() * cellLabel.multiplier() / unitSeconds);
     }
+    List<BigDecimal> numbers = NumberColumn.parseNumbers(numberCells, options.decimalSeparator());
     if (options.rateUnit() == null) {
       boolean isUnitAssumed =
           hasDefaultUnit
               && cellLabels.values().stream().anyMatch(cellLabel -> cellLabel.findUnit().isEmpty());
-      notes.forEach(note -> rejectConflict(note, scales, isUnitAssumed));
+      notes.forEach(note -> Notes.requireNoUnit(note, scales, isUnitAssumed));
+      for (FooterRow row : footerRows) {
+        boolean isSummary = isSummary(row.rateCell(), cells);
+        row.cells().stream()
+            .filter(cell -> !(isSummary && Table.isValue(cell)))
+            .forEach(cell -> Notes.requireNoUnit(cell, scales, isUnitAssumed));
+      }
     }
-    List<BigDecimal> numbers = NumberColumn.parseNumbers(numberCells, options.decimalSeparator());
     return IntStream.range(0, numbers.size())
         .mapToObj(index -> numbers.get(index).multiply(BigDecimal.valueOf(multipliers.get(index))))
         .map(rate -> rate.setScale(6, RoundingMode.HALF_UP).doubleValue())
         .toList();
   }
 
-  /** A note such as {@code Figures in thousands} may or may not describe the rate column. */
-  private static void rejectConflict(Cell note, Set<Scale> scales, boolean isUnitAssumed) {
-    RateNote parsedNote = RateNote.parseNote(note.text());
-    RateLabel label = parsedNote.label();
-    if (label.multiplier() != 1
-        && scales.stream().noneMatch(scale -> scale.multiplier() == label.multiplier())) {
-      throw new RateCsvException(
-          note,
-          "has a multiplier above, below or beside the rates; move it into their header, or set"
-              + " workload.rate_csv.rate_unit, and workload.rate_factor if the multiplier applies");
+  /** A column called {@code value} is named by the query beside it, as Datadog exports it. */
+  private Optional<RateUnit> findQueryUnit() {
+    Stream<String> names =
+        header.equalsIgnoreCase("value") ? notes.stream().map(Cell::text) : Stream.of(header);
+    return names.flatMap(name -> QueryUnit.findUnit(name).stream()).findFirst();
+  }
+
+  /**
+   * Returns whether {@code candidate} is the sum, mean, minimum or maximum of {@code cells}. Such a
+   * number says nothing about the unit, whatever its label and its language.
+   */
+  private boolean isSummary(Cell candidate, List<Cell> cells) {
+    List<Double> rates;
+    try {
+      rates =
+          new RateColumn(notes, List.of(), header, options, bucketSeconds)
+              .parseRates(Stream.concat(cells.stream(), Stream.of(candidate)).toList());
+    } catch (RateCsvException e) {
+      // The candidate is not written as the rates are, so it remains a note.
+      return false;
     }
-    if (!scales.stream()
-        .map(scale -> Optional.of(scale.unit()))
-        .toList()
-        .containsAll(label.periods())) {
-      throw new RateCsvException(
-          note,
-          "has another unit than the rates; move it into their header, or set workload.rate_csv.rate_unit");
-    }
-    if ((isUnitAssumed ? parsedNote.mayStateUnit() : parsedNote.mayCountOverPeriod())
-        || (parsedNote.hasUnknownMultiplier()
-            && scales.stream().allMatch(scale -> scale.multiplier() == 1))) {
-      throw new RateCsvException(
-          note,
-          "has a duration, count or unit that may describe the rates; set"
-              + " workload.rate_csv.rate_unit, and workload.rate_factor if they need a multiplier");
-    }
+    double value = rates.get(cells.size());
+    DoubleSummaryStatistics series =
+        rates.stream().limit(cells.size()).mapToDouble(rate -> rate).summaryStatistics();
+    return DoubleStream.of(series.getSum(), series.getAverage(), series.getMin(), series.getMax())
+        .anyMatch(summary -> Math.abs(value - summary) <= SUMMARY_TOLERANCE * summary);
   }
 
   /** A cell may leave out the word for requests, as {@code 45K} and {@code 900/s} do. */

@@ -1,5 +1,9 @@
 package dev.marisol.testbed.scenario.csv;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+
 import dev.marisol.testbed.scenario.Durations;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,7 +13,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a series of time and request rate as Grafana or a spreadsheet exports it. */
@@ -26,23 +33,36 @@ public final class RateCsv {
   /** {@code rate} requests/s at {@code elapsed} after the earliest row. */
   public record Row(Duration elapsed, double rate) {}
 
+  /**
+   * What a file holds.
+   *
+   * @param rows the rows that have a rate, in ascending time order
+   * @param skippedRows the text of each other row by its number, except the header and empty rows
+   */
+  public record Contents(List<Row> rows, SortedMap<Long, String> skippedRows) {}
+
   private RateCsv() {}
 
   /**
-   * Returns the rows that have a rate, in ascending time order.
+   * Reads {@code file}.
    *
    * @throws RateCsvException if the file is malformed or can be read in two ways
    */
-  public static List<Row> readRows(Path file, Options options) throws IOException {
+  public static Contents readFile(Path file, Options options) throws IOException {
     Table table = Table.read(file, options.maxRows());
     int timeIndex = findTimeColumn(table, options.timeColumn());
     int rateIndex = findRateColumn(table, options.rateColumn(), timeIndex);
     // Grafana exports a missed scrape as an empty cell; the profile interpolates across it.
     Predicate<List<Cell>> hasRate = row -> !RateColumn.isMissing(row.get(rateIndex));
-    List<List<Cell>> rows =
-        table.rows().stream()
-            .filter(hasRate.or(row -> Table.isNumeric(row.get(timeIndex))))
-            .toList();
+    Predicate<List<Cell>> hasTime = row -> Table.isNumeric(row.get(timeIndex));
+    int footerIndex = table.rows().size();
+    while (footerIndex > 0 && !hasTime.test(table.rows().get(footerIndex - 1))) {
+      footerIndex--;
+    }
+    // Without any time the column is wrong, and its first cell must be reported.
+    List<List<Cell>> body = footerIndex == 0 ? table.rows() : table.rows().subList(0, footerIndex);
+    List<List<Cell>> footer = table.rows().subList(body.size(), table.rows().size());
+    List<List<Cell>> rows = body.stream().filter(hasRate.or(hasTime)).toList();
     List<Cell> rateCells = rows.stream().filter(hasRate).map(row -> row.get(rateIndex)).toList();
     if (rateCells.size() < 2) {
       throw new RateCsvException(
@@ -54,7 +74,15 @@ public final class RateCsv {
     Duration start = Collections.min(times);
     Iterator<Double> rates =
         new RateColumn(
-                table.listNotes(timeIndex),
+                table
+                    .withRows(rows)
+                    .listNotes(
+                        timeIndex,
+                        rateIndex,
+                        body.stream().filter(hasRate.or(hasTime).negate()).flatMap(List::stream)),
+                footer.stream()
+                    .map(row -> new RateColumn.FooterRow(row, row.get(rateIndex)))
+                    .toList(),
                 table.header().get(rateIndex),
                 options,
                 () -> getBucketSeconds(timeCells, times))
@@ -67,7 +95,19 @@ public final class RateCsv {
       }
     }
     result.sort(Comparator.comparing(Row::elapsed));
-    return result;
+    Stream<List<Cell>> skippedCells =
+        Stream.of(
+                Stream.of(table.titleCells(), table.commentCells()),
+                body.stream().filter(hasRate.negate()),
+                footer.stream())
+            .flatMap(cells -> cells);
+    return new Contents(result, joinCellsByRow(skippedCells.flatMap(List::stream)));
+  }
+
+  private static SortedMap<Long, String> joinCellsByRow(Stream<Cell> cells) {
+    return cells
+        .filter(cell -> !cell.text().isEmpty())
+        .collect(groupingBy(Cell::rowNumber, TreeMap::new, mapping(Cell::text, joining(", "))));
   }
 
   /** Accepts ascending and descending files, but no repeated time or change of direction. */

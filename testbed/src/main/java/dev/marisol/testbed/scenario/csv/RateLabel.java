@@ -35,17 +35,15 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
   private static final Map<RateUnit, String> UNIT_NAMES =
       Map.of(
           RateUnit.PER_SECOND, "s|secs?|seconds?|sekunden?|secondes?|segundos?",
-          RateUnit.PER_MINUTE, "m|mins?|minute[sn]?|minutos?",
+          RateUnit.PER_MINUTE, "m|mins?|minute(?:s|n|ly)?|minutos?",
           RateUnit.PER_HOUR, "h|hrs?|hours?|hourly|stunden?|heures?|horas?");
 
   /** Such as {@code min} or {@code 5 minutes}. Group 1 is the count, and group 2 the unit. */
-  static final String PERIOD =
+  private static final String PERIOD =
       "((?:[0-9]{1,9} ?){1,2}|(?:half|quarter|one|two|three|four|five|six|ten|twelve|fifteen|twenty|thirty|sixty) )?("
           + String.join("|", UNIT_NAMES.values())
           + "|ms|millis|milliseconds?|d|days?|tag|jour|weeks?|months?|years?|row|bucket|interval|bin"
           + "|sample|period)";
-
-  private static final String COUNTS = "(?:" + REQUESTS + "|hits|counts?|totals?|sums?)";
 
   /** The forms in which only known words state a period. */
   private static final List<Pattern> EXACT_FORMS =
@@ -53,46 +51,16 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
           compileWords("(?:per |" + REQUESTS + " ?/ ?)" + PERIOD),
           compileWords("(?:r|q|req)p()([smhd])"));
 
-  /** The other forms. A second slash marks a path, such as {@code /api/m}. */
-  private static final List<Pattern> LOOSE_FORMS =
-      List.of(
-          compileWords("(?:[^\\s/]{0,40}/ ?|(?:pro|je|par|por) )" + PERIOD),
-          compileWords(COUNTS + " (?:an?|each|every|in|over) " + PERIOD),
-          compileWords(PERIOD + "(?:⁻¹|\\^ ?1)"),
-          compileWords("(?=[0-9])" + PERIOD + " " + COUNTS),
-          compileWords("()(hourly|daily|weekly|monthly) " + COUNTS));
-
-  private static final Pattern NOTE_PUNCTUATION = Pattern.compile("[#*:;\"!]|,(?![0-9])");
-
-  /** The groups are a word that announces a scale, a number and its multiplier. */
-  private static final Pattern NUMBER_WITH_MULTIPLIER =
-      Pattern.compile(
-          "(?i)((?:\\b(?:units?(?: of| is)?|multiples of|scale|represents|equals|by|in|x)|[×=]) *)?"
-              + "(?<![\\d.,])([1-9][\\d.,]{0,20}) ?(hundred|thousand|million|billion|k|(?-i:M)|mil|mio|mn|bn)\\b");
-
   /**
-   * A rate of something that cannot be requests, such as {@code 1400 trains per day}, or a text
-   * such as {@code n/d}. Any other noun may name the requests.
+   * A period of anything, such as {@code hits/min}. A second slash marks a path: {@code /api/m}.
    */
-  private static final Pattern OTHER_RATE =
-      Pattern.compile(
-          "(?i)(?<![^\\s#])(?:(?:[0-9][0-9.,]{0,20}|one) (?:trains?|samples?|rows?|[kmgt]i?b)(?: per |/)"
-              + PERIOD
-              + "|n/d|y/m)(?!\\S)");
+  private static final Pattern LOOSE_FORM =
+      compileWords("(?:[^\\s/]{0,40}/ ?|(?:pro|je|par|por) )" + PERIOD);
 
-  /** A PromQL or LogQL count. The groups are the length and the unit of its range, if literal. */
-  private static final Pattern RANGE_COUNT =
-      Pattern.compile(
-          "(?i)\\b(?:increase|i?delta|(?:count|sum)_over_time)\\((?:[^\\[]{0,1000}\\[([0-9]+)((?-i:[smh]))[\\]:])?");
+  private static final Pattern NOTE_PUNCTUATION = Pattern.compile("[#*:;=\"!]|,(?![0-9])");
 
-  /** A query whose period is unknown: Datadog's count per bucket, or a scaled function. */
-  private static final Pattern SCALED_QUERY =
-      Pattern.compile(
-          "(?i)\\bas_count\\(|\\b(?:i?rate|sum) ?(?:by ?)?\\(.{0,1000}\\) *[*/] *[0-9]|[0-9] *\\* *(?:sum|avg|max|min|i?rate)\\b");
-
-  /** A note that is only such a rate, as in {@code Unit: 1000 req/s}, states a multiplier. */
-  private static final Pattern THOUSAND_AS_UNIT =
-      Pattern.compile("(?i)(?:^ *|\\b(?:units?|in) +|= *)1,?000(?= ?(?:" + REQUESTS + "|rps|/))");
+  /** A prefix that is a word of a note, or all of it. */
+  private static final Pattern LONE_PREFIX = Pattern.compile("(?<!\\S)[kK](?![^\\s/])|^ *M *$");
 
   private static final Set<String> NEUTRAL_WORDS =
       Set.of(
@@ -111,25 +79,12 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
     return Pattern.compile("(?<!\\S)" + regex + "(?!\\S)");
   }
 
-  /** Parses free text, in which a quantity such as {@code 2 million riders} is no multiplier. */
+  /** Parses free text, such as a title. */
   static RateLabel parseNote(String text) {
-    String words =
-        RANGE_COUNT
-            .matcher(text + (SCALED_QUERY.matcher(text).find() ? " per interval" : ""))
-            .replaceAll(match -> match.group(1) == null ? " per interval " : " per $1 $2 ");
-    words = removeOtherRates(NOTE_PUNCTUATION.matcher(words).replaceAll(" "));
-    words =
-        NUMBER_WITH_MULTIPLIER.matcher(words).replaceAll(match -> isQuantity(match) ? " " : " $3 ");
-    return parseLabel(THOUSAND_AS_UNIT.matcher(words).replaceAll(" thousand ").replace('=', ' '));
-  }
-
-  static String removeOtherRates(String text) {
-    return OTHER_RATE.matcher(text).replaceAll(" ");
-  }
-
-  /** A power of ten may be a scale whatever surrounds it. */
-  private static boolean isQuantity(MatchResult match) {
-    return match.group(1) == null && !match.group(2).matches("1[0,]*");
+    return parseLabel(
+        LONE_PREFIX
+            .matcher(NOTE_PUNCTUATION.matcher(text).replaceAll(" "))
+            .replaceAll(match -> match.group().contains("M") ? " million " : " thousand "));
   }
 
   static RateLabel parseLabel(String text) {
@@ -147,9 +102,7 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
       remainder =
           form.matcher(remainder).replaceAll(match -> readPeriod(match).isPresent() ? "" : "$0");
     }
-    for (Pattern form : LOOSE_FORMS) {
-      form.matcher(remainder).results().map(RateLabel::readPeriod).forEach(periods::add);
-    }
+    LOOSE_FORM.matcher(remainder).results().map(RateLabel::readPeriod).forEach(periods::add);
     return new RateLabel(
         multiplier,
         periods.stream().distinct().toList(),
@@ -164,6 +117,12 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
         .filter(entry -> isSingle && match.group(2).matches(entry.getValue()))
         .map(Map.Entry::getKey)
         .findFirst();
+  }
+
+  /** Returns whether any word is the name of a minute or an hour. */
+  boolean namesLongerPeriod() {
+    String names = UNIT_NAMES.get(RateUnit.PER_MINUTE) + "|" + UNIT_NAMES.get(RateUnit.PER_HOUR);
+    return unknownWords.stream().anyMatch(word -> word.matches(names));
   }
 
   /** Returns the unit, unless an unknown word or a second period could change its meaning. */

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,7 +18,6 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.lang3.StringUtils;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
@@ -42,17 +40,7 @@ record Table(
   /** What a spreadsheet shows for a value that is wider than its column. */
   private static final Pattern OVERFLOW = Pattern.compile("#{3,}");
 
-  /** The header of a column of names, in which {@link #SHORT_NAME} is no multiplier. */
-  private static final Pattern LABEL_HEADER =
-      Pattern.compile(
-          "(?i)path|route|ur[il]|endpoint|handler|zone|region|dc|cluster|host|instance|node|shard"
-              + "|service|job|train|class|group|(?:week)?day");
-
-  private static final Pattern SHORT_NAME = Pattern.compile("[kKmM]|/[0-9]+");
-
-  /** The header of a series that may be constant. */
-  private static final Pattern LIMIT_HEADER =
-      Pattern.compile("(?i)limit|capacity|threshold|target|quota");
+  private static final Pattern PLAIN_NUMBER = Pattern.compile("[-+0-9.,' ]+%?");
 
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("(?<=[a-z])(?=[A-Z])|[-_.,()\\[\\] ]+");
@@ -96,68 +84,49 @@ record Table(
     return headerCells.stream().map(Cell::text).toList();
   }
 
+  /** Returns whether {@code cell} starts with a number, and so is not a date such as Jan 8. */
+  static boolean isValue(Cell cell) {
+    return isNumeric(cell) && !Character.isLetter(cell.text().charAt(0));
+  }
+
+  /** Returns this table with only {@code dataRows}. */
+  Table withRows(List<List<Cell>> dataRows) {
+    return new Table(titleCells, commentCells, headerCells, dataRows);
+  }
+
   /**
-   * Returns the first cell with each text that may describe the rates: titles, comments, rows
-   * without a number, and columns that hold neither the times nor a series.
+   * Returns the first cell with each text that may describe the rates: titles, comments, {@code
+   * otherCells}, and columns that hold neither the times nor a series.
    */
-  List<Cell> listNotes(int timeIndex) {
-    Stream<Cell> noteRows =
-        rows.stream().filter(row -> row.stream().noneMatch(Table::isNumeric)).flatMap(List::stream);
+  List<Cell> listNotes(int timeIndex, int rateIndex, Stream<Cell> otherCells) {
     Stream<Cell> noteColumns =
         IntStream.range(0, headerCells.size())
-            .filter(index -> index != timeIndex)
+            .filter(index -> index != timeIndex && index != rateIndex)
             .boxed()
             .flatMap(this::streamColumnNotes);
     Map<String, Cell> notesByText = new LinkedHashMap<>();
-    Stream.of(
-            joinParenthesizedCells(titleCells),
-            joinParenthesizedCells(commentCells),
-            noteRows,
-            noteColumns)
+    Stream.of(titleCells.stream(), commentCells.stream(), otherCells, noteColumns)
         .flatMap(cells -> cells)
         .forEach(cell -> notesByText.putIfAbsent(cell.text(), cell));
     return List.copyOf(notesByText.values());
   }
 
-  /** Rejoins a text that a delimiter within parentheses split, as in {@code by (job, code)}. */
-  private static Stream<Cell> joinParenthesizedCells(List<Cell> cells) {
-    List<Cell> joinedCells = new ArrayList<>();
-    int depth = 0;
-    for (Cell cell : cells) {
-      int lastIndex = joinedCells.size() - 1;
-      if (depth > 0 && joinedCells.get(lastIndex).rowNumber() == cell.rowNumber()) {
-        joinedCells.set(
-            lastIndex,
-            new Cell(cell.rowNumber(), joinedCells.get(lastIndex).text() + ", " + cell.text()));
-      } else {
-        joinedCells.add(cell);
-        depth = 0;
-      }
-      depth +=
-          StringUtils.countMatches(cell.text(), '(') - StringUtils.countMatches(cell.text(), ')');
-    }
-    return joinedCells.stream();
-  }
-
   /**
-   * The header and the units of a series describe only that series. A text such as {@code 1/min} or
-   * {@code per 5 minutes} looks numeric, but a series starts with a digit, and varies unless it is
-   * a limit.
+   * The header and the units of another series describe only that series. A text such as {@code
+   * 1/min} looks like a value, but a series varies, or has plain numbers below a header.
    */
   private Stream<Cell> streamColumnNotes(int index) {
+    Cell header = headerCells.get(index);
     List<Cell> cells = rows.stream().map(row -> row.get(index)).toList();
-    Predicate<Cell> isValue = cell -> isNumeric(cell) && !Character.isLetter(cell.text().charAt(0));
+    List<String> values = cells.stream().filter(Table::isValue).map(Cell::text).distinct().toList();
     boolean isSeries =
-        cells.stream().filter(isValue).map(Cell::text).distinct().count() > 1
-            || LIMIT_HEADER.matcher(headerCells.get(index).text()).matches();
-    boolean isLabel = LABEL_HEADER.matcher(headerCells.get(index).text()).matches();
-    Stream<Cell> texts =
-        cells.stream()
-            .filter(cell -> !isSeries || !isValue.test(cell))
-            .filter(cell -> !isLabel || !SHORT_NAME.matcher(cell.text()).matches());
-    return cells.stream().noneMatch(isValue)
-        ? Stream.concat(Stream.of(headerCells.get(index)), texts)
-        : texts;
+        values.size() > 1
+            || (values.size() == 1
+                && !header.text().isEmpty()
+                && PLAIN_NUMBER.matcher(values.get(0)).matches());
+    return isSeries
+        ? cells.stream().filter(cell -> !isValue(cell))
+        : Stream.concat(Stream.of(header), cells.stream());
   }
 
   List<Integer> listFilledColumns() {

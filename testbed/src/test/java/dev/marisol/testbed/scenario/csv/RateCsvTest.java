@@ -3,6 +3,7 @@ package dev.marisol.testbed.scenario.csv;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.entry;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +31,11 @@ class RateCsvTest {
   @TempDir Path directory;
 
   private List<RateCsv.Row> readText(String text, RateCsv.Options options) throws IOException {
-    return RateCsv.readRows(Files.writeString(directory.resolve("rate.csv"), text), options);
+    return readContents(text, options).rows();
+  }
+
+  private RateCsv.Contents readContents(String text, RateCsv.Options options) throws IOException {
+    return RateCsv.readFile(Files.writeString(directory.resolve("rate.csv"), text), options);
   }
 
   @ParameterizedTest
@@ -42,7 +47,7 @@ class RateCsvTest {
         "Evening release\n\nZeit;Rate\n08.01.2027 18:00;900,5\n08.01.2027 18:01;45.200\n;\n",
         "time\trate\n1/18/2027 11:59 PM\t900.5\n1/18/2027 11:59:30 PM\tnull\n1/19/2027 12:00 AM\t45 200\n",
         "Time,200\n18:00:00,900.5/s\n18:01:00,45200 rps\n",
-        "# exported, 2027\nEvening release,\nTime,200\n18:00:00,900.5/s\n18:01:00,45200/s\n",
+        "# exported, 2027-01-08\nEvening release,\nTime,200\n18:00:00,900.5/s\n18:01:00,45200/s\n",
         "time (s),rate\n0,900.5\n60,\"45,200\"\n",
         "minute,requestsPerMinute\n0,54030\n1,2712000\n",
         "elapsedMs,throughput_rpm\n0,54030\n60000,2712000\n",
@@ -60,6 +65,11 @@ class RateCsvTest {
         "s,M req/h\n0,3.2418\n60,162.72\n",
         "s,shard k\n0,0.9005 thousand req/s\n60,0.0452 Million req/s\n",
         "s,req/s\n0,0.9005k\n60,0.0452 Mil\n",
+        "Time,requests/s\n18:00:00,900.5\n18:01:00,45200\nTotal,46100.5\n",
+        "Time,requests/s\n18:00:00,900.5\n18:01:00,45200\n,\nMittelwert,23050\nPeak,45.2K\n",
+        "\"Time\",\"sum(rate(http_requests_total{code=\"\"200\"\"}[5m]))\"\n1799431200000,900.5\n1799431260000,45200\n",
+        "Id,m1\nStatusCode,Complete\nMessages,\nFull label,us-east-1 AWS/ApplicationELB LoadBalancer:app/lb/50dc6c495c0c9188 RequestCount\nLabel,RequestCount\n2027/01/08 18:00:00,54030\n2027/01/08 18:01:00,2712000\n",
+        "query,group,time,value\nsum:http.hits{env:prod}.as_rate(),host:web-1,2027-01-08T18:00:00.000Z,900.5\nsum:http.hits{env:prod}.as_rate(),host:web-1,2027-01-08T18:01:00.000Z,45200\n",
         "at,requests per minute\n1m,54030\n120s,2712000\n",
         "Time,Rate\n\"Jan 8, 2027 6:00:00 PM\",900.5\n\"Jan 8, 2027 6:01:00 PM\",45200\n",
       })
@@ -109,7 +119,12 @@ class RateCsvTest {
           t,rate~,7~5,1~6,2                              | row 2: "" is not a time
           s,rate~0,1~#REF!,7~6,2                         | row 3: "#REF!" is not a
           s,rate~0,1~5,45,000                            | row 3: "000" is beyond the 2 columns
-          t,rate~18:00:00,1~18:00:05,2~Total,3           | row 4: "Total" is not a time
+          scale,1000~s,rps~0,45~60,45                    | row 1: "1000" has a number outside the table
+          s,rps~0,45~60,45~scale,1000                    | row 4: "1000" has a number outside the table
+          s,rps~0,45~60,45~Total in thousands,90         | row 4: "Total in thousands" has a multiplier
+          s,rps~0,45~Total,45~60,45                      | row 3: "Total" is not a
+          s,sum(rate(x[5m])) * 60~0,60~5,120             | row 2: "60" has no unit
+          query,s,value~sum:x{*}.as_count(),0,1~q,5,2    | row 2: "1" has no unit
           s,rate~0,1                                     | needs at least 2 rows
           s,rate~0,"1                                    | invalid CSV
           hello                                          | no row has both a time and a rate
@@ -178,9 +193,16 @@ class RateCsvTest {
         "5min",
         "minutely",
         "step 60",
-        "unit: lakh",
         "multiply by 60",
         "1000 req/s",
+        "scale: 1000",
+        "scaled by 0.001",
+        "scaling factor = 1e3",
+        "/ 1000",
+        "x60",
+        "values in k",
+        "k/s",
+        "M",
         "2 million riders. Figures in thousands"
       })
   void refusesAnotherUnitOrMultiplierInAnyNote(String note) {
@@ -194,30 +216,17 @@ class RateCsvTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "2 million riders",
-        "3 million riders expected",
-        "Marisol Rail - 1400 trains per day",
-        "one sample per 5 minutes",
-        "time format Y/m",
-        "n/d",
-        "5 GB/h",
         "sum(rate(http_requests_total[5m]))",
-        "increase(http_requests_total[1s])",
         "with an increase (forecast)",
-        "Sale of 1.5 million seats",
-        "peak 45K req/s",
         "hits/s",
-        "1/s",
-        "per 1 second",
-        "Sampled every 5 minutes",
         "Daily export of GET /api/m",
         "dates are d/m/y",
         "as per the forecast",
-        "max per bucket",
         "total requests per second",
         "sum by (job) (irate(http_requests_total{code=200}[$__rate_interval]))",
-        "Query: SUM(RATE(x[5m])) by (job)",
-        "Exported 2027-01-08 18:00"
+        "Exported 2027-01-08 18:00",
+        "Forecast for 8 January 2027",
+        "gateway-3 in us-east-1"
       })
   void ignoresANoteThatDoesNotContradictTheHeader(String note) throws IOException {
     for (String text : listFilesWithNote(note)) {
@@ -225,106 +234,29 @@ class RateCsvTest {
     }
   }
 
-  /** The parser needs to know neither the query language nor the words around a duration. */
+  /** The reader needs to know neither the language nor the words around a number. */
   @RepeatedTest(50)
-  void refusesAnyNoteWithAnUnexplainedDuration(RepetitionInfo repetition) {
+  void refusesAnyNoteWithANumber(RepetitionInfo repetition) {
     Random random = new Random(repetition.getCurrentRepetition());
-    List<String> frames = List.of("f(x[%s])", "g (x %s)", "key=%s", "%s", "x:%s!y", "wort %s mot");
-    List<String> units = List.of("s", "sec", "m", "min", "Minutes", "h", "HOURS", "d", "ms", "w");
-    String duration =
-        random.nextInt(2, 400)
-            + (random.nextBoolean() ? " " : "")
-            + units.get(random.nextInt(units.size()));
+    List<String> frames = List.of("f(x[%s])", "g (x %s)", "key=%s", "x:%s!y", "wort %s mot", "*%s");
+    List<String> units = List.of("", "s", "m", " min", "Minutes", "e3", ".5", " lakh", "000", "k");
+    String number = random.nextInt(1, 400) + units.get(random.nextInt(units.size()));
 
     refusesAnotherUnitOrMultiplierInAnyNote(
-        frames.get(random.nextInt(frames.size())).formatted(duration));
+        frames.get(random.nextInt(frames.size())).formatted(number));
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          rps | SUM(INCREASE(x[1m]))                  | false
-          rps | increase (x[1m])                      | false
-          rps | count(*) by bin(5m)                   | false
-          rps | sum(rate(x[1m])) * 60                 | false
-          rpm | sum(rate(x[5m]))                      | false
-          rpm | SUM(INCREASE(x[1m]))                  | true
-          rps | step: 60s sum(rate(x[5m]))            | true
-          rps | sum(rate(x[5m])) step: 60s            | true
-          rps | sum(rate(x[5m])) by (job, code)       | true
-          rps | sum(rate(x[5m])) or vector(0)         | true
-          rps | sum(rate(x[5m])) + sum(rate(y[5m]))   | true
-          rps | sum(rate(x[5m] offset 1w))            | true
-          rps | prod/gateway: sum(rate(x[5m]))        | true
-          rpm | sum(rate(x[5m])) from prod            | false
-          rps | sum(rate(x[5m])) / sum(rate(y[5m]))   | false
-          rps | sum(rate(x[5m])) times 60             | false
-          rps | sum(rate(x[5m])) or increase(y[1m])   | false
-          rps | sum_over_time(sum(rate(x[5m]))[1h:])  | false
-          rate | sum(rate(x[5m])) by (job, code) * 60 | false
-          rps | sum(rate(x[5m])) by (a, b, c) / 1000  | false
-          rps | sum(rate(x{a=1,b=2}[5m])) * 60        | false
-          rate | sum(rate(x[5m])) by (job, code)      | true
-          rps | sum(rate(x[5m])) by (a, b), 8/1/2027  | true
-          rps | sum(rate(x[5m])) multiplied by 60     | false
-          rps | sum(rate(x[5m])) divided by 1000      | false
-          rate | TPM                                  | false
-          rate | Throughput (cpm)                     | false
-          rate | values in k                          | false
-          rate | x60                                  | false
-          rate | in Tausend                           | false
-          rate | total requests, max per bucket       | false
-          rps | Requests divided by 1000              | false
-          rps | multiply by 1000                      | false
-          rps | values in k                           | false
-          rps | 0.001 * avg(rate(x[5m]))              | false
-          rate | / 1000                               | false
-          rate | k/s                                  | false
-          rps | scaled by 0.001                       | false
-          rps | scale: 1000                           | false
-          rps | multiplier: 1000                      | false
-          rps | scaling factor = 1e3                  | false
-          rps | unit: k                               | false
-          rps | / 1e3                                 | false
-                    rps | multiply by 1000 to get requests per second | false
-          rps | divide by 60 to get per second        | false
-          rps | multiplier 1000                       | false
-          rps | scale: 1                              | true
+  @Test
+  void listsEverySkippedRow() throws IOException {
+    String text = "Forecast,\n\ns,rps\n0,1\n# restart\n5,\nlater,\n10,2\nTotal,3\n";
 
-          rps | scaled to 12 pods                     | true
-          rps | requests divided by 60 to get per second | true
-          rpm | requests divided by 60 to get per second | false
-          rps | measured in Kiel                      | true
-          rps | uptime 3 days                         | true
-          rps | count of the seats                    | true
-          """)
-  void aHeaderWithAUnitYieldsOnlyToACountOverAnotherPeriod(
-      String header, String note, boolean isAccepted) {
-    Throwable error =
-        catchThrowable(
-            () -> readText("# %s\ns,%s\n0,9\n60,45\n".formatted(note, header), INFERRED));
-
-    if (isAccepted) {
-      assertThat(error).isNull();
-    } else {
-      assertThat(error).hasMessageContaining("rate_unit");
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"path, /404, true", "zone, K, true", "unit, M, false", "Einheit, k, false"})
-  void distinguishesALabelColumnFromAMultiplier(String header, String text, boolean isAccepted) {
-    Throwable error =
-        catchThrowable(
-            () -> readText("s,rps,%s\n0,9,%s\n60,45,%2$s\n".formatted(header, text), INFERRED));
-
-    if (isAccepted) {
-      assertThat(error).isNull();
-    } else {
-      assertThat(error).hasMessageContaining("rate_unit");
-    }
+    assertThat(readContents(text, INFERRED).skippedRows())
+        .containsExactly(
+            entry(1L, "Forecast"),
+            entry(5L, "# restart"),
+            entry(6L, "5"),
+            entry(7L, "later"),
+            entry(9L, "Total, 3"));
   }
 
   @Test
@@ -334,15 +266,15 @@ class RateCsvTest {
   }
 
   @Test
-  void takesAConstantLimitForASeries() throws IOException {
-    String text = "s,rate,limit\n0,900.5,1000 req/s\n60,45200,1000 req/s\n";
+  void takesAConstantNumberBelowAHeaderForASeries() throws IOException {
+    String text = "s,rate,limit\n0,900.5,1000\n60,45200,1000\n";
 
     assertThat(readText(text, createColumnOptions(null))).isEqualTo(EXPECTED_ROWS);
   }
 
   @Test
   void rateUnitOverridesANote() throws IOException {
-    for (String text : listFilesWithNote("per day")) {
+    for (String text : listFilesWithNote("1400 trains per day")) {
       assertThat(readText(text, createColumnOptions(RateUnit.PER_SECOND))).isEqualTo(EXPECTED_ROWS);
     }
   }

@@ -1,0 +1,74 @@
+package dev.marisol.testbed.scenario.csv;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
+
+/**
+ * Checks the texts outside a file's series, such as titles, comments and footers. No list of
+ * phrases covers every way to state a unit, so any number in a note needs {@code rate_unit}. A note
+ * without a number is read as a header would be, and must not contradict the rates.
+ */
+final class Notes {
+  /** A date or a clock time, such as an export's time stamp. */
+  private static final Pattern TIME_STAMP =
+      Pattern.compile(
+          "(?i)(?<![0-9])(?:[0-9]{4}([-/.])[0-9]{1,2}\\1[0-9]{1,2}T?"
+              + "|[0-9]{1,2}([-/.])[0-9]{1,2}\\2[0-9]{4}"
+              + "|(?:[0-9]{1,2}\\.? )?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\\p{L}{0,6}\\.?(?: [0-9]{1,2},?)? [12][0-9]{3}(?![0-9])"
+              + "|[0-9]{1,2}:[0-5][0-9](?::[0-9]{2}(?:\\.[0-9]{1,9})?)?(?![0-9]))");
+
+  /**
+   * A number with any suffix, such as {@code 1e3}, {@code 5m} or {@code x60}. The digits of a name,
+   * such as {@code m1}, {@code us-east-1} or {@code 50dc6c}, are no number.
+   */
+  private static final Pattern NUMBER =
+      Pattern.compile(
+          "(?i)(?<![\\p{L}0-9_]|\\p{L}-)(?:x|pt)?[0-9]++(?:e[0-9]++)?\\p{L}*+(?![0-9])|\\p{No}");
+
+  /** The symbols of a query language. */
+  private static final Pattern QUERY_SYMBOL = Pattern.compile("[\\[\\]{}$*_]");
+
+  private static final String ADVICE =
+      ", which may describe the rates; set workload.rate_csv.rate_unit (per_second for"
+          + " requests/s), and workload.rate_factor if they need a multiplier";
+
+  private Notes() {}
+
+  /**
+   * Refuses {@code note} if it may mean that the rates are not in {@code scales}.
+   *
+   * @param isUnitAssumed whether the file does not state that the rates are per second, in which
+   *     case a note must also be plain text that names no unit of time
+   */
+  static void requireNoUnit(Cell note, Set<RateColumn.Scale> scales, boolean isUnitAssumed) {
+    Optional<RateUnit> queryUnit = QueryUnit.findUnit(StringUtils.stripStart(note.text(), "# "));
+    RateLabel label = RateLabel.parseNote(note.text());
+    if (label.multiplier() != 1
+        && scales.stream().noneMatch(scale -> scale.multiplier() == label.multiplier())) {
+      throw new RateCsvException(
+          note,
+          "has a multiplier above, below or beside the rates; move it into their header, or set"
+              + " workload.rate_csv.rate_unit, and workload.rate_factor if the multiplier applies");
+    }
+    if (!scales.stream()
+        .map(scale -> Optional.of(scale.unit()))
+        .toList()
+        .containsAll(queryUnit.isPresent() ? List.of(queryUnit) : label.periods())) {
+      throw new RateCsvException(
+          note,
+          "has another unit than the rates; move it into their header, or set workload.rate_csv.rate_unit");
+    }
+    if (queryUnit.isPresent()) {
+      return;
+    }
+    if (NUMBER.matcher(TIME_STAMP.matcher(note.text()).replaceAll(" ")).find()) {
+      throw new RateCsvException(note, "has a number outside the table" + ADVICE);
+    }
+    if (isUnitAssumed && (label.namesLongerPeriod() || QUERY_SYMBOL.matcher(note.text()).find())) {
+      throw new RateCsvException(note, "has a query or a unit of time" + ADVICE);
+    }
+  }
+}
