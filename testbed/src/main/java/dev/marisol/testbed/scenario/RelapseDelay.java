@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario;
 
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,14 +12,19 @@ import java.util.stream.Stream;
  * Computes how long a chain that has recovered can still relapse.
  *
  * <p>Entries that are filled together expire together, so each refill of the cache is repeated one
- * entry lifetime later. A run must therefore last one lifetime after its last change. The only
- * exception is a run in which no refill can have been easier than its repetition will be. A new
- * kind of fault or action is outside that exception until it is added here. See
- * journal/relapse-after-one-ttl.md.
+ * entry lifetime later. A chain that has survived a refill survives its repetition only if the
+ * refill was no easier: if it met the final load, and the final capacity and settings. Otherwise a
+ * run must last one lifetime after its last change. See journal/relapse-after-one-ttl.md.
  */
 final class RelapseDelay {
   /** A rate of at least this share of the final rate counts as the final rate. */
   private static final double FINAL_RATE_SHARE = 0.95;
+
+  /** A fault that lets more than this share of the traffic pass does not ease a refill. */
+  private static final double MAX_EASING_TRAFFIC_SHARE = 0.5;
+
+  /** A fault shorter than the lifetime divided by this delays the refill of too few entries. */
+  private static final int MIN_OUTAGE_LIFETIME_DIVISOR = 100;
 
   private RelapseDelay() {}
 
@@ -33,7 +39,7 @@ final class RelapseDelay {
       return Duration.ZERO;
     }
     Duration lowRateEnd = findEndOfLowRate(scenario.workload().rateProfile(), minEnd);
-    if (lowRateEnd.isZero() && scenario.actions().isEmpty() && !canEaseRefill(scenario.faults())) {
+    if (lowRateEnd.isZero() && scenario.actions().isEmpty() && !hasEasedRefill(scenario)) {
       return Duration.ZERO;
     }
     Duration windowStart = scenario.getRecoveryWindowStart(scenario.getTriggerEnd());
@@ -41,21 +47,64 @@ final class RelapseDelay {
     return lastChange.minus(windowStart).plus(getMaxEntryLifetime(scenario));
   }
 
-  /**
-   * Returns whether one of {@code faults} can make a refill easier than its repetition. A temporary
-   * fault of the cache or the store cannot. Any other can hold traffic back during the refill that
-   * a second fault causes, or take capacity away after it.
-   */
-  private static boolean canEaseRefill(List<Fault> faults) {
-    return faults.stream().anyMatch(fault -> fault.factor() < 1)
-        || (faults.size() > 1 && !faults.stream().allMatch(RelapseDelay::isTemporaryBackendFault));
+  /** Returns whether a fault lowers the load, or eases the refill that another fault causes. */
+  private static boolean hasEasedRefill(Scenario scenario) {
+    List<Fault> faults = scenario.faults();
+    Duration minOutage = getMaxEntryLifetime(scenario).dividedBy(MIN_OUTAGE_LIFETIME_DIVISOR);
+    for (Fault cause : faults) {
+      boolean causesRefill = dropsEntries(cause) || cause.duration().compareTo(minOutage) >= 0;
+      if (cause.factor() < FINAL_RATE_SHARE
+          || (causesRefill
+              && faults.stream()
+                  .filter(other -> !other.equals(cause) && other.getEnd().compareTo(cause.at()) > 0)
+                  .anyMatch(other -> easesEarlierRefill(other, scenario.topology())))) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private static boolean isTemporaryBackendFault(Fault fault) {
-    return !(fault instanceof Fault.Kill)
-        && !fault.targets().isEmpty()
-        && fault.targets().stream()
-            .allMatch(target -> target.tier() == Tier.CACHE || target.tier() == Tier.STORE);
+  private static boolean dropsEntries(Fault fault) {
+    return (fault instanceof Fault.Flush
+            || fault instanceof Fault.Restart
+            || fault instanceof Fault.Kill)
+        && countTargets(fault, Tier.CACHE) > 0;
+  }
+
+  /**
+   * Returns whether {@code fault} takes capacity away for good, or keeps most traffic from the
+   * cached keys while it lasts. Only a shard's leader serves, so a replica is no capacity.
+   */
+  private static boolean easesEarlierRefill(Fault fault, Topology topology) {
+    return fault instanceof Fault.Kill
+        ? fault.targets().stream().anyMatch(target -> target.tier() != Tier.STORE)
+        : estimateTrafficShare(fault, topology) <= MAX_EASING_TRAFFIC_SHARE;
+  }
+
+  /** Returns the lowest share of their usual requests that the cached keys get in {@code fault}. */
+  private static double estimateTrafficShare(Fault fault, Topology topology) {
+    if (fault instanceof Fault.Release release) {
+      return release.factor() * (1 - release.share());
+    }
+    if (fault instanceof Fault.Surge surge) {
+      return surge.factor() * (surge.hotTrain() == null ? 1 : 1 - surge.hotTrain().share());
+    }
+    if (fault.duration().isZero()) {
+      return 1;
+    }
+    double affectedShare =
+        Stream.of(Tier.GATEWAY, Tier.BOOKING)
+            .mapToDouble(tier -> (double) countTargets(fault, tier) / topology.countNodes(tier))
+            .max()
+            .orElseThrow();
+    return 1 - affectedShare * (fault instanceof Fault.Errors errors ? errors.share() : 1);
+  }
+
+  private static int countTargets(Fault fault, Tier tier) {
+    return fault.targets().stream()
+        .filter(target -> target.tier() == tier)
+        .mapToInt(target -> target.nodeIndexes().size())
+        .sum();
   }
 
   /**
