@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # Automatic sizing
 
 ## Problem

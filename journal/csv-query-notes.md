@@ -1,3 +1,5 @@
+`RateNote` and its phrase lists were replaced: see [csv-numbers-outside-the-table.md](csv-numbers-outside-the-table.md).
+
 # A per-second query in a CSV note was refused
 
 Found by a model tester. Under the header `req/s`, the comment `sum(rate(x[5m])) or vector(0)` exited 2, although 0.3.0 read it. Under `rate`, the notes `TPM`, `cpm`, `values in k`,

@@ -1,3 +1,5 @@
+`RateNote` and its phrase lists were replaced: see [csv-numbers-outside-the-table.md](csv-numbers-outside-the-table.md).
+
 # A CSV file's unit outside its header was ignored
 
 Found by a model tester. "In thousands" in a footer, a comment or another column gave rates 1,000 times too low, and the title "Requests

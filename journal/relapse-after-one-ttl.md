@@ -1,3 +1,5 @@
+The tests of the profile's shape that are described first were replaced by `RelapseDelay`: see the last section.
+
 # A run ended before the relapse
 
 Known from rescue.md. A cache that is refilled under a throttle expires under the full load, and the chain collapses again. A run with a
@@ -47,3 +49,26 @@ And a dip of 2 s made a run with a TTL of 1 h invalid. Now the first point above
 **Tests.** `RelapseTest.expectsARelapseIfAQuietStartIsRefilledBelowTheFinalRate` and `expectsNoRelapseAfterADipInWhichFewEntriesExpire`.
 
 **Cost.** Such a start lengthens a run by one TTL. Both thresholds are judgements: a smaller rise does not extend a run.
+
+## One rule in place of the shapes
+
+A model tester's single linear ramp from 2 to 8,002 requests/s was `recovered`, and collapsed one TTL later. It had no point "above ten times the initial rate" before
+its last. That was the fourth shape. Reading the rule again gave two more, and both are real: a flush while the gateways fail 90% of the requests
+(`recovered`, then collapsed at the TTL), and a rise after an explicit `trigger`, from which the extension did not count.
+
+**Rule.** Expiry repeats each refill. A run that survived a refill has survived the repetition only if the refill met the final load, capacity and settings. Otherwise
+it lasts one TTL after its last change. The question is no longer whether the profile contains a refill: any rate 5% below the last one counts, as does any action.
+`run`, `sweep` and `search` all take their length from `Scenario.getMeasuredDuration`, and `check` reads the delay from the log. `EarlyStop` ends only runs that have failed.
+
+| option | result |
+|---|---|
+| Extend every run | Not built. It needs no judgement, and the default run would not grow. But `search` draws a TTL of an hour for 156 of 600 chains, and two reference scenarios have one, so none of those could be `recovered` |
+| Extend if there are two faults, and one is not a temporary fault of the cache or store | Built first, in the belief that such pairs with a long TTL are rare. 4 of 30 drawn incidents became invalid, such as a flush with a surge of 1.1, and an error of one booking node with no refill at all |
+| Extend if one fault causes a refill, and another holds back half of the traffic or removes capacity | Chosen. 2 of 600 drawn incidents are invalid. In both, a cache is emptied while every gateway is paused or slowed, with a TTL of an hour |
+| Decide from the recorded fills | Not built. The controls also lower the served load during a refill, and do so again at its repetition, which the record cannot tell from a fault's effect. The run's length would also depend on the run |
+| Move every entry's expiry forward, modulo the TTL | Not built. It would show the repetition at once, for any TTL, and make every rule here unnecessary. It needs a new command in each cache of each tier |
+
+**Tests.** 10 of `RelapseTest`'s 22 cases failed before, among them both simulations of `isNotRecoveredIfALongerRunRelapses`.
+
+**Cost.** The default run is unchanged, since its window of 60 s exceeds its TTL. With a TTL over 15 minutes, any rise or dip of the profile, and any action, now needs a `duration`.
+That includes the dip of 2 s that was exempted above. Half of the traffic, 5% and 1% of the TTL remain judgements. A record of an earlier release keeps the delay that it logged.

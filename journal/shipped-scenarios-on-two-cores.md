@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # Shipped scenarios did not fit two cores
 
 Found by a model tester, after sizing stopped rewriting faults. The default `benchmark` was refused on two cores, for `leader-failover` and `machine-loss`.

@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # A reduction averaged out a hot shard
 
 Found by a model tester. With `train_skew: 1.25` and one day, the busiest of five shards is 89% busy and collapses. On three cores `run` used two shards,

@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # Automatic sizing changed what a fault hits
 
 Found by a model tester. A kill of one replica in each of three shards became a kill of two replicas of one shard on three cores, and the

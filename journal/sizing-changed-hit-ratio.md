@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # A reduction changed the hit ratio of a cache that evicts
 
 Found by a model tester. A scenario whose store is 73% busy became 121% busy on three cores, and `sweep` named too low a safe load.

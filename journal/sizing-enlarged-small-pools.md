@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # A reduction enlarged a small pool
 
 Found by a model tester. `sweep` called a chain with `max_concurrency: 2` safe, although its goodput is 20% before any fault.

@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # Automatic scaling voided CPU limits
 
 Found by a model tester. With two gateways of 0.3 cores, `sweep` called 90,000 requests/s safe, although the chain is degraded at 45,000.

@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # A reduction kept the cost of the feed's polls
 
 Found by a model tester. With `store.poll_cost: 3`, `sweep` found no safe load from 32,000 requests/s, although the full chain recovers at 45,000.

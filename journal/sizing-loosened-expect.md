@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # Automatic sizing loosened the counts of `expect`
 
 Found by a model tester. A scenario that loses 95,503 requests against `max_lost_requests: 30000` passed on three cores, where it ran at

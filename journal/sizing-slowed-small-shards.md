@@ -1,3 +1,5 @@
+The shrinker described here was replaced: see [fixed-small-forms.md](fixed-small-forms.md).
+
 # A reduction broke `shed_latency` in a severe slowdown
 
 Found by a model. `store-slowdown` with a factor of 20 passed at scale 1 and failed `shed_latency` at `--scale 0.2`, each in three of three seeds: two or three bookings timed out.

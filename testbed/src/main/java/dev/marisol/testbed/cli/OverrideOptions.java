@@ -62,7 +62,7 @@ final class OverrideOptions {
     return replaceDocument(
         document,
         MachineSizing::selectSmallForm,
-        " This form has the verdicts of the full scenario, but not its counts.",
+        " This form has the verdicts that the full scenario expects, but not its counts.",
         out);
   }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The expected verdicts are those of the full scenarios in docs/benchmarks.md. {@link
+ * The expected verdicts are those of the full scenarios in docs/benchmarks.md. {@code
  * SmallFormsMain} compares every form.
  */
 class SmallFormsTest {

@@ -1,14 +1,14 @@
-package dev.marisol.testbed.simulation;
+package dev.marisol.testbed.sweep;
 
 import dev.marisol.checker.RunChecker;
-import dev.marisol.checker.result.PromiseStatus;
-import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.result.Verdict;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.PlannedRun;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.SmallForms;
+import dev.marisol.testbed.simulation.SimulatedRunner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.lang3.function.Failable;
 
 /**
  * Simulates shipped scenarios and each of their small forms, and exits 1 if a verdict differs. Run
@@ -41,55 +42,50 @@ public final class SmallFormsMain {
   /** Returns whether every form of the scenario at {@code path} has its verdicts. */
   private static boolean compareForms(String path) throws IOException, InterruptedException {
     ScenarioDocument full = ScenarioDocument.load("scenarios/" + path + ".yaml");
-    List<RunResult> expected = simulateRuns(full);
+    List<Verdict> expected = simulateRuns(full);
     boolean agrees = true;
     for (ScenarioDocument form : SmallForms.listForms(full)) {
-      List<RunResult> actual = simulateRuns(form);
-      boolean isSame = describeOutcomes(actual).equals(describeOutcomes(expected));
+      List<Verdict> actual = simulateRuns(form);
+      boolean isSame = actual.equals(expected);
       agrees &= isSame;
       System.out.printf(
           "%s at scale %s on %d nodes: %s%s%n",
           path,
           form.resolve().scale(),
           form.resolve().topology().countNodes(),
-          describeOutcomes(actual),
-          isSame ? "" : " DIFFERS from " + describeOutcomes(expected));
+          actual,
+          isSame ? "" : " DIFFERS from " + expected);
     }
     return agrees;
   }
 
-  /** Returns each verdict and, for a run with all controls, the promises that it broke. */
-  private static List<String> describeOutcomes(List<RunResult> results) {
-    return results.stream()
-        .map(
-            result ->
-                result.verdict()
-                    + (result.run().controls().equals("on") ? listBrokenPromises(result) : ""))
-        .toList();
-  }
-
-  private static String listBrokenPromises(RunResult result) {
-    return result.promises().entrySet().stream()
-        .filter(promise -> promise.getValue().status() == PromiseStatus.FAIL)
-        .map(promise -> " breaks " + promise.getKey())
-        .sorted()
-        .reduce("", String::concat);
-  }
-
   /** Simulates each variant, or without variants controls off and on. */
-  private static List<RunResult> simulateRuns(ScenarioDocument document)
+  private static List<Verdict> simulateRuns(ScenarioDocument document)
       throws IOException, InterruptedException {
-    List<RunResult> results = new ArrayList<>();
+    List<Verdict> verdicts = new ArrayList<>();
     for (PlannedRun run : PlannedRun.planRuns(document, ControlSet.parseAll("off", "on"))) {
       Path directory = Files.createTempDirectory("marisol-forms");
       try {
-        results.add(
-            RunChecker.checkRun(
-                List.of(run.execute(new SimulatedRunner(), directory, ProgressListener.SILENT))));
+        verdicts.add(simulateRun(run, directory));
       } finally {
         PathUtils.deleteDirectory(directory);
       }
     }
-    return results;
+    return verdicts;
+  }
+
+  /** A collapse with controls off takes minutes to simulate, so it ends early, as in a sweep. */
+  private static Verdict simulateRun(PlannedRun run, Path directory)
+      throws IOException, InterruptedException {
+    EarlyStop earlyStop = new EarlyStop(run.scenario());
+    boolean mayStopEarly =
+        run.controls().equals(ControlSet.OFF) && run.scenario().actions().isEmpty();
+    Path runDirectory =
+        run.execute(
+            new SimulatedRunner(), directory, mayStopEarly ? earlyStop : ProgressListener.SILENT);
+    return earlyStop
+        .findRegion()
+        .map(region -> region == Region.VULNERABLE ? Verdict.COLLAPSED : Verdict.INVALID)
+        .orElseGet(Failable.asSupplier(() -> RunChecker.checkRun(List.of(runDirectory)).verdict()));
   }
 }
