@@ -1,5 +1,7 @@
 # The start-up gate
 
+The "generation" of this entry is now the restart token of `RestartDetector`.
+
 ## Problem
 
 Raft assumes that a disk keeps what was synced. A replica with an old or empty disk can vote for a log that lacks

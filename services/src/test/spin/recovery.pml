@@ -48,7 +48,7 @@ typedef Replica {
   byte log;
   byte required;          /* the gate's position, or 0 once the log has reached it */
   byte promises;          /* members that voted or acknowledged in this epoch */
-  byte newGenerations;    /* members whose generation changed in this epoch */
+  byte changedTokens;     /* members whose restart token changed in this epoch */
   byte replied;           /* members that have answered this incarnation's probes */
   byte repliedCurrent;    /* those that have not restarted since */
   byte repliedStable;
@@ -75,14 +75,14 @@ hidden byte total;
 
 inline beginEpoch(replica) {
   replicas[replica].promises = 0;
-  replicas[replica].newGenerations = 0
+  replicas[replica].changedTokens = 0
 }
 
-inline changeGeneration(replica) {
+inline changeRestartToken(replica) {
   for (cursor : 0 .. REPLICAS - 1) {
     if
     :: cursor != replica && IS_COLLECTING(cursor) && !HAS(replicas[cursor].promises, replica) ->
-       ASSIGN(replicas[cursor].newGenerations, replica, 1)
+       ASSIGN(replicas[cursor].changedTokens, replica, 1)
     :: else
     fi
   }
@@ -148,7 +148,7 @@ inline answerProbe() {
 #ifndef KEEP_PROMISES
   if
   :: OTHER.role != GATE && !HAS(SELF.repliedCurrent, other) ->
-     changeGeneration(other);
+     changeRestartToken(other);
      beginEpoch(other)
   :: else
   fi;
@@ -180,7 +180,7 @@ inline applyBounds() {
        SELF.repliedTerm[cursor] = 0
      }
 #ifndef KEEP_PROMISES
-     changeGeneration(self);
+     changeRestartToken(self);
 #endif
      SELF.role = FOLLOWER;
      SELF.vote = BIT(self);
@@ -213,7 +213,7 @@ inline verifyInvariants() {
 /* Every gate collects twice to show that it is accepted. Only this one can be refused in between. */
 #define NEEDS_ACCEPTANCE (self == EXCLUSION && SELF.role == GATE)
 #define HAS_MAJORITY (COUNT(SELF.promises) + 1 >= MAJORITY)
-#define RECORD_PROMISE SELF.promises = SELF.promises | (IS_COLLECTING(self) << other & ~SELF.newGenerations)
+#define RECORD_PROMISE SELF.promises = SELF.promises | (IS_COLLECTING(self) << other & ~SELF.changedTokens)
 
 inline takeLocalStep() {
   if
@@ -242,7 +242,7 @@ inline takeLocalStep() {
      assert((committed & SELF.log) == committed || (committed & SELF.log) == SELF.log);
      committed = committed | SELF.log;
      beginEpoch(self)
-  :: SELF.newGenerations != 0 -> beginEpoch(self)
+  :: SELF.changedTokens != 0 -> beginEpoch(self)
   :: SELF.role != GATE && SELF.role != LEADER && leaderLogs[SELF.term] != 0 ->
      /* An append whose sender may have died since. */
      followTerm(self, SELF.term);

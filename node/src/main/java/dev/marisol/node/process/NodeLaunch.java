@@ -33,4 +33,15 @@ public record NodeLaunch(
           "addresses must have " + nodeCount + " entries, got " + addresses.size());
     }
   }
+
+  /** Returns the generation of the initial command that moves this node, or 0 without one. */
+  int findGeneration() {
+    return initialCommands.stream()
+        .mapToInt(
+            command ->
+                command instanceof NodeCommand.SetAddress move && move.nodeIndex() == nodeIndex
+                    ? Math.toIntExact(move.generation())
+                    : 0)
+        .reduce(0, Math::max);
+  }
 }

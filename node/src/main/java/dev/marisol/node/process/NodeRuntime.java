@@ -58,7 +58,9 @@ final class NodeRuntime {
               NodeAddress::tierPort,
               /* isFailStop= */ true);
       networkLoops.add(raft);
-      replication = new Environment.Replication(raft.loop(), raft.transport(), storage);
+      replication =
+          new Environment.Replication(
+              raft.loop(), raft.transport(), storage, launch.findGeneration());
     }
     environment =
         new Environment(requests.loop(), requests.transport(), createRandom(launch), replication);

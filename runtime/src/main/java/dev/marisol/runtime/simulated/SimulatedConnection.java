@@ -20,6 +20,7 @@ final class SimulatedConnection implements Connection {
   private @Nullable ConnectionHandler handler;
   private Runnable onFailure = () -> {};
   private long lastArrivalNanos;
+  private boolean isInitiator;
   private boolean closed;
 
   private final class FrameArrival extends Input {
@@ -65,6 +66,7 @@ final class SimulatedConnection implements Connection {
       Function<Connection, ConnectionHandler> acceptor,
       Function<Connection, ConnectionHandler> onOpen,
       Runnable onConnectFailure) {
+    isInitiator = true;
     onFailure = onConnectFailure;
     transport.openConnections.add(this);
     remote.transport.openConnections.add(remote);
@@ -81,6 +83,10 @@ final class SimulatedConnection implements Connection {
             close();
           }
         });
+  }
+
+  boolean isOpenedTo(SimulatedNode machine) {
+    return isInitiator && remote.transport.node.equals(machine);
   }
 
   @Override

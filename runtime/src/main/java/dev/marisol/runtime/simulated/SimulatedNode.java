@@ -8,7 +8,9 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.netty.PollSchedule;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -26,8 +28,10 @@ public final class SimulatedNode {
   private final SimulatedWorld world;
   private final EventScheduler scheduler;
   private final int index;
+  private final int generation;
   private final SplittableRandom random;
   private final SimulatedDisk disk;
+  private final Map<Integer, SimulatedNode> machinesByIndex = new HashMap<>();
   private LinkConditions links = LinkConditions.HEALTHY;
   private @Nullable SimulatedTransport queryPort;
   private @Nullable SimulatedTransport replicationPort;
@@ -36,10 +40,15 @@ public final class SimulatedNode {
   private @Nullable SimulatedCpu cpu;
 
   SimulatedNode(
-      SimulatedWorld world, EventScheduler scheduler, int index, SplittableRandom random) {
+      SimulatedWorld world,
+      EventScheduler scheduler,
+      int index,
+      int generation,
+      SplittableRandom random) {
     this.world = world;
     this.scheduler = scheduler;
     this.index = index;
+    this.generation = generation;
     this.random = random;
     this.disk = new SimulatedDisk(scheduler, random.split());
   }
@@ -105,6 +114,18 @@ public final class SimulatedNode {
             links.delayNanos(), links.delayNanosByDestination(), Set.copyOf(nodeIndexes)));
   }
 
+  /**
+   * Makes this node's connections to the index of {@code machine} reach that machine, and closes
+   * those that it has opened to the previous one.
+   */
+  public void setAddress(SimulatedNode machine) {
+    SimulatedNode previous = getMachine(machine.index);
+    if (!previous.equals(machine)) {
+      machinesByIndex.put(machine.index, machine);
+      ports.forEach(port -> port.closeConnectionsTo(previous));
+    }
+  }
+
   /** Makes each process that starts from now on pay for its CPU. By default computation is free. */
   public void setCpuModel(CpuModel newCpuModel) {
     cpuModel = newCpuModel;
@@ -130,12 +151,21 @@ public final class SimulatedNode {
     return disk;
   }
 
+  /** See {@link Environment.Replication#generation}. */
+  public int getGeneration() {
+    return generation;
+  }
+
   int getIndex() {
     return index;
   }
 
   long drawLatencyNanos() {
     return MIN_LATENCY_NANOS + (random.nextLong() >>> (Long.SIZE - LATENCY_JITTER_BITS));
+  }
+
+  private SimulatedNode getMachine(int nodeIndex) {
+    return machinesByIndex.getOrDefault(nodeIndex, world.getNode(nodeIndex));
   }
 
   private Environment startProcess(boolean replicated) {
@@ -146,7 +176,7 @@ public final class SimulatedNode {
     cpu = cpuModel == null ? null : new SimulatedCpu(scheduler, cpuModel);
     PollSchedule schedule = cpuModel == null ? PollSchedule.IMMEDIATE : cpuModel.schedule();
     SimulatedTransport queries =
-        openPort(clockOffsetNanos, schedule, remote -> world.getNode(remote).queryPort);
+        openPort(clockOffsetNanos, schedule, remote -> getMachine(remote).queryPort);
     queryPort = queries;
     if (!replicated) {
       ports = List.of(queries);
@@ -154,16 +184,14 @@ public final class SimulatedNode {
     }
     SimulatedTransport replication =
         openPort(
-            clockOffsetNanos,
-            PollSchedule.IMMEDIATE,
-            remote -> world.getNode(remote).replicationPort);
+            clockOffsetNanos, PollSchedule.IMMEDIATE, remote -> getMachine(remote).replicationPort);
     replicationPort = replication;
     ports = List.of(queries, replication);
     return new Environment(
         queries.loop,
         queries,
         random.split(),
-        new Environment.Replication(replication.loop, replication, disk));
+        new Environment.Replication(replication.loop, replication, disk, generation));
   }
 
   private SimulatedTransport openPort(

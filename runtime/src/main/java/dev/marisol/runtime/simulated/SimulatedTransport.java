@@ -55,6 +55,13 @@ final class SimulatedTransport implements Transport {
     new SimulatedConnection(scheduler, this, server).connect(server.acceptor, onOpen, onFailure);
   }
 
+  /** Closes the connections that this port has opened, or is opening, to {@code machine}. */
+  void closeConnectionsTo(SimulatedNode machine) {
+    List.copyOf(openConnections).stream()
+        .filter(connection -> connection.isOpenedTo(machine))
+        .forEach(Connection::close);
+  }
+
   /** Stops the loop and closes every connection, as the death of the process does. */
   void stop() {
     loop.stop();

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class SimulatedWorld {
   private final long seed;
+  private final SplittableRandom random;
   private final EventScheduler scheduler = new EventScheduler();
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final SimulatedLoop controlLoop =
@@ -25,9 +26,9 @@ public final class SimulatedWorld {
   /** Creates {@code nodeCount} nodes with empty disks and no running process. */
   public SimulatedWorld(long seed, int nodeCount) {
     this.seed = seed;
-    SplittableRandom random = new SplittableRandom(seed);
+    this.random = new SplittableRandom(seed);
     for (int index = 0; index < nodeCount; index++) {
-      nodes.add(new SimulatedNode(this, scheduler, index, random.split()));
+      nodes.add(new SimulatedNode(this, scheduler, index, 0, random.split()));
     }
   }
 
@@ -37,6 +38,14 @@ public final class SimulatedWorld {
 
   public SimulatedNode getNode(int nodeIndex) {
     return nodes.get(nodeIndex);
+  }
+
+  /**
+   * Returns another machine with the index {@code nodeIndex}, an empty disk and no process. A node
+   * connects to it only after {@link SimulatedNode#setAddress}.
+   */
+  public SimulatedNode createMachine(int nodeIndex, int generation) {
+    return new SimulatedNode(this, scheduler, nodeIndex, generation, random.split());
   }
 
   /** Returns a loop outside every node, on the world's clock, for scheduling faults. */

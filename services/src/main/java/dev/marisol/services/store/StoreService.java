@@ -155,6 +155,10 @@ public final class StoreService implements Service {
     metrics.bind(Metric.STORE_RECOVERING, () -> replica.isRecovered() ? 0 : 1);
     metrics.bind(Metric.STORE_AWAITED_REPLICAS, replica::getAwaitedReplicas);
     metrics.bind(Metric.STORE_DIRECTORY_CONFLICT, () -> replica.getConflict().getCode());
+    metrics.bind(Metric.STORE_GENERATION, replication::generation);
+    metrics.bind(Metric.STORE_PHASE, () -> replica.getPhase().getCode());
+    metrics.bind(Metric.STORE_SILENT_REPLICA, () -> replica.getLongestSilence().replica());
+    metrics.bind(Metric.STORE_SILENT_NANOS, () -> replica.getLongestSilence().durationNanos());
     metrics.bind(Metric.STORE_BOOKINGS, () -> replica.getDirectory().getLedger().countBookings());
     metrics.bind(Metric.STORE_DISK_BYTES, () -> replica.getDirectory().countBytes());
   }

@@ -52,6 +52,14 @@ public enum Metric {
   STORE_DIRECTORY_CONFLICT(
       Kind.GAUGE,
       "1 if this replica holds another chain's data, 2 if a diverged copy's, 3 if undecided, 4 if a later term skips its entries, 5 if it cannot write, 6 if its bookings are ahead of every log."),
+  STORE_GENERATION(
+      Kind.GAUGE, "0 for an original replica, and higher for each that a repair built."),
+  STORE_PHASE(
+      Kind.GAUGE, "0 for a member of its shard, 1 for a learner that copies it, 2 once replaced."),
+  STORE_SILENT_REPLICA(
+      Kind.GAUGE, "The follower that has been silent longest, or -1 unless leading."),
+  STORE_SILENT_NANOS(
+      Kind.GAUGE, "How long that follower has left this leader's requests unanswered."),
   STORE_TRANSFERS(Kind.COUNTER, "Times that this replica chose to hand its leadership to another."),
   STORE_BOOKINGS(Kind.GAUGE, "Bookings that this replica has applied."),
   STORE_DISK_BYTES(Kind.GAUGE, "Size of this replica's log and snapshot.");

@@ -23,7 +23,9 @@ enum FaultSchedule {
   /** See {@link DuplicateFaults}. */
   DUPLICATE,
   /** See {@link DuplicateFaults#applySplitAddresses}. */
-  SPLIT_ADDRESS;
+  SPLIT_ADDRESS,
+  /** {@code MIXED} or {@code RECOVERY}, with {@link ReplacementFaults}. */
+  REPLACEMENT;
 
   /** Runs {@code seed} under a checked workload, and returns the number of simulated events. */
   long runSeed(long seed, int replicaCount) {
@@ -50,6 +52,10 @@ enum FaultSchedule {
     if (this == FIREWALL) {
       refuseConnections(shard, random.split(), haveFaultsEnded::get);
     }
+    ReplacementFaults replacements = new ReplacementFaults(shard, new SplittableRandom(seed + 1));
+    if (this == REPLACEMENT) {
+      replacements.startFaults();
+    }
     CheckedWorkload workload = new CheckedWorkload(shard, random.split());
     ForeignDirectories foreign =
         new ForeignDirectories(shard, workload, new SplittableRandom(~seed));
@@ -63,6 +69,7 @@ enum FaultSchedule {
       new RecoveryFaults(shard, foreign, random.split()).applyBursts(20, this == FOREIGN);
     }
     haveFaultsEnded.set(true);
+    replacements.endFaults();
     workload.verifyFinalState();
     return shard.world.getEventCount();
   }

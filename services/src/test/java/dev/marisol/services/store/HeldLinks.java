@@ -5,10 +5,13 @@ import dev.marisol.runtime.ConnectionHandler;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Frame;
 import dev.marisol.runtime.Transport;
+import dev.marisol.runtime.simulated.SimulatedNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Function;
@@ -21,6 +24,7 @@ final class HeldLinks {
   private static final int UNKNOWN_SENDER = -1;
 
   private final List<Socket> sockets = new ArrayList<>();
+  private final Map<SimulatedNode, EventLoop> loopsByMachine = new HashMap<>();
 
   /** A frame arrives as the object that was sent, which identifies its sender to the other end. */
   private final IdentityHashMap<Frame, Integer> sendersByFrame = new IdentityHashMap<>();
@@ -28,9 +32,11 @@ final class HeldLinks {
   /** Whether a process without this decorator has sent a frame, which no hold would cover. */
   private boolean hasUnknownSender;
 
-  /** Returns the transport of a new process of {@code replica}. */
-  Transport decorateTransport(int replica, EventLoop loop, Transport delegate) {
-    sockets.removeIf(socket -> socket.replica == replica);
+  /** Returns the transport of a new process of {@code replica} on {@code machine}. */
+  Transport decorateTransport(
+      int replica, SimulatedNode machine, EventLoop loop, Transport delegate) {
+    EventLoop previousLoop = loopsByMachine.put(machine, loop);
+    sockets.removeIf(socket -> socket.loop.equals(previousLoop));
     return new Transport() {
       @Override
       public void listen(Function<Connection, ConnectionHandler> acceptor) {

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -35,7 +36,16 @@ class MigrationTest {
       "The disks equal those of a fork beside its original, which holds an acknowledged booking";
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 1", "0.1.0, 3", "0.2.0, 1", "0.2.0, 3", "0.3.0, 1", "0.3.0, 3"})
+  @CsvSource({
+    "0.1.0, 1",
+    "0.1.0, 3",
+    "0.2.0, 1",
+    "0.2.0, 3",
+    "0.3.0, 1",
+    "0.3.0, 3",
+    "0.4.0, 1",
+    "0.4.0, 3"
+  })
   void keepsEveryBookingAfterPowerLossAtAnyStep(String release, int replicaCount)
       throws IOException {
     List<Map<String, byte[]>> disks = readDisks(release, replicaCount);
@@ -61,7 +71,8 @@ class MigrationTest {
       shard.restartAll(shard.copyDisks());
       assertAllBookingsExist(shard);
     }
-    assertThat(logVersions).containsOnly(release.equals("0.3.0") ? 2 : 1, 4);
+    assertThat(logVersions)
+        .containsOnly(Map.of("0.3.0", 2, "0.4.0", 3).getOrDefault(release, 1), 4);
   }
 
   @ParameterizedTest
@@ -71,6 +82,16 @@ class MigrationTest {
     shard.restartAll(readDisks(release, replicaCount));
     assertAllBookingsExist(shard);
     shard.waitForBookingCount(replicaCount - 1, BOOKING_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+  void replacesEveryMachineOfReleasedShard(String release) throws IOException {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.restartAll(readDisks(release, 3));
+    IntStream.range(0, 3).forEach(shard::replaceMachine);
+    shard.restartAll(shard.copyDisks());
+    assertAllBookingsExist(shard);
   }
 
   @Test
@@ -99,7 +120,10 @@ class MigrationTest {
     "0.2.0, 2",
     "0.3.0, 0",
     "0.3.0, 1",
-    "0.3.0, 2"
+    "0.3.0, 2",
+    "0.4.0, 0",
+    "0.4.0, 1",
+    "0.4.0, 2"
   })
   void opensReleasedShardWithLostDisk(String release, int lostReplica) throws IOException {
     List<Map<String, byte[]>> disks = readDisks(release, 3);

@@ -28,6 +28,7 @@ import dev.marisol.services.store.disk.ReplicaIdentity;
 import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.RaftInvariants;
 import dev.marisol.services.store.replication.Replica;
+import dev.marisol.services.store.replication.ReplicaPhase;
 import dev.marisol.services.store.replication.ReplicaTiming;
 import dev.marisol.services.store.replication.ReplicationCodec;
 import dev.marisol.services.tier.Metric;
@@ -35,6 +36,7 @@ import dev.marisol.services.tier.Metrics;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas of one shard in a simulated world, and a client node that no partition affects. */
 final class SimulatedShard {
@@ -56,16 +59,16 @@ final class SimulatedShard {
   final int replicaCount;
   final RaftInvariants invariants;
   private final HeldLinks heldLinks = new HeldLinks();
-  private final StoreService[] services;
-  private final EventLoop[] queryLoops;
+  private final Machine[] members;
+  private final List<Machine> machines = new ArrayList<>();
   private final EventLoop clientLoop;
   private final Topology topology;
   private final int shardIndex;
   private final int snapshotInterval;
-  private final Metrics[] metrics;
   private final List<RpcClient> clients = new ArrayList<>();
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
   private final List<Redirects> redirects = new ArrayList<>();
+  private Runnable eventCheck = () -> {};
   private boolean hasControls;
   private long linkBytesPerSecond;
   private long maxLedgerBytes = LedgerLimit.DEFAULT_BYTES;
@@ -82,25 +85,23 @@ final class SimulatedShard {
     this.replicaCount = topology.replicas();
     this.shardIndex = shardIndex;
     this.snapshotInterval = snapshotInterval;
-    this.metrics = new Metrics[replicaCount];
-    this.services = new StoreService[replicaCount];
-    this.queryLoops = new EventLoop[replicaCount];
+    this.members = new Machine[replicaCount];
     this.invariants =
-        new RaftInvariants(
-            replicaCount,
-            replica -> getNode(replica).isRunning() ? services[replica].getReplica() : null);
+        new RaftInvariants(replicaCount, replica -> members[replica].findRunningReplica());
     Environment clientEnvironment = world.getNode(0).start();
     this.clientLoop = clientEnvironment.loop();
     for (int replica = 0; replica < replicaCount; replica++) {
       clients.add(new RpcClient(clientEnvironment, getNodeIndex(replica)));
       blockedNodes.add(new HashSet<>());
       redirects.add(new Redirects());
+      members[replica] = new Machine(replica, world.getNode(getNodeIndex(replica)));
+      machines.add(members[replica]);
       start(replica);
     }
   }
 
   SimulatedNode getNode(int replica) {
-    return world.getNode(getNodeIndex(replica));
+    return members[replica].node;
   }
 
   SimulatedDisk getDisk(int replica) {
@@ -108,40 +109,53 @@ final class SimulatedShard {
   }
 
   void start(int replica) {
-    Environment process = getNode(replica).startWithReplication();
-    Environment.Replication replication = process.replication();
-    Environment environment =
-        new Environment(
-            process.loop(),
-            process.transport(),
-            process.random(),
-            new Environment.Replication(
-                replication.loop(),
-                new EncodingTransport(
-                    heldLinks.decorateTransport(
-                        replica,
-                        replication.loop(),
-                        new ThrottledTransport(
-                            redirects.get(replica).decorateTransport(replication.transport()),
-                            replication.loop(),
-                            () -> linkBytesPerSecond)),
-                    new ReplicationCodec()),
-                replication.storage()));
-    metrics[replica] = new Metrics();
-    StoreService service =
-        new StoreService(
-            createSettings(),
-            createControls(),
-            getNodeIndex(replica),
-            environment,
-            new DelayStage(process.loop(), () -> serviceTimeNanos),
-            metrics[replica],
-            snapshotInterval,
-            maxLedgerBytes);
-    new RpcServer(process.loop(), service, () -> 0).listen(process.transport());
-    process.loop().execute(service::start);
-    queryLoops[replica] = process.loop();
-    services[replica] = service;
+    members[replica].start();
+  }
+
+  /** Returns the machine that the methods with a replica index act on. */
+  Machine getMember(int replica) {
+    return members[replica];
+  }
+
+  /** Returns every machine that has been a member or a learner. */
+  List<Machine> listMachines() {
+    return Collections.unmodifiableList(machines);
+  }
+
+  /** Starts the next generation of {@code replica} on an empty machine without an address. */
+  Machine startLearner(int replica) {
+    Machine learner =
+        new Machine(replica, world.createMachine(getNodeIndex(replica), machines.size()));
+    Arrays.stream(members).forEach(member -> learner.node.setAddress(member.node));
+    machines.add(learner);
+    learner.start();
+    return learner;
+  }
+
+  /**
+   * Replaces the machine of {@code replica} as a runner would, and waits until it has recovered.
+   */
+  Machine replaceMachine(int replica) {
+    Machine learner = startLearner(replica);
+    waitUntil("an admitted learner", 10_000, () -> learner.isInPhase(ReplicaPhase.MEMBER));
+    setMember(learner);
+    updateAddresses();
+    waitUntil("a recovered member", 10_000, () -> getMetric(replica, Metric.STORE_RECOVERING) == 0);
+    return learner;
+  }
+
+  /** Makes the methods with a replica index act on {@code machine}, and changes no address. */
+  void setMember(Machine machine) {
+    members[machine.replica] = machine;
+    machine.node.setBlockedDestinations(blockedNodes.get(machine.replica));
+  }
+
+  /** Gives the client and every machine the address of each member. */
+  void updateAddresses() {
+    for (Machine member : members) {
+      world.getNode(0).setAddress(member.node);
+      machines.forEach(machine -> machine.node.setAddress(member.node));
+    }
   }
 
   /** Starts a second, empty machine of {@code replica} on the unused node {@code nodeIndex}. */
@@ -162,7 +176,7 @@ final class SimulatedShard {
   }
 
   boolean hasOpenGate(int replica) {
-    return services[replica].getReplica().findSyncNanos().isPresent();
+    return members[replica].service.getReplica().findSyncNanos().isPresent();
   }
 
   /** Kills the replica, passes its files through {@code damage} and starts it again. */
@@ -188,11 +202,11 @@ final class SimulatedShard {
   void enableFailover(long riderTimeoutMillis) {
     hasControls = true;
     riderTimeoutNanos = MILLISECONDS.toNanos(riderTimeoutMillis);
-    Arrays.stream(services).forEach(service -> service.setControls(createControls()));
+    Arrays.stream(members).forEach(member -> member.service.setControls(createControls()));
   }
 
   void transferLeadership(int leader, int successor) {
-    queryLoops[leader].execute(() -> services[leader].transferLeadership(successor));
+    members[leader].queryLoop.execute(() -> members[leader].service.transferLeadership(successor));
   }
 
   void setServiceTimeMillis(long millis) {
@@ -209,11 +223,11 @@ final class SimulatedShard {
   }
 
   BookingLedger getLedger(int replica) {
-    return services[replica].getReplica().getDirectory().getLedger();
+    return members[replica].service.getReplica().getDirectory().getLedger();
   }
 
   History readHistory(int replica) {
-    return services[replica].getReplica().getDirectory().readHistory(List.of());
+    return members[replica].service.getReplica().getDirectory().readHistory(List.of());
   }
 
   void blockLink(int sender, int receiver) {
@@ -268,7 +282,7 @@ final class SimulatedShard {
   }
 
   long getMetric(int replica, Metric metric) {
-    return metrics[replica].getValue(metric);
+    return members[replica].getMetric(metric);
   }
 
   boolean isLeader(int replica) {
@@ -290,6 +304,11 @@ final class SimulatedShard {
     return getMetric(replica, Metric.STORE_TERM);
   }
 
+  /** Runs {@code check} after every event, beside the invariants. */
+  void setEventCheck(Runnable check) {
+    eventCheck = check;
+  }
+
   void runForMillis(long millis) {
     runForNanos(MILLISECONDS.toNanos(millis));
   }
@@ -303,6 +322,7 @@ final class SimulatedShard {
     return world.runUntil(
         () -> {
           invariants.verifyInvariants();
+          eventCheck.run();
           return condition.getAsBoolean();
         },
         timeoutNanos);
@@ -426,5 +446,88 @@ final class SimulatedShard {
 
   private int getNodeIndex(int replica) {
     return topology.getStoreIndex(shardIndex, replica);
+  }
+
+  /** A machine that is, was or would be {@code replica}, and its latest process. */
+  final class Machine {
+    final int replica;
+    final SimulatedNode node;
+    private StoreService service;
+    private EventLoop queryLoop;
+    private Metrics metrics;
+
+    private Machine(int replica, SimulatedNode node) {
+      this.replica = replica;
+      this.node = node;
+    }
+
+    /** Returns null unless the machine has a process. */
+    @Nullable Replica findRunningReplica() {
+      return node.isRunning() ? service.getReplica() : null;
+    }
+
+    /** Returns whether the machine has a process, and that is in {@code phase}. */
+    boolean isInPhase(ReplicaPhase phase) {
+      return node.isRunning() && service.getReplica().getPhase() == phase;
+    }
+
+    long getMetric(Metric metric) {
+      return metrics.getValue(metric);
+    }
+
+    @Override
+    public String toString() {
+      Replica process = findRunningReplica();
+      return "replica %d of generation %d: %s"
+          .formatted(
+              replica,
+              node.getGeneration(),
+              process == null
+                  ? "stopped"
+                  : "%s, recovered %s, conflict %s, log at %s"
+                      .formatted(
+                          process.getPhase(),
+                          process.isRecovered(),
+                          process.getConflict(),
+                          process.getDirectory().getLog().getLastPosition()));
+    }
+
+    void start() {
+      Environment process = node.startWithReplication();
+      Environment.Replication replication = process.replication();
+      Environment environment =
+          new Environment(
+              process.loop(),
+              process.transport(),
+              process.random(),
+              new Environment.Replication(
+                  replication.loop(),
+                  new EncodingTransport(
+                      heldLinks.decorateTransport(
+                          replica,
+                          node,
+                          replication.loop(),
+                          new ThrottledTransport(
+                              redirects.get(replica).decorateTransport(replication.transport()),
+                              replication.loop(),
+                              () -> linkBytesPerSecond)),
+                      new ReplicationCodec()),
+                  replication.storage(),
+                  replication.generation()));
+      metrics = new Metrics();
+      service =
+          new StoreService(
+              createSettings(),
+              createControls(),
+              getNodeIndex(replica),
+              environment,
+              new DelayStage(process.loop(), () -> serviceTimeNanos),
+              metrics,
+              snapshotInterval,
+              maxLedgerBytes);
+      new RpcServer(process.loop(), service, () -> 0).listen(process.transport());
+      process.loop().execute(service::start);
+      queryLoop = process.loop();
+    }
   }
 }

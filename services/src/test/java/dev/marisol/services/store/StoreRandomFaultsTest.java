@@ -24,7 +24,9 @@ class StoreRandomFaultsTest {
     "DUPLICATE, 3",
     "DUPLICATE, 5",
     "SPLIT_ADDRESS, 3",
-    "SPLIT_ADDRESS, 5"
+    "SPLIT_ADDRESS, 5",
+    "REPLACEMENT, 3",
+    "REPLACEMENT, 5"
   })
   void staysLinearizableAndConverges(FaultSchedule schedule, int replicaCount) {
     long firstSeed = Long.getLong("marisol.firstSeed", 0);

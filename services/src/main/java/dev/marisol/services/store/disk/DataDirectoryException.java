@@ -6,7 +6,7 @@ import dev.marisol.services.settings.Topology;
 public final class DataDirectoryException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  DataDirectoryException(String message) {
+  public DataDirectoryException(String message) {
     super(message);
   }
 

@@ -5,6 +5,7 @@ import dev.marisol.services.store.ledger.BookingFormat;
 import io.microraft.model.impl.log.DefaultLogEntryOrBuilder;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
 
 /** The binary form of a Raft log entry, on disk and between replicas. */
 public final class LogEntryFormat {
@@ -17,9 +18,26 @@ public final class LogEntryFormat {
   /** The first operation of a term. See {@link TermStart}. */
   public record NewTerm(long id) {}
 
+  /** Makes the machine with {@code generation} the member {@code replica}, once it is committed. */
+  public record Replacement(int replica, int generation) {
+    public Replacement {
+      Objects.checkIndex(replica, Byte.MAX_VALUE);
+      Generations.requireValid(generation);
+    }
+
+    public static Replacement readFrom(ByteBuf input) {
+      return new Replacement(input.readByte(), input.readInt());
+    }
+
+    public void writeTo(ByteBuf output) {
+      output.writeByte(replica).writeInt(generation);
+    }
+  }
+
   private static final byte EMPTY_TAG = 0;
   private static final byte BOOK_SEAT_TAG = 1;
   private static final byte NEW_TERM_TAG = 2;
+  private static final byte REPLACEMENT_TAG = 3;
 
   private LogEntryFormat() {}
 
@@ -29,6 +47,8 @@ public final class LogEntryFormat {
       BookingFormat.writeRequest(request, output.writeByte(BOOK_SEAT_TAG));
     } else if (entry.getOperation() instanceof NewTerm newTerm) {
       output.writeByte(NEW_TERM_TAG).writeLong(newTerm.id());
+    } else if (entry.getOperation() instanceof Replacement replacement) {
+      replacement.writeTo(output.writeByte(REPLACEMENT_TAG));
     } else if (entry.getOperation() instanceof Marker marker) {
       output.writeByte(
           switch (marker) {
@@ -53,6 +73,7 @@ public final class LogEntryFormat {
       case EMPTY_TAG -> Marker.EMPTY;
       case BOOK_SEAT_TAG -> BookingFormat.readRequest(input);
       case NEW_TERM_TAG -> new NewTerm(input.readLong());
+      case REPLACEMENT_TAG -> Replacement.readFrom(input);
       default -> throw new IllegalArgumentException("unknown operation tag " + tag);
     };
   }

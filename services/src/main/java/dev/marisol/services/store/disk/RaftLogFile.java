@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The term, the vote, the commit index, the latest snapshot and the entries after it, in memory and
- * in {@code raft.log}. Changes are buffered until {@link #sync}. An entry record replaces all
- * entries from its index on, so truncation needs no record of its own.
+ * The term, the vote, the commit index, the generations, the latest snapshot and the entries after
+ * it, in memory and in {@code raft.log}. Changes are buffered until {@link #sync}. An entry record
+ * replaces all entries from its index on, so truncation needs no record of its own.
  */
 public final class RaftLogFile {
   static final String NAME = "raft.log";
@@ -27,12 +27,14 @@ public final class RaftLogFile {
   private static final byte ENTRY_RECORD = 3;
   private static final byte SNAPSHOT_RECORD = 4;
   private static final byte COMMIT_RECORD = 5;
+  private static final byte GENERATIONS_RECORD = 6;
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftLogFile.class);
 
   private final RecordFile file;
   private final List<LogEntry> entries = new ArrayList<>();
   private final List<TermStart> termStarts = new ArrayList<>();
   private Snapshot snapshot = Snapshot.NONE;
+  private Generations generations = Generations.ORIGINAL;
   private boolean hasSnapshotRecord;
   private int term;
   private int vote = -1;
@@ -54,6 +56,19 @@ public final class RaftLogFile {
 
   public Snapshot getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns the generations that are known to be committed. No truncation lowers them. */
+  public Generations getGenerations() {
+    return generations;
+  }
+
+  /** Merges {@code committed} into the generations, and buffers them if that raises any. */
+  public void addGenerations(Generations committed) {
+    if (committed.isAheadOf(generations)) {
+      generations = generations.mergeWith(committed);
+      writeGenerations();
+    }
   }
 
   public List<LogEntry> getEntries() {
@@ -210,6 +225,10 @@ public final class RaftLogFile {
   void compact() throws IOException {
     file.beginRewrite();
     writeTerm();
+    if (generations.isAheadOf(Generations.ORIGINAL)) {
+      // The record precedes the snapshot, so no valid prefix covers a replacement without it.
+      writeGenerations();
+    }
     file.appendRecord(output -> snapshot.writeTo(output.writeByte(SNAPSHOT_RECORD)));
     entries.forEach(this::writeEntry);
     writtenCommitIndex = 0;
@@ -231,6 +250,10 @@ public final class RaftLogFile {
   /** Buffers the term and the vote, even if the file has them. */
   public void writeTerm() {
     file.appendRecord(output -> output.writeByte(TERM_RECORD).writeInt(term).writeByte(vote));
+  }
+
+  private void writeGenerations() {
+    file.appendRecord(output -> generations.writeTo(output.writeByte(GENERATIONS_RECORD)));
   }
 
   private void writeEntry(LogEntry entry) {
@@ -266,6 +289,7 @@ public final class RaftLogFile {
         setSnapshot(Snapshot.readFrom(input));
         hasSnapshotRecord = true;
       }
+      case GENERATIONS_RECORD -> generations = Generations.readFrom(input);
       case ENTRY_RECORD -> addEntry(LogEntryFormat.readEntry(input));
       default -> throw new IllegalArgumentException("unknown record type " + type);
     }

@@ -3,6 +3,7 @@ package dev.marisol.services.store.replication;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.LogEntryFormat;
+import dev.marisol.services.store.disk.LogEntryFormat.Replacement;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,9 +21,12 @@ final class BookingStateMachine implements StateMachine {
 
   private final DataDirectory directory;
   private final LongSupplier termIds;
+  private final Consumer<Replacement> onReplacement;
   private @Nullable IllegalStateException failure;
 
-  BookingStateMachine(DataDirectory directory, LongSupplier termIds) {
+  BookingStateMachine(
+      DataDirectory directory, LongSupplier termIds, Consumer<Replacement> onReplacement) {
+    this.onReplacement = onReplacement;
     this.termIds = termIds;
     this.directory = directory;
   }
@@ -36,6 +40,9 @@ final class BookingStateMachine implements StateMachine {
   @Override
   public Object runOperation(long commitIndex, Object operation) {
     throwIfFailed();
+    if (operation instanceof Replacement replacement) {
+      onReplacement.accept(replacement);
+    }
     // The ledger is ahead of the log after an interrupted snapshot or the repair of a log file.
     if (operation instanceof BookSeat request
         && commitIndex > directory.getLedger().getLastLogIndex()) {

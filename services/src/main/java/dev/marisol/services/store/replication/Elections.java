@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.replication.ReplicationMessage.RequestVote;
@@ -169,11 +170,18 @@ final class Elections {
             if (isCountable
                 && result == Vote.GRANTED
                 && state.role() == RaftRole.CANDIDATE
+                && !isRetiring(sender)
                 && voters.addSender(sender).isPresent()) {
               node.toLeader();
             }
           });
     }
+  }
+
+  /** Returns whether the log replaces the machine of {@code voter}. See {@link Replacements}. */
+  private boolean isRetiring(IncarnationVector voter) {
+    return Replacements.findGenerations(log.getEntries()).getGeneration(voter.replica())
+        > new Incarnation(new Member(voter.replica()), voter.getOwnId()).getGeneration();
   }
 
   private boolean mayCampaign() {
@@ -228,6 +236,7 @@ final class Elections {
             if (result == Vote.GRANTED
                 && progressCount == initialProgressCount
                 && timer.isDue()
+                && !isRetiring(sender)
                 && preVoters.addSender(sender).isPresent()) {
               becomeCandidate();
             }

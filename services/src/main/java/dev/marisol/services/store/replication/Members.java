@@ -9,6 +9,8 @@ import dev.marisol.runtime.rpc.ReplyHandler;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyReply;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyRequest;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import dev.marisol.services.store.replication.ReplicationMessage.Request;
@@ -51,7 +53,9 @@ final class Members {
       Environment.Replication environment,
       RandomGenerator random,
       Consumer<Member> onDisconnected) {
-    membership = new Membership(new Member(identity.replica()), identity.replicaCount());
+    membership =
+        new Membership(
+            new Member(identity.replica()), environment.generation(), identity.replicaCount());
     nanoClock = environment.loop()::nanoTime;
     for (int offset = 1; offset < identity.replicaCount(); offset++) {
       Member member = new Member((identity.replica() + offset) % identity.replicaCount());
@@ -133,7 +137,9 @@ final class Members {
                 member, (unused, first) -> sequence < first ? first : null);
             openings.forEach(opening -> membership.confirmOpening(opening, member, reply));
             onReply.accept(reply);
-          } else {
+          } else if (!membership.isRetired(new Incarnation(member, reply.incarnation()))) {
+            // Generations from a foreign directory must not send the shard's members to their
+            // gates.
             send(member, new Superseded(reply.incarnation()));
           }
         });
@@ -149,6 +155,16 @@ final class Members {
             onResponse.accept(response);
           }
         });
+  }
+
+  /** Asks whichever machine has the address of {@code member}. Exactly one callback runs. */
+  void requestCopy(
+      Member member,
+      CopyRequest request,
+      long timeoutNanos,
+      Consumer<CopyReply> onReply,
+      Runnable onFailure) {
+    call(member, request, timeoutNanos, CopyReply.class, onReply, onFailure);
   }
 
   /** Sends a request that has no reply. */
@@ -194,18 +210,30 @@ final class Members {
    */
   private <T extends ReplicationMessage> void call(
       Member member, ReplicationMessage request, Class<T> replyType, Consumer<T> onReply) {
+    call(member, request, CALL_TIMEOUT_NANOS, replyType, onReply, () -> {});
+  }
+
+  private <T extends ReplicationMessage> void call(
+      Member member,
+      ReplicationMessage request,
+      long timeoutNanos,
+      Class<T> replyType,
+      Consumer<T> onReply,
+      Runnable onFailure) {
     getClient(member)
         .call(
             request,
             RequestContext.DEFAULT,
-            CALL_TIMEOUT_NANOS,
+            timeoutNanos,
             ReplyHandler.of(
                 reply -> {
                   if (replyType.isInstance(reply)) {
                     onReply.accept(replyType.cast(reply));
+                  } else {
+                    onFailure.run();
                   }
                 },
-                failure -> {}));
+                failure -> onFailure.run()));
   }
 
   private Request createRequest(ReplicationMessage body) {

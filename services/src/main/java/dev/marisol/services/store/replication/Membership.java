@@ -1,6 +1,7 @@
 package dev.marisol.services.store.replication;
 
 import dev.marisol.services.protocol.IncarnationVector;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,6 +29,9 @@ import java.util.stream.Stream;
  * accepted incarnation as superseded, or provisionally by a process that knows none and whose own
  * gate compares views. An {@link UnconfirmedOpening} can make up for the accepted incarnation. Any
  * other must start over. None of this needs a disk.
+ *
+ * <p>Every incarnation of a machine is superseded once a later generation of its member is known to
+ * be committed (see {@link Replacements}). The replica saves the generations, so that is permanent.
  */
 final class Membership {
   private static final int MAX_SHARED_INCARNATIONS_PER_MEMBER = 8;
@@ -35,7 +39,10 @@ final class Membership {
   private static final long NONE = IncarnationVector.NONE;
 
   private final Member self;
+  private final int ownGeneration;
   private final long[] acceptedIds;
+  private volatile Generations generations = Generations.ORIGINAL;
+  private volatile boolean hasSuccessor;
 
   /** As {@code acceptedIds}, with the own id, and {@link #NONE} for a superseded incarnation. */
   private volatile IncarnationVector vector;
@@ -59,11 +66,55 @@ final class Membership {
   private List<Incarnation> acceptedAtOpening = List.of();
   private List<Incarnation> ownPredecessors = List.of();
 
-  Membership(Member self, int replicaCount) {
+  Membership(Member self, int ownGeneration, int replicaCount) {
     this.self = self;
+    this.ownGeneration = Generations.requireValid(ownGeneration);
     this.acceptedIds = new long[replicaCount];
     this.vector = new IncarnationVector(self.replica(), Collections.nCopies(replicaCount, NONE));
     this.ownIncarnation = new Incarnation(self, NONE);
+  }
+
+  int getOwnGeneration() {
+    return ownGeneration;
+  }
+
+  /** Returns the generations that are known to be committed. Thread-safe. */
+  Generations getGenerations() {
+    return generations;
+  }
+
+  /** Thread-safe. */
+  ReplicaPhase getPhase() {
+    if (hasSuccessor) {
+      return ReplicaPhase.RETIRED;
+    }
+    return isAdmitted() ? ReplicaPhase.MEMBER : ReplicaPhase.LEARNER;
+  }
+
+  /** Returns whether the own generation is known to be committed. Thread-safe. */
+  boolean isAdmitted() {
+    return generations.getGeneration(self.replica()) == ownGeneration;
+  }
+
+  /**
+   * Supersedes the accepted incarnations of the machines that {@code committed} retires.
+   *
+   * <p>A machine only notes its own retirement, and runs on. The one replica that knew of the
+   * commit may lose its disk before the successor has heard of it, and the gates then need this
+   * machine.
+   */
+  void learnGenerations(Generations committed) {
+    if (committed.getGeneration(self.replica()) > ownGeneration) {
+      hasSuccessor = true;
+    } else if (committed.isAheadOf(generations)) {
+      generations = generations.mergeWith(committed);
+      listAccepted().stream().filter(this::isRetired).forEach(this::supersedeIncarnation);
+    }
+  }
+
+  boolean isRetired(Incarnation incarnation) {
+    return incarnation.id() != NONE
+        && incarnation.getGeneration() < generations.getGeneration(incarnation.member().replica());
   }
 
   Incarnation getOwnIncarnation() {
@@ -98,7 +149,8 @@ final class Membership {
   }
 
   boolean isSuperseded(Incarnation incarnation) {
-    return superseded.hasIncarnation(incarnation.member(), incarnation.id())
+    return isRetired(incarnation)
+        || superseded.hasIncarnation(incarnation.member(), incarnation.id())
         || reportedByGates.hasIncarnation(incarnation.member(), incarnation.id());
   }
 
@@ -112,6 +164,11 @@ final class Membership {
   /** Returns whether the sender of {@code reply}, at the address of {@code member}, is current. */
   boolean tryAcceptReply(Member member, ProbeReply reply) {
     Incarnation sender = new Incarnation(member, reply.incarnation());
+    // A replica in its gate may have a foreign directory. Its generations count only if they begin
+    // its own, which no directory decides.
+    if (!reply.isInGate() || sender.getGeneration() > generations.getGeneration(member.replica())) {
+      learnGenerations(reply.generations());
+    }
     Incarnation previous = getAccepted(member);
     if (isSuperseded(sender)) {
       return false;

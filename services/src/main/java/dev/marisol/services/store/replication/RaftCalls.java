@@ -23,6 +23,7 @@ final class RaftCalls {
   }
 
   private final RaftNodeImpl node;
+  private final ReplicaContext context;
   private final Members members;
   private final RestartDetector restarts;
   private final RaftStoreAdapter store;
@@ -32,13 +33,14 @@ final class RaftCalls {
   /** {@code sessionExecutor} runs a task at once, or drops it if the session has ended. */
   RaftCalls(
       RaftNodeImpl node,
-      Members members,
+      ReplicaContext context,
       RestartDetector restarts,
       RaftStoreAdapter store,
       Executor sessionExecutor) {
     this.store = store;
     this.node = node;
-    this.members = members;
+    this.context = context;
+    this.members = context.members();
     this.restarts = restarts;
     this.sessionExecutor = sessionExecutor;
   }
@@ -46,6 +48,7 @@ final class RaftCalls {
   void sendRequest(Member member, ReplicationMessage request, ResponseHandler handler) {
     int term = node.state().term();
     long epoch = restarts.getEpoch();
+    context.silences().recordRequest(member, context.loop().nanoTime());
     members.sendRequest(
         member,
         request,
@@ -55,8 +58,9 @@ final class RaftCalls {
                   if (response.term() > node.state().term()) {
                     node.toFollower(response.term());
                   }
+                  context.silences().endSilence(member);
                   syncNanosByMember.put(member, response.syncNanos());
-                  restarts.recordGeneration(member, response.generation());
+                  restarts.recordRestartToken(member, response.restartToken());
                   if (term == node.state().term()) {
                     handler.onResponse(
                         response.result(), response.sender(), epoch == restarts.getEpoch());
@@ -73,7 +77,7 @@ final class RaftCalls {
     responder.reply(
         new Response(
             members.getMembership().getVector(),
-            restarts.getGeneration(),
+            restarts.getRestartToken(),
             node.state().term(),
             store.getSyncNanos(),
             result));

@@ -7,10 +7,15 @@ import dev.marisol.services.protocol.StoreMessage;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.LogEntryFormat;
+import dev.marisol.services.store.disk.LogEntryFormat.Replacement;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.RaftLogFile;
 import dev.marisol.services.store.disk.TermStart;
 import dev.marisol.services.store.ledger.BookingLedger;
+import dev.marisol.services.store.replication.ReplicationMessage.AdmitLearner;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyBatch;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyReply;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyRequest;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.StepDown;
@@ -53,6 +58,7 @@ final class RaftSession implements Leader {
   private final LeadershipTransfer transfer;
   private final MessageRouter router;
   private final Proposals proposals;
+  private final Replacements replacements;
   private ReplicaStatus status = ReplicaStatus.withoutLeader(0);
   private int leadingTerm = NOT_LEADING;
   private boolean running;
@@ -76,7 +82,7 @@ final class RaftSession implements Leader {
     this.onFailure = onFailure;
     store = new RaftStoreAdapter(directory, context.loop());
     RestoredRaftState restoredState = store.restoreState(context.identity());
-    stateMachine = new BookingStateMachine(directory, this::createTermId);
+    stateMachine = new BookingStateMachine(directory, this::createTermId, this::applyReplacement);
     node =
         RaftNodeFactory.createNode(
             restoredState,
@@ -86,7 +92,7 @@ final class RaftSession implements Leader {
             this::scheduleFlush,
             context.snapshotInterval());
     restarts = new RestartDetector(gate.getIncarnation(), this::discardPromises);
-    calls = new RaftCalls(node, context.members(), restarts, store, task -> runStep(task::run));
+    calls = new RaftCalls(node, context, restarts, store, task -> runStep(task::run));
     campaignTimer = new CampaignTimer(context.identity(), context.random());
     elections =
         new Elections(node, directory.getLog(), context, calls, campaignTimer, bounds.position());
@@ -96,6 +102,7 @@ final class RaftSession implements Leader {
     transfer = new LeadershipTransfer(context.members(), followers, directory.getLog());
     proposals =
         new Proposals(node, context, store, followers, transfer, task -> runStep(task::run));
+    replacements = new Replacements(context, directory, followers, transfer, proposals);
     router =
         new MessageRouter(
             node.state(),
@@ -136,6 +143,11 @@ final class RaftSession implements Leader {
   @Override
   public long getLastSyncNanos() {
     return store.getLastSyncNanos();
+  }
+
+  /** Returns whether this replica leads and takes queries. */
+  boolean isServing() {
+    return status.leader() != null;
   }
 
   boolean hasLeader() {
@@ -204,7 +216,24 @@ final class RaftSession implements Leader {
   }
 
   void receiveRequest(Message request, Responder responder) {
-    runStep(() -> router.receiveRequest(request, responder));
+    if (!(request instanceof AdmitLearner admission)) {
+      runStep(() -> router.receiveRequest(request, responder));
+    } else if (isServing()) {
+      runStep(() -> replacements.admitLearner(admission));
+    }
+  }
+
+  /** Syncs the log first, so that no crash erases the generations that a learner has been told. */
+  void answerCopyRequest(CopyRequest request, Responder responder) {
+    runStep(
+        () -> {
+          CopyBatch batch =
+              isRecovered()
+                  ? replacements.serveLearner(request, node.state().commitIndex(), status)
+                  : null;
+          CopyReply reply = new CopyReply(directory.getLog().getGenerations(), batch);
+          router.respondAfterFlush(() -> responder.reply(reply));
+        });
   }
 
   void suspectLeader(Member member) {
@@ -248,6 +277,20 @@ final class RaftSession implements Leader {
     if (status.leader() != null) {
       runStep(() -> transfer.beginTransfer(new Member(replica)));
     }
+  }
+
+  private void applyReplacement(Replacement replacement) {
+    Membership membership = context.members().getMembership();
+    membership.learnGenerations(
+        membership
+            .getGenerations()
+            .withGeneration(replacement.replica(), replacement.generation()));
+    // A snapshot that covers the entry may follow within this step.
+    bufferGenerations();
+  }
+
+  private void bufferGenerations() {
+    directory.getLog().addGenerations(context.members().getMembership().getGenerations());
   }
 
   private long createTermId() {
@@ -297,6 +340,7 @@ final class RaftSession implements Leader {
     if (!running) {
       return;
     }
+    bufferGenerations();
     try {
       step.run();
     } catch (IOException failure) {

@@ -23,7 +23,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Presents a {@link DataDirectory} to MicroRaft. Membership is fixed, so it is not stored. */
+/**
+ * Presents a {@link DataDirectory} to MicroRaft. Its members never change, since a replacement
+ * changes only which machine is a member.
+ */
 final class RaftStoreAdapter implements RaftStore {
   private static final int MAX_IDLE_TICKS = 4;
 

@@ -11,11 +11,16 @@ import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.store.disk.DataDirectoryException;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.services.store.disk.InitialDirectory;
 import dev.marisol.services.store.disk.ReplicaIdentity;
+import dev.marisol.services.store.replication.ReplicationMessage.Append;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyReply;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyRequest;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.Request;
+import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
 import dev.marisol.services.store.replication.ReplicationMessage.Superseded;
 import java.io.IOException;
 import java.util.Optional;
@@ -31,6 +36,8 @@ import org.slf4j.LoggerFactory;
  * The life cycle of a replica on the replication loop: load the data directory, pass the start-up
  * gate, then run Raft. After a failed write the disk's contents are unknown, so the replica starts
  * over from what it can read, as a restarted process would.
+ *
+ * <p>A machine that replaces another is a {@link Learner} before its gate.
  */
 public final class Replica {
   private static final int RETRY_DELAY_TICKS = 40;
@@ -48,10 +55,13 @@ public final class Replica {
   private volatile DirectoryConflict conflict = DirectoryConflict.NONE;
   private long lastHealthyNanos;
 
-  // Without a gate, the replica is waiting to reload its directory.
+  // Without a learner or a gate, the replica is waiting to reload its directory.
+  private @Nullable Learner learner;
   private @Nullable StartupGate gate;
   private volatile @Nullable RaftSession session;
   private int retryDelayTicks;
+  private Generations previousGenerations = Generations.ORIGINAL;
+  private volatile Silence longestSilence = Silence.NONE;
 
   /**
    * Loads the data directory.
@@ -78,15 +88,32 @@ public final class Replica {
     this.directory = DataDirectory.load(environment.storage(), identity);
     this.initialDirectory = InitialDirectory.load(environment.storage(), identity);
     Members members = new Members(identity, topology, environment, random, this::suspectLeader);
+    members.getMembership().learnGenerations(directory.getLog().getGenerations());
+    // No machine saves its own retirement, so the files are those of a successor.
+    if (members.getMembership().getPhase() == ReplicaPhase.RETIRED) {
+      throw new DataDirectoryException(
+          ("raft.log belongs to generation %d of this replica, which a repair created, expected at"
+                  + " most %d. To move a repaired chain to other hosts, use marisol backup")
+              .formatted(
+                  directory.getLog().getGenerations().getGeneration(identity.replica()),
+                  environment.generation()));
+    }
     this.context =
-        new ReplicaContext(identity, environment.loop(), members, random, snapshotInterval, timing);
+        new ReplicaContext(
+            identity,
+            environment.loop(),
+            members,
+            new SilenceDetector(),
+            random,
+            snapshotInterval,
+            timing);
   }
 
   /** Starts listening and probing. Called on the replication loop. */
   public void start() {
     new RpcServer(context.loop(), this::handleMessage, () -> 0).listen(environment.transport());
     lastHealthyNanos = context.loop().nanoTime();
-    gate = createGate();
+    createGateOrLearner();
     onTick();
   }
 
@@ -118,6 +145,16 @@ public final class Replica {
         .members()
         .getMembership()
         .isCurrent(new Incarnation(new Member(replica), incarnation));
+  }
+
+  /** Thread-safe. */
+  public ReplicaPhase getPhase() {
+    return context.members().getMembership().getPhase();
+  }
+
+  /** Returns the follower that has been silent longest, if this replica leads. Thread-safe. */
+  public Silence getLongestSilence() {
+    return longestSilence;
   }
 
   /** Returns whether the replica has passed its start-up gate and caught up. Thread-safe. */
@@ -152,16 +189,24 @@ public final class Replica {
 
   private void onTick() {
     context.loop().schedule(ReplicaTiming.TICK_NANOS, this::onTick);
+    updateSilences();
     Membership membership = context.members().getMembership();
     if (membership.isSuperseded(membership.getOwnIncarnation())) {
       restartIncarnation(membership.getOwnIncarnation().id());
     }
-    isRecovered = session != null && session.isRecovered();
+    isRecovered = session != null && session.isRecovered() && getPhase() == ReplicaPhase.MEMBER;
     if (retryDelayTicks > 0) {
       retryDelayTicks--;
       if (gate != null) {
         gate.probeUnverifiedMembers();
       }
+    } else if (learner != null && !membership.isAdmitted()) {
+      learner.onTick();
+      if (!conflict.isFoundByWrite() || learner.getConflict() != DirectoryConflict.NONE) {
+        reportConflict(learner.getConflict());
+      }
+    } else if (learner != null) {
+      createGateOrLearner();
     } else if (gate == null) {
       reloadDirectory();
     } else {
@@ -177,6 +222,20 @@ public final class Replica {
         }
       }
     }
+  }
+
+  private void updateSilences() {
+    Generations generations = context.members().getMembership().getGenerations();
+    for (Member member : context.members().getOthers()) {
+      int generation = generations.getGeneration(member.replica());
+      if (generation > previousGenerations.getGeneration(member.replica())) {
+        context.silences().endSilence(member);
+      }
+    }
+    previousGenerations = generations;
+    context.silences().onTick(session != null && session.isServing());
+    longestSilence =
+        context.silences().findLongestSilence(context.loop().nanoTime()).orElse(Silence.NONE);
   }
 
   private void reportConflict(DirectoryConflict newConflict) {
@@ -209,6 +268,8 @@ public final class Replica {
   private void handleMessage(Message message, RequestContext unusedContext, Responder responder) {
     if (message instanceof Probe probe) {
       answerProbe(probe, responder);
+    } else if (message instanceof CopyRequest request) {
+      answerCopyRequest(request, responder);
     } else if (message instanceof Request request) {
       handleRequest(request, responder);
     }
@@ -221,12 +282,35 @@ public final class Replica {
       if (isVerified || context.members().hasAddress(request.sender())) {
         restartIncarnation(superseded.incarnation());
       }
-    } else if (isVerified && session != null) {
+    } else if (isVerified && session != null && !retiresThisMachine(request.body())) {
       if (!(request.body() instanceof LogSuffix suffix)) {
         session.receiveRequest(request.body(), responder);
       } else if (session.tryAppendAndStop(suffix)) {
         retryDelayTicks = 0;
       }
+    }
+  }
+
+  /** Returns whether {@code request} has the entry that replaces this machine, or covers it. */
+  private boolean retiresThisMachine(ReplicationMessage request) {
+    Membership membership = context.members().getMembership();
+    Generations generations = Generations.ORIGINAL;
+    if (request instanceof Append append) {
+      generations = Replacements.findGenerations(append.request().getLogEntries());
+    } else if (request instanceof LogSuffix suffix) {
+      generations = Replacements.findGenerations(suffix.entries());
+    } else if (request instanceof SnapshotOffer offer) {
+      generations = offer.generations();
+      membership.learnGenerations(generations);
+    }
+    return generations.getGeneration(getIndex()) > membership.getOwnGeneration();
+  }
+
+  private void answerCopyRequest(CopyRequest request, Responder responder) {
+    if (session != null) {
+      session.answerCopyRequest(request, responder);
+    } else {
+      responder.reply(new CopyReply(context.members().getMembership().getGenerations(), null));
     }
   }
 
@@ -240,7 +324,7 @@ public final class Replica {
     if (session != null) {
       session.stop();
     } else {
-      gate = createGate();
+      createGateOrLearner();
     }
   }
 
@@ -266,13 +350,25 @@ public final class Replica {
     }
   }
 
-  private StartupGate createGate() {
-    return new StartupGate(context, directory, initialDirectory);
+  private void createGateOrLearner() {
+    if (context.members().getMembership().isAdmitted()) {
+      learner = null;
+      gate = new StartupGate(context, directory, initialDirectory);
+    } else {
+      learner = new Learner(context, directory, this::handleCopyFailure);
+    }
+  }
+
+  private void handleCopyFailure(IOException failure) {
+    LOGGER.error("cannot copy the shard to {}: {}", context.identity(), failure.toString());
+    reportConflict(DirectoryConflict.UNWRITABLE);
+    reloadDirectory();
   }
 
   private void startSession(StartupGate openGate, StartupGate.Bounds bounds) {
     try {
       directory.getLog().dropEntriesAfter(bounds.keptIndex());
+      directory.getLog().addGenerations(context.members().getMembership().getGenerations());
       directory.rewriteFiles(bounds.term(), bounds.position());
     } catch (IOException | DataDirectoryException failure) {
       LOGGER.error("cannot start {}: {}", context.identity(), failure.toString());
@@ -302,10 +398,11 @@ public final class Replica {
   /** Answers probes from the disk at once, but waits before the next attempt to write to it. */
   private void reloadDirectory() {
     retryDelayTicks = RETRY_DELAY_TICKS;
+    learner = null;
     gate = null;
     try {
       directory = directory.reloadLog();
-      gate = createGate();
+      createGateOrLearner();
     } catch (IOException | DataDirectoryException failure) {
       LOGGER.error("cannot read {}: {}", context.identity(), failure.toString());
       reportConflict(DirectoryConflict.UNWRITABLE);

@@ -14,6 +14,7 @@ record ReplicaContext(
     ReplicaIdentity identity,
     EventLoop loop,
     Members members,
+    SilenceDetector silences,
     RandomGenerator random,
     int snapshotInterval,
     Supplier<ReplicaTiming> timing) {

@@ -3,14 +3,20 @@ package dev.marisol.services.store.replication;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.MessageCodec;
 import dev.marisol.services.protocol.IncarnationVector;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogEntryFormat;
+import dev.marisol.services.store.disk.LogEntryFormat.Replacement;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.ledger.BookingFormat;
+import dev.marisol.services.store.replication.ReplicationMessage.AdmitLearner;
 import dev.marisol.services.store.replication.ReplicationMessage.Append;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendRejection;
 import dev.marisol.services.store.replication.ReplicationMessage.AppendSuccess;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyBatch;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyReply;
+import dev.marisol.services.store.replication.ReplicationMessage.CopyRequest;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
@@ -51,6 +57,9 @@ public final class ReplicationCodec implements MessageCodec {
   private static final byte LOG_SUFFIX = 8;
   private static final byte REQUEST = 9;
   private static final byte SUPERSEDED = 10;
+  private static final byte COPY_REQUEST = 11;
+  private static final byte COPY_REPLY = 12;
+  private static final byte ADMIT_LEARNER = 13;
 
   private static final byte VOTE = 0;
   private static final byte APPEND_SUCCESS = 1;
@@ -70,7 +79,7 @@ public final class ReplicationCodec implements MessageCodec {
     } else if (message instanceof Response response) {
       response.sender().writeTo(output.writeByte(RESPONSE));
       output
-          .writeLong(response.generation())
+          .writeLong(response.restartToken())
           .writeInt(response.term())
           .writeLong(response.syncNanos());
       writeResult(response.result(), output);
@@ -103,7 +112,18 @@ public final class ReplicationCodec implements MessageCodec {
           .writeByte(reply.stoppedReplicaMask())
           .writeBoolean(reply.isSoleWitness())
           .writeLong(reply.discardedIndex());
+      reply.generations().writeTo(output);
       reply.view().writeTo(output);
+    } else if (message instanceof CopyRequest request) {
+      request.replacement().writeTo(output.writeByte(COPY_REQUEST));
+      output.writeInt(request.firstIndex()).writeInt(request.maxBookingCount());
+      writeBatch(request.checkpoints(), (index, buffer) -> buffer.writeLong(index), output);
+      output.writeBoolean(request.isCaughtUp());
+    } else if (message instanceof AdmitLearner admission) {
+      admission.replacement().writeTo(output.writeByte(ADMIT_LEARNER));
+      output.writeInt(admission.bookingCount());
+    } else if (message instanceof CopyReply reply) {
+      writeCopyReply(reply, output.writeByte(COPY_REPLY));
     } else {
       throw new IllegalArgumentException("no wire format for " + message.getClass().getName());
     }
@@ -161,7 +181,19 @@ public final class ReplicationCodec implements MessageCodec {
               input.readByte(),
               input.readBoolean(),
               input.readLong(),
+              Generations.readFrom(input),
               MembershipView.readFrom(input));
+      case COPY_REQUEST ->
+          new CopyRequest(
+              Replacement.readFrom(input),
+              input.readInt(),
+              input.readInt(),
+              readBatch(ByteBuf::readLong, input),
+              input.readBoolean());
+      case ADMIT_LEARNER -> new AdmitLearner(Replacement.readFrom(input), input.readInt());
+      case COPY_REPLY ->
+          new CopyReply(
+              Generations.readFrom(input), input.readBoolean() ? readCopyBatch(input) : null);
       default -> throw new IllegalArgumentException("unknown replication message tag " + tag);
     };
   }
@@ -223,10 +255,30 @@ public final class ReplicationCodec implements MessageCodec {
     return type.cast(message);
   }
 
+  private static void writeCopyReply(CopyReply reply, ByteBuf output) {
+    CopyBatch batch = reply.batch();
+    reply.generations().writeTo(output);
+    output.writeBoolean(batch != null);
+    if (batch != null) {
+      batch.history().writeTo(output.writeByte(batch.leaderReplica()));
+      batch.snapshot().writeTo(output);
+      writeBatch(batch.bookings(), BookingFormat::writeBooking, output);
+    }
+  }
+
+  private static CopyBatch readCopyBatch(ByteBuf input) {
+    return new CopyBatch(
+        input.readByte(),
+        History.readFrom(input),
+        Snapshot.readFrom(input),
+        readBatch(BookingFormat::readBooking, input));
+  }
+
   private static void writeOffer(SnapshotOffer offer, ByteBuf output) {
     output.writeByte(offer.sender()).writeInt(offer.term());
     output.writeBoolean(offer.hasQuorum()).writeLong(offer.flowControlSequenceNumber());
     offer.snapshot().writeTo(output);
+    offer.generations().writeTo(output);
     writeBatch(offer.bookings(), BookingFormat::writeBooking, output.writeInt(offer.firstIndex()));
   }
 
@@ -237,6 +289,7 @@ public final class ReplicationCodec implements MessageCodec {
         input.readBoolean(),
         input.readLong(),
         Snapshot.readFrom(input),
+        Generations.readFrom(input),
         input.readInt(),
         readBatch(BookingFormat::readBooking, input));
   }

@@ -2,7 +2,9 @@ package dev.marisol.services.store.replication;
 
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.IncarnationVector;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.services.store.disk.History;
+import dev.marisol.services.store.disk.LogEntryFormat.Replacement;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.ledger.SavedBooking;
@@ -12,17 +14,19 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotResponse;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the replicas of a shard exchange. {@link Probe} is answered by {@link ProbeReply}, {@link
- * StepDown}, {@link LogSuffix}, {@link Superseded} and {@link TakeOver} by nothing, and the other
- * requests by {@link Response}.
+ * CopyRequest} by {@link CopyReply}, {@link StepDown}, {@link LogSuffix}, {@link AdmitLearner},
+ * {@link Superseded} and {@link TakeOver} by nothing, and the other requests by {@link Response}.
  */
 sealed interface ReplicationMessage extends Message {
   /** The sender's {@link Membership} refuses {@code incarnation}, which must start over. */
   record Superseded(long incarnation) implements ReplicationMessage {}
 
-  /** Any request other than a {@link Probe}, with its origin. */
+  /** Any request of a member other than a {@link Probe}, with its origin. */
   record Request(Incarnation sender, ReplicationMessage body) implements ReplicationMessage {}
 
   /** Entries or a heartbeat. Without {@code hasQuorum}, the follower may campaign all the same. */
@@ -35,6 +39,7 @@ sealed interface ReplicationMessage extends Message {
       boolean hasQuorum,
       long flowControlSequenceNumber,
       Snapshot snapshot,
+      Generations generations,
       int firstIndex,
       List<SavedBooking> bookings)
       implements ReplicationMessage {}
@@ -106,6 +111,7 @@ sealed interface ReplicationMessage extends Message {
       int stoppedReplicaMask,
       boolean isSoleWitness,
       long discardedIndex,
+      Generations generations,
       MembershipView view)
       implements ReplicationMessage {
     long incarnation() {
@@ -125,12 +131,47 @@ sealed interface ReplicationMessage extends Message {
   /**
    * The reply of a replica that runs Raft.
    *
-   * @param generation see {@link RestartDetector}
+   * @param restartToken see {@link RestartDetector}
    * @param syncNanos how long the replica's syncs have lately taken
    */
   record Response(
-      IncarnationVector sender, long generation, int term, long syncNanos, Result result)
+      IncarnationVector sender, long restartToken, int term, long syncNanos, Result result)
       implements ReplicationMessage {}
+
+  /**
+   * The request of a {@link Learner} that awaits {@code replacement}.
+   *
+   * @param firstIndex the number of bookings that it holds
+   * @param checkpoints the log indexes at which the reply should have ledger hashes
+   * @param isCaughtUp whether the previous reply had the last bookings. It is then admitted
+   */
+  record CopyRequest(
+      Replacement replacement,
+      int firstIndex,
+      int maxBookingCount,
+      List<Long> checkpoints,
+      boolean isCaughtUp)
+      implements ReplicationMessage {
+    public CopyRequest {
+      Objects.checkIndex(maxBookingCount, ReplicationCodec.MAX_BATCH_SIZE + 1);
+      Objects.checkFromIndexSize(firstIndex, maxBookingCount, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Tells the leader that a learner with {@code bookingCount} bookings has caught up. */
+  record AdmitLearner(Replacement replacement, int bookingCount) implements ReplicationMessage {}
+
+  /** Has a {@code batch} only from a replica that has passed its gate and caught up. */
+  record CopyReply(Generations generations, @Nullable CopyBatch batch)
+      implements ReplicationMessage {}
+
+  /**
+   * The requested bookings, or as many as the sender has.
+   *
+   * @param snapshot of the sender's ledger at its commit index
+   */
+  record CopyBatch(
+      int leaderReplica, History history, Snapshot snapshot, List<SavedBooking> bookings) {}
 
   /** The part of a {@link Response} that depends on the request. */
   sealed interface Result {}

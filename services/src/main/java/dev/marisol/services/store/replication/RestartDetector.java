@@ -9,27 +9,27 @@ import java.util.Map;
  * acknowledgement that this replica still counts.
  *
  * <p>A replica learns of a restart from the start-up gate's probe, or from the response of a member
- * that was probed: every response carries a generation, which changes when its sender starts or is
- * first probed by an incarnation. Either begins a new epoch, and a majority counts only if all of
- * its requests and responses lie in one epoch. So if a majority includes a promise of a dead
+ * that was probed: every response carries a restart token, which changes when its sender starts or
+ * is first probed by an incarnation. Either begins a new epoch, and a majority counts only if all
+ * of its requests and responses lie in one epoch. So if a majority includes a promise of a dead
  * process, each of its members had promised before it answered the gate of that process's
  * successor, and the gate has learned of the promise.
  */
 final class RestartDetector {
   private final RecentIncarnations probeSenders = new RecentIncarnations();
-  private final Map<Member, Long> generations = new HashMap<>();
+  private final Map<Member, Long> tokensByMember = new HashMap<>();
   private final Runnable onNewEpoch;
-  private long generation;
+  private long restartToken;
   private long epoch;
 
   /** {@code onNewEpoch} must discard the votes and acknowledgements that were collected so far. */
   RestartDetector(long incarnation, Runnable onNewEpoch) {
-    this.generation = incarnation;
+    this.restartToken = incarnation;
     this.onNewEpoch = onNewEpoch;
   }
 
-  long getGeneration() {
-    return generation;
+  long getRestartToken() {
+    return restartToken;
   }
 
   long getEpoch() {
@@ -41,15 +41,15 @@ final class RestartDetector {
    */
   void recordProbe(Probe probe) {
     if (probeSenders.addIncarnation(new Member(probe.sender()), probe.incarnation())) {
-      generation++;
+      restartToken++;
       beginEpoch();
     }
   }
 
-  /** Must precede any use of the response that carries {@code memberGeneration}. */
-  void recordGeneration(Member member, long memberGeneration) {
-    Long previous = generations.put(member, memberGeneration);
-    if (previous == null || previous != memberGeneration) {
+  /** Must precede any use of the response that carries {@code memberToken}. */
+  void recordRestartToken(Member member, long memberToken) {
+    Long previous = tokensByMember.put(member, memberToken);
+    if (previous == null || previous != memberToken) {
       beginEpoch();
     }
   }

@@ -53,6 +53,7 @@ final class SnapshotTransfer {
         hasQuorum,
         request.getFlowControlSequenceNumber(),
         snapshot,
+        directory.getLog().getGenerations(),
         firstIndex,
         IntStream.range(firstIndex, endIndex).mapToObj(ledger::getBooking).toList());
   }

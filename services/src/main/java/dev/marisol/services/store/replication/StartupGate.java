@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.marisol.services.protocol.IncarnationVector;
 import dev.marisol.services.store.disk.DataDirectory;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.InitialDirectory;
 import dev.marisol.services.store.disk.LogPosition;
@@ -107,7 +108,8 @@ final class StartupGate {
     this.context = context;
     this.directory = directory;
     this.membership = context.members().getMembership();
-    this.incarnation = context.createUniqueId();
+    this.incarnation =
+        Incarnation.createId(membership.getOwnGeneration(), context.createUniqueId());
     membership.beginIncarnation(incarnation);
   }
 
@@ -139,6 +141,7 @@ final class StartupGate {
         context.members().getStoppedReplicaMask(),
         isRecovered && exclusion.isSoleWitness(term, history.position()),
         directory.getDiscardedIndex(),
+        membership.getGenerations(),
         membership.createView());
   }
 
@@ -387,9 +390,15 @@ final class StartupGate {
     if (hasRecoveredMajority(comparison)) {
       return comparison.listRecovered();
     }
-    return hasSimultaneousReplies() && comparison.hasAgreeingMembers() && comparison.isDecided()
-        ? comparison.listAccepted()
-        : null;
+    if (!hasSimultaneousReplies() || !comparison.hasAgreeingMembers() || !comparison.isDecided()) {
+      return null;
+    }
+    // If a witness in its gate knows a later generation, another witness may be a retired machine.
+    List<ProbeReply> witnesses = comparison.listAccepted();
+    Generations generations = membership.getGenerations();
+    return witnesses.stream().anyMatch(witness -> witness.generations().isAheadOf(generations))
+        ? null
+        : witnesses;
   }
 
   private boolean hasRecoveredMajority(HistoryComparison comparison) {

@@ -3,6 +3,7 @@ package dev.marisol.services.store.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.services.protocol.IncarnationVector;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.TermStart;
@@ -70,6 +71,7 @@ class HistoryComparisonTest {
         0,
         false,
         0,
+        Generations.ORIGINAL,
         new MembershipView(List.of(), List.of(), List.of(), List.of()));
   }
 }

@@ -3,6 +3,7 @@ package dev.marisol.services.store.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.services.protocol.IncarnationVector;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.services.store.disk.History;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
@@ -23,7 +24,7 @@ class MembershipTest {
   private static final GateOpening WITHOUT_PREDECESSOR =
       new GateOpening(RELAYED, List.of(createIncarnation(1, 31)), List.of(OWN));
 
-  private final Membership membership = new Membership(OWN.member(), 5);
+  private final Membership membership = new Membership(OWN.member(), 0, 5);
 
   @BeforeEach
   void acceptOtherReplicas() {
@@ -153,6 +154,7 @@ class MembershipTest {
         0,
         false,
         0,
+        Generations.ORIGINAL,
         view);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.marisol.runtime.Message;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.store.disk.Generations;
 import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.disk.Snapshot;
 import dev.marisol.services.store.disk.TermStart;
@@ -13,6 +14,7 @@ import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -60,7 +62,14 @@ class ReplicationCodecTest {
     Snapshot snapshot =
         new Snapshot(new LogPosition(5, 6), 7, Collections.nCopies(256, new TermStart(5, 1, 9)));
     return new SnapshotOffer(
-        1, 8, true, 10, snapshot, 11, Collections.nCopies(bookingCount, booking));
+        1,
+        8,
+        true,
+        10,
+        snapshot,
+        new Generations(List.of(0, 3, 1)),
+        11,
+        Collections.nCopies(bookingCount, booking));
   }
 
   private static ByteBuf encode(Message message) {

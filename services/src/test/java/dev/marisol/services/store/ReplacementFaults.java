@@ -1,0 +1,219 @@
+package dev.marisol.services.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.runtime.simulated.SimulatedNode;
+import dev.marisol.services.store.SimulatedShard.Machine;
+import dev.marisol.services.store.replication.RaftInvariants;
+import dev.marisol.services.store.replication.ReplicaPhase;
+import dev.marisol.services.tier.Metric;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Replaces the machines of random members, whether or not they have failed, while other faults act
+ * on the members. It plays a careless runner: two learners may compete for one member, learners
+ * crash, pause, lose their disks and fill them, each node gets a new address at another time, and
+ * some go back to an old one. Retired machines run on and restart, often without hearing of their
+ * retirement.
+ */
+final class ReplacementFaults {
+  private static final int MAX_MACHINE_COUNT = 20;
+  private static final int MAX_LEARNER_COUNT = 2;
+  private static final int MAX_RETIRED_COUNT = 4;
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(5);
+
+  private final SimulatedShard shard;
+  private final SplittableRandom random;
+  private final List<Machine> learners = new ArrayList<>();
+  private final List<Machine> retiredMachines = new ArrayList<>();
+
+  /** For each retired machine, its booking count when its successor's gate opened. */
+  private final Map<Machine, Long> finalBookingCounts = new HashMap<>();
+
+  private boolean isActive;
+
+  ReplacementFaults(SimulatedShard shard, SplittableRandom random) {
+    this.shard = shard;
+    this.random = random;
+  }
+
+  void startFaults() {
+    isActive = true;
+    // A retired machine may lack committed entries, so half of the slots stay empty.
+    List<Machine> machines = shard.listMachines();
+    RaftInvariants invariants =
+        new RaftInvariants(
+            2 * MAX_MACHINE_COUNT,
+            index -> index < machines.size() ? machines.get(index).findRunningReplica() : null);
+    shard.setEventCheck(invariants::verifyInvariants);
+    pollLearners();
+    applyFaults();
+  }
+
+  /** Lets every learner finish, so that every seed replaces a member. */
+  void endFaults() {
+    if (!isActive) {
+      return;
+    }
+    isActive = false;
+    if (learners.isEmpty() && retiredMachines.isEmpty()) {
+      learners.add(shard.startLearner(0));
+    }
+    shard.listMachines().stream().filter(this::isSpare).forEach(this::removeFaults);
+    shard.updateAddresses();
+    assertThat(shard.runUntil(learners::isEmpty, SECONDS.toNanos(15)))
+        .as("the admission of every learner, among %s", shard.listMachines())
+        .isTrue();
+    shard.updateAddresses();
+  }
+
+  private void pollLearners() {
+    for (Machine learner : List.copyOf(learners)) {
+      Machine member = shard.getMember(learner.replica);
+      if (learner.node.getGeneration() < member.node.getGeneration()) {
+        learners.remove(learner);
+        learner.node.kill();
+      } else if (learner.isInPhase(ReplicaPhase.MEMBER) && (!isActive || random.nextInt(8) == 0)) {
+        learners.remove(learner);
+        removeFaults(learner);
+        replaceMember(member, learner);
+      }
+    }
+    verifyRetiredMachines();
+    shard.world.getLoop().schedule(POLL_NANOS, this::pollLearners);
+  }
+
+  private void replaceMember(Machine previous, Machine next) {
+    shard.setMember(next);
+    // A damaged disk counts toward the tolerated minority only while its machine is the member.
+    if (previous.getMetric(Metric.STORE_RECOVERING) == 0) {
+      retiredMachines.add(previous);
+    } else {
+      previous.node.kill();
+    }
+    if (retiredMachines.size() > MAX_RETIRED_COUNT) {
+      retiredMachines.remove(0).node.kill();
+    }
+    if (random.nextBoolean()) {
+      isolateMachine(previous);
+    }
+    restoreAddressLater(shard.world.getNode(0), next.replica);
+    for (Machine machine : shard.listMachines()) {
+      if (!retiredMachines.contains(machine) || random.nextInt(4) == 0) {
+        restoreAddressLater(machine.node, next.replica);
+      }
+    }
+  }
+
+  /** A leader gains bookings by committing them, so a retired one must gain none as leader. */
+  private void verifyRetiredMachines() {
+    for (Machine machine : retiredMachines) {
+      if (machine.node.isRunning() && machine.getMetric(Metric.STORE_LEADER) == 1) {
+        long bookingCount = machine.getMetric(Metric.STORE_BOOKINGS);
+        if (finalBookingCounts.computeIfAbsent(machine, unused -> bookingCount) < bookingCount) {
+          throw new AssertionError("a retired machine commits bookings");
+        }
+      }
+    }
+  }
+
+  private void applyFaults() {
+    if (!isActive) {
+      return;
+    }
+    int step = random.nextInt(8);
+    if (step < 2) {
+      startLearner();
+    } else if (step < 5 && !learners.isEmpty()) {
+      applyFault(drawMachine(learners), true);
+    } else if (step < 6 && !retiredMachines.isEmpty()) {
+      applyFault(drawMachine(retiredMachines), false);
+    } else if (!retiredMachines.isEmpty()) {
+      useRetiredMachines();
+    }
+    scheduleWithin(random.nextBoolean() ? 60 : 1500, this::applyFaults);
+  }
+
+  private void startLearner() {
+    if (learners.size() < MAX_LEARNER_COUNT
+        && shard.listMachines().size() < MAX_MACHINE_COUNT - 1) {
+      learners.add(shard.startLearner(random.nextInt(shard.replicaCount)));
+    }
+  }
+
+  /** Gives one member the addresses of retired machines for a while, and lets them reply. */
+  private void useRetiredMachines() {
+    SimulatedNode sender = shard.getNode(random.nextInt(shard.replicaCount));
+    for (Machine retired : retiredMachines) {
+      if (random.nextBoolean()) {
+        removeFaults(retired);
+        sender.setAddress(retired.node);
+        restoreAddressLater(sender, retired.replica);
+      }
+    }
+  }
+
+  private void applyFault(Machine machine, boolean isLearner) {
+    SimulatedNode node = machine.node;
+    switch (random.nextInt(isLearner ? 5 : 3)) {
+      case 0 -> node.kill();
+      case 1 -> node.pause();
+      case 2 -> isolateMachine(machine);
+      case 3 -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + 200);
+      default -> {
+        // Once it is a member, its disk counts toward the damaged minority.
+        if (machine.isInPhase(ReplicaPhase.LEARNER)) {
+          node.kill();
+          node.getDisk().restoreFiles(Map.of());
+        }
+      }
+    }
+    scheduleWithin(
+        800,
+        () -> {
+          if (isSpare(machine)) {
+            removeFaults(machine);
+          }
+        });
+  }
+
+  private boolean isSpare(Machine machine) {
+    return learners.contains(machine) || retiredMachines.contains(machine);
+  }
+
+  private void isolateMachine(Machine machine) {
+    machine.node.setBlockedDestinations(
+        IntStream.rangeClosed(1, shard.replicaCount).boxed().toList());
+  }
+
+  private void removeFaults(Machine machine) {
+    machine.node.resume();
+    machine.node.setDelay(0);
+    machine.node.setBlockedDestinations(Set.of());
+    machine.node.getDisk().setCapacityBytes(Long.MAX_VALUE);
+    if (!machine.node.isRunning()) {
+      machine.start();
+    }
+  }
+
+  private void restoreAddressLater(SimulatedNode sender, int replica) {
+    scheduleWithin(
+        random.nextInt(4) == 0 ? 1500 : 50, () -> sender.setAddress(shard.getNode(replica)));
+  }
+
+  private Machine drawMachine(List<Machine> machines) {
+    return machines.get(random.nextInt(machines.size()));
+  }
+
+  private void scheduleWithin(long maxDelayMillis, Runnable task) {
+    shard.world.getLoop().schedule(random.nextLong(MILLISECONDS.toNanos(maxDelayMillis)), task);
+  }
+}
