@@ -16,6 +16,7 @@
   </licenses>
 
   <modules>
+    <module>test-support</module>
     <module>controls</module>
     <module>controls-servlet</module>
     <module>controls-grpc</module>
@@ -70,6 +71,11 @@
         <version>1.10.0</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>net.jqwik</groupId>
+        <artifactId>jqwik</artifactId>
+        <version>1.9.3</version>
       </dependency>
       <dependency>
         <groupId>io.microraft</groupId>
@@ -180,7 +186,6 @@
     <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
-      <version>1.9.3</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -209,10 +214,18 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
+          <configuration>
+            <!-- One JVM per 4 cores. -->
+            <forkCount>0.25C</forkCount>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.5.4</version>
+          <configuration>
+            <!-- One JVM per 5 cores, since each starts chains that run on the real clock. -->
+            <forkCount>0.2C</forkCount>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
@@ -247,6 +260,22 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>has-tests</id>
+      <activation>
+        <file>
+          <exists>src/test/java</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.marisol</groupId>
+          <artifactId>marisol-test-support</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <!-- Formatter check and Error Prone on all code, NullAway on the source. -Dquick skips them. -->
     <profile>
       <id>lint</id>

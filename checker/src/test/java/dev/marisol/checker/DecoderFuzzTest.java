@@ -21,11 +21,13 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damaged files give an invalid run or a format error, and never another exception or a hang. */
+@Tag("slow")
 class DecoderFuzzTest extends RunTest {
   private static final int ITERATION_COUNT = Integer.getInteger("fuzz.iterations", 250);
   private static final int FIRST_RECORD_OFFSET = 16;

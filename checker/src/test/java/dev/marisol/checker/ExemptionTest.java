@@ -16,6 +16,7 @@ import dev.marisol.checker.history.Outcome;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.samples.ClusterSamples;
+import dev.marisol.testing.SlowSimulation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The attempts of these tests pass gateway-0, booking-0, cache-0 and store-0-0, which leads its
  * shard.
  */
+@SlowSimulation
 class ExemptionTest extends RunTest {
   @ParameterizedTest
   @CsvSource({

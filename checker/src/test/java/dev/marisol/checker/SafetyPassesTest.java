@@ -9,6 +9,7 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.testing.SlowSimulation;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SlowSimulation
 class SafetyPassesTest extends RunTest {
   @ParameterizedTest
   @ValueSource(longs = {7, 100, 401})

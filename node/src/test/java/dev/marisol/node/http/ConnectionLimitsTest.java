@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -48,6 +49,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many, idle, abandoned and stalled connections. */
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class ConnectionLimitsTest {
   private static final String HEALTH = "GET /healthz HTTP/1.1\r\n\r\n";
   private static final String READ = "GET /v1/trains/1/days/1/availability HTTP/1.1\r\n\r\n";

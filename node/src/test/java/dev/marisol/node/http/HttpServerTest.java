@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pipelined, malformed, oversized and slow input, written byte for byte. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class HttpServerTest {
   private static final String READ = "GET /v1/trains/1/days/1/availability HTTP/1.1\r\n\r\n";
   private static final String LAST_REQUEST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";

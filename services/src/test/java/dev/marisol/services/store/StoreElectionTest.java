@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.tier.Metric;
+import dev.marisol.testing.Seeds;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -211,7 +212,7 @@ class StoreElectionTest {
   }
 
   private static void forEachLoadedShard(BiConsumer<SimulatedShard, Integer> test) {
-    for (long seed = 0; seed < Long.getLong("marisol.seedCount", SEED_COUNT); seed++) {
+    for (long seed : Seeds.streamSeeds(SEED_COUNT).toArray()) {
       SimulatedShard shard = new SimulatedShard(seed, seed % 3 == 0 ? 5 : 3);
       SplittableRandom random = new SplittableRandom(seed);
       new CheckedWorkload(shard, random.split());

@@ -2,12 +2,14 @@ package dev.marisol.services.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
+import dev.marisol.testing.Seeds;
+import dev.marisol.testing.SlowSimulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Set {@code marisol.firstSeed} and {@code marisol.seedCount} to replay a seed or to run more. */
+@SlowSimulation
 class StoreRandomFaultsTest {
   @ParameterizedTest
   @CsvSource({
@@ -29,10 +31,7 @@ class StoreRandomFaultsTest {
     "REPLACEMENT, 5"
   })
   void staysLinearizableAndConverges(FaultSchedule schedule, int replicaCount) {
-    long firstSeed = Long.getLong("marisol.firstSeed", 0);
-    LongStream.range(firstSeed, firstSeed + Long.getLong("marisol.seedCount", 25))
-        .parallel()
-        .forEach(seed -> schedule.runSeed(seed, replicaCount));
+    Seeds.streamSeeds(25).parallel().forEach(seed -> schedule.runSeed(seed, replicaCount));
   }
 
   @ParameterizedTest

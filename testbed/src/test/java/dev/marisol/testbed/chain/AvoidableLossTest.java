@@ -7,12 +7,14 @@ import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The README's known issues in which controls on lose requests that could be answered. */
+@SlowSimulation
 class AvoidableLossTest {
   @TempDir Path outputDirectory;
 

@@ -10,6 +10,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.protocol.CacheMessage;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Series of cache faults, whose loss depends on how the booking nodes use their copies. */
+@SlowSimulation
 class CacheFaultsTest {
   @TempDir Path outputDirectory;
 

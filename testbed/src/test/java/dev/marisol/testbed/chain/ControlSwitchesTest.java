@@ -7,6 +7,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.Control;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A simulation is deterministic, so a switch that had no effect would give an identical run. */
+@SlowSimulation
 class ControlSwitchesTest {
   private static final String SCENARIO =
       """

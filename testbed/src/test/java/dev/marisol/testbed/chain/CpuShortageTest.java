@@ -6,6 +6,7 @@ import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Controls on, while nodes have less CPU than they would use. */
+@SlowSimulation
 class CpuShortageTest {
   @TempDir Path outputDirectory;
 

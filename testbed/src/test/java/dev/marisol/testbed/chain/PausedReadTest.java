@@ -10,6 +10,7 @@ import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Pauses one node for 5 s before each of a series of consecutive clock readings, while seats are
  * sold through its sibling. It resumes with no change feed that could repair what it holds.
  */
+@SlowSimulation
 class PausedReadTest {
   private static final int READING_COUNT = 80;
   private static final String SCENARIO =

@@ -9,6 +9,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.runtime.simulated.SimulatedWorld;
 import dev.marisol.testbed.simulation.SimulationHooks;
 import dev.marisol.testbed.simulation.Work;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Incidents that use up the retry budgets. */
+@SlowSimulation
 class RetryIncidentsTest {
   @TempDir Path outputDirectory;
 

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Latency on every link of a tier, which failover cannot avoid, in a chain that is 85% busy. */
+@SlowSimulation
 class SharedLatencyTest {
   @TempDir Path outputDirectory;
 

@@ -12,6 +12,7 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulatedRunner;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the live page, which has only the nodes' samples, with what riders received. */
+@SlowSimulation
 class LivePageAgreementTest {
   private static final int SECOND_OF_PAGE = 9;
   private static final ScenarioDocument DOCUMENT =

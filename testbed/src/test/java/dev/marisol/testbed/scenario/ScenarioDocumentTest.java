@@ -10,6 +10,7 @@ import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Inventory;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.testing.SlowSimulation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SlowSimulation
 class ScenarioDocumentTest {
   static Scenario parseScenario(String yaml) {
     return ScenarioDocument.parse(yaml, "test.yaml").resolve();

@@ -13,6 +13,7 @@ import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulatedRunner;
+import dev.marisol.testing.SlowSimulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests explanations by removing the causes that they name, or the others, and running again. */
+@SlowSimulation
 class ExplanationCounterfactualTest {
   private static final int FIRST_SEED = Integer.getInteger("explanation.firstSeed", 1);
   private static final int COLLAPSE_COUNT = Integer.getInteger("explanation.collapses", 3);

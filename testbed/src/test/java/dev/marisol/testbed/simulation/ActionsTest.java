@@ -10,6 +10,7 @@ import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts from a chain without controls that a slowdown collapses at 5 s. */
+@SlowSimulation
 class ActionsTest {
   private static final String SLOWDOWN =
       "{at: 5s, type: slowdown, target: store, factor: 20, duration: 3s}";

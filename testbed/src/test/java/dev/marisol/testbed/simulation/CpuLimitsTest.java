@@ -8,6 +8,7 @@ import dev.marisol.checker.result.OverloadCause;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The costs are high and fixed here, so that low rates saturate a node after any calibration. */
+@SlowSimulation
 class CpuLimitsTest {
   private static final String CHAIN =
       """

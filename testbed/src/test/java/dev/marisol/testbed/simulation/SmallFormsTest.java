@@ -10,6 +10,7 @@ import dev.marisol.testbed.scenario.Machine;
 import dev.marisol.testbed.scenario.MachineSizing;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * The expected verdicts are those of the full scenarios in docs/benchmarks.md. {@code
  * SmallFormsMain} compares every form.
  */
+@SlowSimulation
 class SmallFormsTest {
   @ParameterizedTest
   @CsvSource({

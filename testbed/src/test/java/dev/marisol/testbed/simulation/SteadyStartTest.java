@@ -9,6 +9,7 @@ import dev.marisol.checker.result.Figures;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run starts in the steady state, so the time of a fault does not change its result. */
+@SlowSimulation
 class SteadyStartTest {
   @TempDir Path outputDirectory;
 

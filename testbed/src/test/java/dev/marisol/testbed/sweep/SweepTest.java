@@ -13,6 +13,7 @@ import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ScenarioException;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Confirmation;
 import dev.marisol.testbed.sweep.VulnerabilityMap.Panel;
+import dev.marisol.testing.SlowSimulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the search against a formula whose boundaries are known exactly. */
+@SlowSimulation
 class SweepTest {
   private static final ScenarioDocument DOCUMENT =
       ScenarioDocument.load("cache-restart").withAssignment("name='<i>${method}</i>'");
