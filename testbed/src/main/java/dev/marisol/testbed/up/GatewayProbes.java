@@ -42,7 +42,7 @@ final class GatewayProbes {
   }
 
   /** Returns infinity unless a 200 arrives in time. */
-  static double measureRoundTripMillis(URI url) {
+  private static double measureRoundTripMillis(URI url) {
     try {
       // Unlike HttpClient, this class lets a caller ask for a connection that is not reused.
       HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);

@@ -8,10 +8,16 @@ import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.MarisolProcess;
+import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.hosts.HostLinks;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.lang3.StringUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(180)
 @EnabledOnOs(OS.LINUX)
 class LiveCommandsIT {
+  private static final HttpClient HTTP_CLIENT = GatewayClient.createHttpClient();
   private static final List<MarisolProcess> RUNNERS = new ArrayList<>();
   private static final List<String> ASSIGNMENTS =
       List.of(
@@ -84,6 +92,38 @@ class LiveCommandsIT {
     for (int host = 0; host < 3; host++) {
       getHost(host).waitUntilHealthy();
     }
+  }
+
+  @Test
+  void livePageShowsInvalidRequestsAndAGatewayThatReadsNothing() throws Exception {
+    String pageUrl = StringUtils.substringBetween(RUNNERS.get(0).readOutput(), "live page  ", "\n");
+    String gatewayUrl =
+        JsonFiles.readFile(first.directory().resolve(ClusterFile.FILE_NAME), ClusterFile.class)
+            .gateways()
+            .get(0);
+    MarisolProcess.waitUntil(
+        "the page shows invalid requests",
+        () ->
+            fetchBody(gatewayUrl + "/nothing").contains("not_found")
+                && fetchBody(pageUrl + "data.json").contains("as invalid"));
+
+    long gatewayPid = first.getPid("gateway-0");
+    LiveChain.sendSignal("STOP", gatewayPid);
+    try {
+      MarisolProcess.waitUntil(
+          "the page shows a failed probe",
+          () -> fetchBody(pageUrl + "data.json").contains("Probes of gateway-0 fail"));
+    } finally {
+      LiveChain.sendSignal("CONT", gatewayPid);
+    }
+    MarisolProcess.waitUntil(
+        "the probes succeed", () -> !fetchBody(pageUrl + "data.json").contains("Probes of"));
+  }
+
+  private static String fetchBody(String url) throws Exception {
+    return HTTP_CLIENT
+        .send(HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.ofString())
+        .body();
   }
 
   @Test
