@@ -22,7 +22,6 @@ import dev.marisol.services.protocol.StoreMessage.PollChanges;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.store.StoreService;
-import dev.marisol.services.store.disk.DataDirectory;
 import dev.marisol.services.tier.LoadMeter;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.services.tier.Metrics;
@@ -187,11 +186,9 @@ public final class RunningNode implements RiderHandler {
     }
   }
 
-  /** Returns the current data directory of a store replica. */
-  public Optional<DataDirectory> findDataDirectory() {
-    return service instanceof StoreService store
-        ? Optional.of(store.getDirectory())
-        : Optional.empty();
+  /** Returns the service of a store replica. */
+  public Optional<StoreService> findStore() {
+    return service instanceof StoreService store ? Optional.of(store) : Optional.empty();
   }
 
   long getBacklogNanos() {

@@ -4,6 +4,7 @@ import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.services.store.ledger.HighWaterMark;
 
 /**
  * A line from the runner to a node. Each sets absolute state and is idempotent. The node answers
@@ -32,6 +33,8 @@ public sealed interface NodeCommand {
     void preloadCache(PreloadCache command);
 
     void verifyFiles();
+
+    void requireMark(RequireMark command);
   }
 
   /** Replaces the node's conditions. */
@@ -100,6 +103,17 @@ public sealed interface NodeCommand {
     @Override
     public void applyTo(Handler handler) {
       handler.verifyFiles();
+    }
+  }
+
+  /**
+   * Makes a replica refuse to lead without the bookings of {@code mark}, and send {@link
+   * NodeEvent.MarkRead} from then on. It belongs among the commands of the launch.
+   */
+  record RequireMark(HighWaterMark mark) implements NodeCommand {
+    @Override
+    public void applyTo(Handler handler) {
+      handler.requireMark(this);
     }
   }
 

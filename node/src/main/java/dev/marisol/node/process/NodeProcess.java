@@ -17,6 +17,7 @@ import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.StoreService;
 import dev.marisol.services.tier.Metric;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -52,6 +53,9 @@ final class NodeProcess implements NodeCommand.Handler {
   private final RunningNode node;
   private final RiderApi riderApi;
 
+  /** Confined to {@link #loop}. */
+  private boolean publishesMarks;
+
   private NodeProcess(NodeLaunch launch, Consumer<NodeEvent> events) throws IOException {
     this.launch = launch;
     this.events = events;
@@ -67,9 +71,7 @@ final class NodeProcess implements NodeCommand.Handler {
       }
     }
     Environment environment = runtime.getEnvironment();
-    node =
-        loop.callAndWait(
-            () -> NodeAssembly.startNode(launch.settings(), launch.nodeIndex(), environment));
+    node = loop.callAndWait(() -> startNode(environment));
     riderApi =
         new RiderApi(launch.settings().inventory(), ShadowTrains.deriveFrom(launch.token()), node);
   }
@@ -144,11 +146,34 @@ final class NodeProcess implements NodeCommand.Handler {
   /** Reads on the command thread, so that a large ledger blocks neither queries nor replication. */
   @Override
   public void verifyFiles() {
-    if (loop.callAndWait(node::findDataDirectory)
+    if (loop.callAndWait(node::findStore)
+        .map(StoreService::getDirectory)
         .filter(directory -> FileVerifier.hasIntactFiles(directory, launch.dataDirectory()))
         .isPresent()) {
       publishEvent(new NodeEvent.FilesVerified());
     }
+  }
+
+  @Override
+  public void requireMark(NodeCommand.RequireMark command) {
+    loop.runAndWait(() -> applyMark(node, command));
+  }
+
+  /** A replica gets its mark in the same task, since it could lead by the next one. */
+  private RunningNode startNode(Environment environment) {
+    RunningNode started =
+        NodeAssembly.startNode(launch.settings(), launch.nodeIndex(), environment);
+    for (NodeCommand command : launch.initialCommands()) {
+      if (command instanceof NodeCommand.RequireMark requirement) {
+        applyMark(started, requirement);
+      }
+    }
+    return started;
+  }
+
+  private void applyMark(RunningNode replica, NodeCommand.RequireMark command) {
+    replica.findStore().orElseThrow().setRequiredMark(command.mark());
+    publishesMarks = true;
   }
 
   private void listen() {
@@ -179,6 +204,9 @@ final class NodeProcess implements NodeCommand.Handler {
 
   private void publishSamples() {
     publishEvent(takeSample());
+    if (publishesMarks) {
+      node.findStore().orElseThrow().readMark(mark -> publishEvent(new NodeEvent.MarkRead(mark)));
+    }
     loop.schedule(getSampleIntervalNanos(), this::publishSamples);
   }
 

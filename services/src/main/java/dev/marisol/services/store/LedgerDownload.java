@@ -68,8 +68,7 @@ public final class LedgerDownload {
     for (int index = read.firstIndex(); index < pageEndIndex; index++) {
       BookingFormat.writeBooking(ledger.getBooking(index), output);
     }
-    return new LedgerPage(
-        output.nioBuffer(), ledger.getHash(ledger.getBooking(pageEndIndex - 1).logIndex()));
+    return new LedgerPage(output.nioBuffer(), ledger.getPrefixHash(pageEndIndex));
   }
 
   /** Returns the digest of the bookings that are saved so far. */

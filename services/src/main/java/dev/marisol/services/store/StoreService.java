@@ -39,6 +39,7 @@ import dev.marisol.services.store.leadership.ReplicaClients;
 import dev.marisol.services.store.leadership.ReplicationLatency;
 import dev.marisol.services.store.leadership.TransferBackoff;
 import dev.marisol.services.store.ledger.BookingFormat;
+import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.store.replication.Leader;
 import dev.marisol.services.store.replication.Replica;
 import dev.marisol.services.store.replication.ReplicaStatus;
@@ -51,6 +52,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +75,7 @@ public final class StoreService implements Service {
   private final TermConfirmation termConfirmation;
   private final ReplicationLatency replicationLatency;
   private final TransferBackoff transferBackoff;
+  private final MarkGuard markGuard = new MarkGuard();
   private volatile StoreControls controls;
   private int term;
   private long lastRelayNanos;
@@ -139,7 +142,7 @@ public final class StoreService implements Service {
               new SplittableRandom(environment.random().nextLong()),
               snapshotInterval,
               this::getTiming,
-              status -> queryLoop.execute(() -> applyStatus(status)));
+              this::forwardStatus);
     } catch (IOException | DataDirectoryException failure) {
       throw DataDirectoryException.refuseStart(topology, nodeIndex, failure);
     }
@@ -154,7 +157,9 @@ public final class StoreService implements Service {
     metrics.bind(Metric.STORE_TERM, () -> term);
     metrics.bind(Metric.STORE_RECOVERING, () -> replica.isRecovered() ? 0 : 1);
     metrics.bind(Metric.STORE_AWAITED_REPLICAS, replica::getAwaitedReplicas);
-    metrics.bind(Metric.STORE_DIRECTORY_CONFLICT, () -> replica.getConflict().getCode());
+    metrics.bind(
+        Metric.STORE_DIRECTORY_CONFLICT,
+        () -> markGuard.findConflict().orElse(replica.getConflict()).getCode());
     metrics.bind(Metric.STORE_GENERATION, replication::generation);
     metrics.bind(Metric.STORE_PHASE, () -> replica.getPhase().getCode());
     metrics.bind(Metric.STORE_SILENT_REPLICA, () -> replica.getLongestSilence().replica());
@@ -171,6 +176,29 @@ public final class StoreService implements Service {
 
   public DataDirectory getDirectory() {
     return replica.getDirectory();
+  }
+
+  /**
+   * Makes this replica refuse to lead unless it has the bookings of {@code mark}. Call it in the
+   * task of the query loop that starts the service.
+   */
+  public void setRequiredMark(HighWaterMark mark) {
+    markGuard.setRequiredMark(mark);
+  }
+
+  /**
+   * Passes the replica's present mark to {@code consumer} on the replication loop, unless the
+   * replica is recovering or lacks the required mark.
+   */
+  public void readMark(Consumer<HighWaterMark> consumer) {
+    replicationLoop.execute(
+        () -> {
+          if (replica.isRecovered()) {
+            markGuard
+                .findMark(getDirectory().readShardId(), getDirectory().getLedger())
+                .ifPresent(consumer);
+          }
+        });
   }
 
   public void setControls(StoreControls controls) {
@@ -310,6 +338,13 @@ public final class StoreService implements Service {
         && otherReplicas.getReplicas().contains(announcement.leaderReplica())) {
       applyStatus(new ReplicaStatus(announcement.term(), announcement.leaderReplica(), null));
     }
+  }
+
+  /** Called on the replication loop, which owns the log. */
+  private void forwardStatus(ReplicaStatus status) {
+    long shardId = getDirectory().readShardId();
+    queryLoop.execute(
+        () -> applyStatus(markGuard.filterStatus(status, shardId, getDirectory().getLedger())));
   }
 
   private void applyStatus(ReplicaStatus status) {

@@ -42,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ControlsCommand.class,
       StatusCommand.class,
       BackupCommand.class,
+      RestoreCommand.class,
       CheckCommand.class,
       CompareCommand.class,
       SweepCommand.class,

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.node.process.JvmCommand;
 import dev.marisol.node.process.NodeCommand;
@@ -35,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of this host as real processes. Confined to the group's event loop. */
 public final class ProcessCluster implements ClusterControl, Closeable {
@@ -58,6 +61,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   private final Set<Integer> verifiedNodes = new HashSet<>();
 
   private ChainSettings settings;
+  private volatile @Nullable MarkRecorder markRecorder;
 
   /** Creates a cluster that keeps its data and {@code cluster.json} in {@code directory}. */
   public ProcessCluster(
@@ -116,6 +120,11 @@ public final class ProcessCluster implements ClusterControl, Closeable {
                                 NodeConditions.HEALTHY,
                                 onStarted),
                         onReady)));
+  }
+
+  /** Holds each replica that starts from now on to the marks of {@code recorder}. Thread-safe. */
+  public void setMarkRecorder(MarkRecorder recorder) {
+    markRecorder = recorder;
   }
 
   public List<Integer> listLocalNodes() {
@@ -340,6 +349,13 @@ public final class ProcessCluster implements ClusterControl, Closeable {
       return;
     }
     processesByNode.put(node, process);
+    List<NodeCommand> initialCommands = new ArrayList<>();
+    initialCommands.add(new NodeCommand.SetConditions(conditions));
+    initialCommands.add(new NodeCommand.SetWarmUp(isChainWarmingUp));
+    if (markRecorder != null && topology.getTier(node) == Tier.STORE) {
+      initialCommands.add(
+          new NodeCommand.RequireMark(markRecorder.getMark(topology.getShard(node))));
+    }
     NodeLaunch launch =
         new NodeLaunch(
             settings,
@@ -349,9 +365,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
             layout.token(),
             disks.getDataDirectory(name).toString(),
             selfWarmUp,
-            List.of(
-                new NodeCommand.SetConditions(conditions),
-                new NodeCommand.SetWarmUp(isChainWarmingUp)));
+            initialCommands);
     limitersByNode.put(
         node, new CpuLimiter(process.getPid(), group.getLimiterTimer(), localNodeCount));
     process.sendLine(
@@ -381,6 +395,8 @@ public final class ProcessCluster implements ClusterControl, Closeable {
           .getRecorder()
           .recordSample(
               new LatestSamples.Sample(node, process.getPid(), sample.nanoTime(), values));
+    } else if (event instanceof NodeEvent.MarkRead read) {
+      requireNonNull(markRecorder).recordMark(topology.getShard(node), read.mark());
     } else if (event instanceof NodeEvent.FilesVerified) {
       verifiedNodes.add(node);
     } else {

@@ -26,6 +26,7 @@ final class ClusterConsole {
   private final LocalNodes nodes;
   private final LiveFaults faults;
   private final ActionExecutor actions;
+  private final ConflictMonitor conflicts;
   private final OtherHosts otherHosts;
   private HostMessage.Controls latestControls;
   private CompletableFuture<String> latestSwitch = CompletableFuture.completedFuture("");
@@ -38,7 +39,9 @@ final class ClusterConsole {
       ProcessGroup group,
       ProcessCluster cluster,
       FaultInjector injector,
+      ConflictMonitor conflicts,
       OtherHosts otherHosts) {
+    this.conflicts = conflicts;
     this.otherHosts = otherHosts;
     latestControls = new HostMessage.Controls(0, controls.name());
     this.scenario = scenario;
@@ -103,7 +106,10 @@ final class ClusterConsole {
                         faults.getLocalStates().mergeReports(reports),
                         nodes.samples().getSamples(),
                         nodes::isCurrent)
-                    .formatStatus(actions.getControls(), otherHosts.describeHosts()));
+                    .formatStatus(
+                        actions.getControls(),
+                        conflicts.describeConflicts(),
+                        otherHosts.describeHosts()));
   }
 
   private StoreDescription describeStore() {

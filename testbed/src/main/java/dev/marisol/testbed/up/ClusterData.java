@@ -5,6 +5,7 @@ import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.testbed.cluster.NodeDisks;
 import dev.marisol.testbed.run.JsonFiles;
+import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.Target;
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class ClusterData {
   private final Optional<DataLayout> recordedLayout;
   private final Optional<HostReplicas> recordedShare;
   private final Optional<BackupDirectory.Manifest> backup;
+  private final ChainMarks marks;
 
   /** The replicas of one host among several. A directory with only the other file has all. */
   record HostReplicas(int formatVersion, List<String> replicas) {
@@ -50,6 +52,32 @@ public final class ClusterData {
     recordedLayout = readOwnFile(path.resolve(DataLayout.FILE_NAME), DataLayout.class);
     recordedShare = readOwnFile(path.resolve(SHARE_FILE_NAME), HostReplicas.class);
     backup = new BackupDirectory(path).findManifest();
+    marks =
+        readOwnFile(path.resolve(ChainMarks.FILE_NAME), ChainMarks.class)
+            .or(() -> backup.map(manifest -> ChainMarks.fromList(manifest.shards())))
+            .orElse(ChainMarks.NONE);
+  }
+
+  /**
+   * Makes the next start in {@code path} serve its replicas' directories, whatever the chain has
+   * had before. Returns the number of bookings in the marks that this discards.
+   */
+  public static long acceptPresentData(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      throw new BadRequestException("DIR must be a directory, got " + path);
+    }
+    try (LockedDirectory unusedLock = LockedDirectory.acquire(path)) {
+      ChainMarks discarded = new ClusterData(path).marks;
+      // This file would prove that the shards without files have run. The next start writes it.
+      Files.deleteIfExists(path.resolve(DataLayout.FILE_NAME));
+      JsonFiles.replaceFile(
+          path.resolve(ChainMarks.FILE_NAME), discarded.restoreAt(System.currentTimeMillis()));
+      return discarded.shards().values().stream().mapToLong(HighWaterMark::bookingCount).sum();
+    }
+  }
+
+  ChainMarks getMarks() {
+    return marks;
   }
 
   /**
@@ -238,16 +266,15 @@ public final class ClusterData {
     boolean hasInvalidFiles = names.stream().map(this::findReplica).anyMatch(Optional::isPresent);
     boolean hasDirectory = names.stream().map(dataDirectory::resolve).anyMatch(Files::isDirectory);
     boolean hasRun = recordedLayout.isPresent() || (!replicas.isEmpty() && !hasDirectory);
-    if (hasRun || hasInvalidFiles) {
+    if (hasInvalidFiles || (hasRun && !marks.hasPendingRestore())) {
       throw new BadRequestException(
-          "%s has no %s of %s; restore them, or to start that shard without its bookings, delete %s%s and create the directory %s"
+          "%s has no %s of %s; put them back, or to start that shard without its bookings, %srun marisol restore %s"
               .formatted(
                   dataDirectory,
                   hasInvalidFiles ? "valid files" : "files",
                   shardName,
-                  hasInvalidFiles ? "its files and " : "",
-                  path.resolve(DataLayout.FILE_NAME),
-                  dataDirectory.resolve(names.get(0))));
+                  hasInvalidFiles ? "delete its files and " : "",
+                  path));
     }
   }
 

@@ -13,21 +13,24 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Reports the replicas whose data directory contradicts their shard. Confined to the loop. */
-record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples) {
+/**
+ * Reports the replicas whose data directory contradicts their shard or its high-water mark.
+ * Confined to the loop.
+ */
+record ConflictMonitor(
+    Topology topology, EventLoop loop, LatestSamples samples, Supplier<ChainMarks> marks) {
   private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** Much longer than the election of a shard whose replicas all run. */
   private static final long ELECTION_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
-  static List<String> describeConflicts(Topology topology, Collection<Sample> samples) {
-    return samples.stream()
-        .filter(sample -> getConflict(sample) != DirectoryConflict.NONE)
-        .map(sample -> describeConflict(topology, sample))
-        .toList();
+  /** Returns a line for each present conflict. */
+  List<String> describeConflicts() {
+    return describeConflicts(samples.getSamples());
   }
 
   static DirectoryConflict getConflict(Sample sample) {
@@ -42,13 +45,13 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples)
 
   /** Prints each conflict that is not in {@code printed}, now and whenever one appears. */
   void printConflicts(PrintWriter out, List<String> printed) {
-    List<String> conflicts = describeConflicts(topology, samples.getSamples());
+    List<String> conflicts = describeConflicts();
     conflicts.stream().filter(conflict -> !printed.contains(conflict)).forEach(out::println);
     loop.schedule(POLL_INTERVAL_NANOS, () -> printConflicts(out, conflicts));
   }
 
   private void pollConflicts(CompletableFuture<?> elections) {
-    List<String> conflicts = describeConflicts(topology, listBlockedSamples());
+    List<String> conflicts = describeConflicts(listBlockedSamples());
     if (!conflicts.isEmpty()) {
       elections.completeExceptionally(
           new BadRequestException(String.join(System.lineSeparator(), conflicts)));
@@ -57,10 +60,38 @@ record ConflictMonitor(Topology topology, EventLoop loop, LatestSamples samples)
     }
   }
 
+  /**
+   * Beside a majority that contradicts the mark, a replica in conflict may hold the shard's own
+   * directory. The advice to move that one away is left out.
+   */
+  private List<String> describeConflicts(Collection<Sample> candidates) {
+    Set<Integer> shardsAgainstMark =
+        candidates.stream()
+            .filter(sample -> getConflict(sample).concernsMark())
+            .map(sample -> topology.getShard(sample.node()))
+            .collect(Collectors.toSet());
+    return candidates.stream()
+        .filter(sample -> getConflict(sample) != DirectoryConflict.NONE)
+        .filter(
+            sample ->
+                getConflict(sample).concernsMark()
+                    || !shardsAgainstMark.contains(topology.getShard(sample.node())))
+        .map(this::describeConflict)
+        .toList();
+  }
+
   /** Where the operator must choose between directories, each comes with its booking count. */
-  private static String describeConflict(Topology topology, Sample sample) {
+  private String describeConflict(Sample sample) {
     DirectoryConflict conflict = getConflict(sample);
     String description = conflict.describeConflict(topology, sample.node());
+    if (conflict.concernsMark() || conflict == DirectoryConflict.LOG_LOST) {
+      return "%s. %s has %d bookings, and the high-water mark is %d"
+          .formatted(
+              description,
+              topology.getNodeName(sample.node()),
+              sample.getValue(Metric.STORE_BOOKINGS),
+              marks.get().getMark(topology.getShard(sample.node())).bookingCount());
+    }
     return conflict == DirectoryConflict.UNDECIDED || conflict == DirectoryConflict.SKIPPED_ENTRIES
         ? "%s. Bookings that %s knows to be committed: %d"
             .formatted(

@@ -28,6 +28,8 @@ sealed interface HostMessage {
    *
    * @param nodes those that have a process
    * @param nodesWithFiles the replicas whose directories held files when the host started
+   * @param marks all that the host knows of, from its file, its replicas and other hosts
+   * @param observedMarks those that its replicas have reported since it started
    * @param awaitedFaultIds the faults that this host has sent, and that may still be applied
    */
   record Report(
@@ -37,6 +39,8 @@ sealed interface HostMessage {
       NodeStates states,
       Controls controls,
       Set<Integer> nodesWithFiles,
+      ChainMarks marks,
+      ChainMarks observedMarks,
       Set<Long> awaitedFaultIds)
       implements HostMessage {
     public Report {
@@ -44,6 +48,8 @@ sealed interface HostMessage {
       nodesWithFiles = Set.copyOf(nodesWithFiles);
       awaitedFaultIds = Set.copyOf(awaitedFaultIds);
       requireNonNull(states, "states");
+      requireNonNull(marks, "marks");
+      requireNonNull(observedMarks, "observedMarks");
       requireNonNull(controls, "controls");
     }
 

@@ -12,7 +12,6 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.cluster.ClusterLayout;
-import dev.marisol.testbed.cluster.NodeDisks;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.FaultInjector;
@@ -29,9 +28,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +42,9 @@ public final class InteractiveCluster {
    * time. It is longer than a conflict needs to fail the start.
    */
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(12);
+
+  /** The time in which the replicas report the bookings from before a signal, for their marks. */
+  private static final Duration MARK_DELAY = Duration.ofMillis(300);
 
   private final Scenario scenario;
   private final ControlSet controls;
@@ -82,10 +83,13 @@ public final class InteractiveCluster {
       try (ProcessGroup group =
               new ProcessGroup(path, ClusterDirectory.ADDRESS_FILES, this::handleEvent);
           ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path)) {
-        Thread shutdownHook = new Thread(() -> stopOnSignal(group, directory), "stop-cluster");
+        MarkFile markFile = new MarkFile(data.getMarks(), group, out);
+        cluster.setMarkRecorder(markFile);
+        Thread shutdownHook =
+            new Thread(() -> stopOnSignal(group, directory, markFile), "stop-cluster");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try {
-          startCluster(directory, data, layout, ports, group, cluster);
+          startCluster(directory, data, markFile, layout, ports, group, cluster);
           group.runOnLoop(CompletableFuture::new);
         } finally {
           removeShutdownHook(shutdownHook);
@@ -98,6 +102,7 @@ public final class InteractiveCluster {
   private void startCluster(
       ClusterDirectory directory,
       ClusterData data,
+      MarkFile markFile,
       ClusterLayout layout,
       PortLease ports,
       ProcessGroup group,
@@ -112,7 +117,8 @@ public final class InteractiveCluster {
                 topology,
                 layout,
                 group,
-                data.listNodesWithFiles(topology, layout.listLocalNodes()));
+                data.listNodesWithFiles(topology, layout.listLocalNodes()),
+                markFile);
     FaultInjector injector =
         new FaultInjector(
             scenario.topology(),
@@ -123,29 +129,21 @@ public final class InteractiveCluster {
             group.getRecorder()::recordEvent);
     ConflictMonitor conflicts =
         new ConflictMonitor(
-            scenario.topology(), group.getLoop(), group.getRecorder().getLatestSamples());
+            scenario.topology(),
+            group.getLoop(),
+            group.getRecorder().getLatestSamples(),
+            markFile::getMarks);
     ClusterConsole console =
-        new ClusterConsole(scenario, controls, layout, group, cluster, injector, otherHosts);
+        new ClusterConsole(
+            scenario, controls, layout, group, cluster, injector, conflicts, otherHosts);
     group.getLoop().execute(() -> otherHosts.startReports(console));
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
     }
-    requireNoReplacedShard(data.findNewShard(topology, layout.listLocalNodes()), otherHosts, group);
-    Set<Integer> lostShards = data.listLostShards(topology, layout.listLocalNodes());
-    Optional<Integer> emptyShard =
-        group.runOnLoop(
-            () ->
-                Futures.limitTime(
-                    group.getLoop(),
-                    STARTUP_TIMEOUT,
-                    "the wait for a host with files of the shards " + lostShards,
-                    otherHosts.findShardWithoutFiles(lostShards)));
-    if (emptyShard.isPresent()) {
-      throw new BadRequestException(
-          "no host has files of store-%d; restore them, or to start that shard without its bookings, delete %s and any damaged files of the shard, and create its replicas' directories, on every host"
-              .formatted(emptyShard.get(), DataLayout.FILE_NAME));
-    }
+    new StartCheck(topology, layout, group, data, markFile, otherHosts)
+        .requireOwnData(STARTUP_TIMEOUT);
     data.prepareStart(topology, layout.listLocalNodes());
+    group.getLoop().execute(markFile::startSaving);
     out.printf("Starting %d nodes with controls %s.%n", layout.listLocalNodes().size(), controls);
     group.runOnLoop(
         () ->
@@ -192,28 +190,6 @@ public final class InteractiveCluster {
         "Serving; addresses are in %s. Ctrl-C stops.%n", path.resolve(ClusterFile.FILE_NAME));
     out.printf("  live page  %s/%n", consoleUrl);
     out.printf("  try        curl %s/v1/trains/0/days/0/availability%n", gateways.get(0));
-  }
-
-  /** A new directory cannot tell a new chain from one whose shard has its only files elsewhere. */
-  private void requireNoReplacedShard(
-      Optional<Integer> newShard, OtherHosts otherHosts, ProcessGroup group)
-      throws IOException, InterruptedException {
-    if (newShard.isPresent()
-        && group.runOnLoop(
-            () ->
-                Futures.limitTime(
-                    group.getLoop(),
-                    STARTUP_TIMEOUT,
-                    "the wait for the other hosts",
-                    otherHosts.hasChainRun()))) {
-      Topology topology = scenario.topology();
-      Path replicaDirectory =
-          path.resolve(NodeDisks.DIRECTORY_NAME)
-              .resolve(topology.getNodeName(topology.getStoreIndex(newShard.get(), 0)));
-      throw new BadRequestException(
-          "the chain has run on another host, but %s has no files of store-%d, which only this host holds; give this host's earlier --output, or to start that shard without its bookings, create the directory %s"
-              .formatted(path, newShard.get(), replicaDirectory));
-    }
   }
 
   private CompletableFuture<Void> startNodes(
@@ -265,9 +241,11 @@ public final class InteractiveCluster {
   }
 
   /** Acknowledged bookings are already synced, so SIGKILL is a clean stop. */
-  private void stopOnSignal(ProcessGroup group, ClusterDirectory directory) {
+  private void stopOnSignal(ProcessGroup group, ClusterDirectory directory, MarkFile markFile) {
     try {
+      LockSupport.parkNanos(MARK_DELAY.toNanos());
       group.killProcesses();
+      markFile.saveMarks();
       directory.deleteAddresses();
     } catch (IOException exception) {
       out.println("cannot clean up " + path + ": " + exception);

@@ -27,7 +27,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -51,6 +50,7 @@ final class NetworkedHosts implements OtherHosts {
   private final ClusterLayout layout;
   private final ProcessGroup group;
   private final Set<Integer> nodesWithFiles;
+  private final MarkFile markFile;
   private final HostLinks<HostMessage> links;
   private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
@@ -63,7 +63,9 @@ final class NetworkedHosts implements OtherHosts {
       Topology topology,
       ClusterLayout layout,
       ProcessGroup group,
-      Set<Integer> nodesWithFiles) {
+      Set<Integer> nodesWithFiles,
+      MarkFile markFile) {
+    this.markFile = markFile;
     this.nodesWithFiles = nodesWithFiles;
     this.hosts = hosts;
     this.topology = topology;
@@ -120,21 +122,16 @@ final class NetworkedHosts implements OtherHosts {
   }
 
   @Override
-  public CompletableFuture<Boolean> hasChainRun() {
-    BooleanSupplier hasRun =
-        () ->
-            reportsByHost.values().stream()
-                .map(ReceivedReport::report)
-                .anyMatch(report -> report.isServing() || !report.nodesWithFiles().isEmpty());
+  public CompletableFuture<List<Report>> waitForReports() {
     return Futures.waitUntil(
             group.getLoop(),
             () ->
-                hasRun.getAsBoolean()
+                isChainServing
                     || ((!reportsByHost.isEmpty() || layout.hostCount() == 1)
                         && IntStream.range(0, topology.storeShards())
                             .flatMap(this::streamOtherReplicas)
                             .allMatch(node -> findReport(node).isPresent())))
-        .thenApply(known -> hasRun.getAsBoolean());
+        .thenApply(known -> reportsByHost.values().stream().map(ReceivedReport::report).toList());
   }
 
   @Override
@@ -358,6 +355,8 @@ final class NetworkedHosts implements OtherHosts {
         console.getFaults().getLocalStates(),
         console.getLatestControls(),
         nodesWithFiles,
+        markFile.getMarks(),
+        markFile.getObservedMarks(),
         awaitedFaultIds);
   }
 
@@ -428,6 +427,7 @@ final class NetworkedHosts implements OtherHosts {
 
   private void receiveReport(Report report, long requestNanos) {
     reportsByHost.put(report.host(), new ReceivedReport(report, requestNanos));
+    markFile.receiveReport(report);
     if (report.isServing()) {
       isChainServing = true;
     }

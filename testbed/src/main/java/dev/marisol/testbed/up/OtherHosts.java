@@ -21,9 +21,12 @@ interface OtherHosts {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
-  /** Completes with whether another host serves or has a replica's files, once that is known. */
-  default CompletableFuture<Boolean> hasChainRun() {
-    return CompletableFuture.completedFuture(false);
+  /**
+   * Completes with the latest reports of the other hosts, once one of them serves, or all that have
+   * a replica have reported. These know every mark that a starting shard could contradict.
+   */
+  default CompletableFuture<List<HostMessage.Report>> waitForReports() {
+    return CompletableFuture.completedFuture(List.of());
   }
 
   /** Completes with a line for each host or node that switches later, or fails if a node died. */

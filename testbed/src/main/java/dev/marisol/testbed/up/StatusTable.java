@@ -28,7 +28,7 @@ record StatusTable(
     Topology topology, NodeStates states, Collection<Sample> samples, Predicate<Sample> isCurrent) {
   private static final String ROW_FORMAT = "%-12s %8s  %-10s %12s %7s %10s %10s %10s%n";
 
-  String formatStatus(ControlSet controls, List<String> notes) {
+  String formatStatus(ControlSet controls, List<String> conflicts, List<String> notes) {
     Map<Integer, Sample> samplesByNode =
         samples.stream().collect(Collectors.toMap(Sample::node, Function.identity()));
     StringBuilder table = new StringBuilder();
@@ -46,7 +46,7 @@ record StatusTable(
             .append(System.lineSeparator());
       }
     }
-    Stream.of(ConflictMonitor.describeConflicts(topology, samples), states.failures(), notes)
+    Stream.of(conflicts, states.failures(), notes)
         .flatMap(List::stream)
         .forEach(line -> table.append(line).append(System.lineSeparator()));
     List<String> faults = new ArrayList<>();

@@ -21,7 +21,8 @@ class ConflictMonitorTest {
   private final EventLoop loop = world.getLoop();
   private final LatestSamples samples = new LatestSamples(loop);
   private final CompletableFuture<?> elections =
-      new ConflictMonitor(topology, loop, samples).failIfBlocked(new CompletableFuture<>());
+      new ConflictMonitor(topology, loop, samples, () -> ChainMarks.NONE)
+          .failIfBlocked(new CompletableFuture<>());
 
   @Test
   void givesLateReplicaTheTimeOfAnElection() {

@@ -207,7 +207,7 @@ class DirectoriesIT {
             assertThat(second.waitForExit()).isEqualTo(2);
           }
         }
-        Files.createDirectories(output.resolve("1/data/store-0-0"));
+        new LiveChain(output.resolve("1")).runCommand(0, "restore");
         try (MarisolProcess second = startHost(TOPOLOGY, 2, 1, basePort)) {
           second.waitForOutput("Serving");
         }

@@ -2,6 +2,7 @@ package dev.marisol.testbed.up;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.hosts.MessageFuzzer;
 import dev.marisol.testbed.up.HostMessage.Controls;
@@ -22,6 +23,7 @@ class HostMessageTest {
   static List<HostMessage> listMessages() {
     NodeReport node = new NodeReport(1, 7, 5, 5, Collections.nCopies(METRIC_COUNT, 0L));
     Controls controls = new Controls(1, "on");
+    ChainMarks marks = ChainMarks.fromList(List.of(new HighWaterMark(3, 4, 5)));
     NodeStates states =
         new NodeStates(
             Set.of(3),
@@ -32,7 +34,16 @@ class HostMessageTest {
             List.of("failure"),
             List.of(new NodeStates.FaultSummary(7, "pause cache", false)));
     return List.of(
-        new Report(1, true, List.of(node), states, controls, Set.of(node.node()), Set.of(7L)),
+        new Report(
+            1,
+            true,
+            List.of(node),
+            states,
+            controls,
+            Set.of(node.node()),
+            marks,
+            marks,
+            Set.of(7L)),
         controls,
         new FaultKeys(7, "kill cache", Map.of("type", "kill"), false));
   }

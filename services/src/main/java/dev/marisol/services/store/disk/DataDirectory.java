@@ -4,6 +4,7 @@ import dev.marisol.runtime.Storage;
 import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.BookSeat;
 import dev.marisol.services.store.ledger.BookingLedger;
+import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.store.ledger.SavedBooking;
 import java.io.IOException;
 import java.util.Collection;
@@ -106,6 +107,16 @@ public final class DataDirectory {
   /** Returns the history, with ledger hashes at its own checkpoints and at {@code logIndexes}. */
   public History readHistory(Collection<Long> logIndexes) {
     return historyReader.readHistory(logIndexes);
+  }
+
+  /**
+   * Returns the id of the shard's first term, or {@link HighWaterMark#UNKNOWN_ID} unless the log
+   * lists that term and shows that it is committed.
+   */
+  public long readShardId() {
+    List<TermStart> origin = log.listTermStarts(1);
+    boolean isCommitted = log.getCommitIndex() > 0 || log.getSnapshot().position().index() > 0;
+    return isCommitted && !origin.isEmpty() ? origin.get(0).id() : HighWaterMark.UNKNOWN_ID;
   }
 
   /** Returns the size of both files. Thread-safe. */

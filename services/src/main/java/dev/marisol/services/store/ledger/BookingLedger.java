@@ -154,6 +154,11 @@ public final class BookingLedger {
     lastLogIndex = booking.logIndex();
   }
 
+  /** Returns the hash chain of the first {@code bookingCount} bookings. */
+  public synchronized long getPrefixHash(int bookingCount) {
+    return hashes.getLong(bookingCount);
+  }
+
   /** Returns the hash chain of the bookings up to {@code logIndex}. */
   public synchronized long getHash(long logIndex) {
     int minCount = logIndex >= lastLogIndex ? bookings.size() : 0;

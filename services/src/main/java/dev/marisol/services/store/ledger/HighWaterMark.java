@@ -19,4 +19,21 @@ public record HighWaterMark(long shardId, int bookingCount, long hash) {
       throw new IllegalArgumentException("bookingCount must be at least 0, got " + bookingCount);
     }
   }
+
+  /** Returns whether this mark's id and {@code otherId} are both known, and differ. */
+  public boolean hasOtherId(long otherId) {
+    return shardId != UNKNOWN_ID && otherId != UNKNOWN_ID && shardId != otherId;
+  }
+
+  /** Returns whether the two marks alone prove that they are not of one shard. */
+  public boolean contradicts(HighWaterMark other) {
+    return hasOtherId(other.shardId) || (bookingCount == other.bookingCount && hash != other.hash);
+  }
+
+  /** Returns the higher of two marks of one shard, with the id of either. */
+  public HighWaterMark mergeWith(HighWaterMark other) {
+    HighWaterMark higher = other.bookingCount > bookingCount ? other : this;
+    return new HighWaterMark(
+        shardId == UNKNOWN_ID ? other.shardId : shardId, higher.bookingCount, higher.hash);
+  }
 }

@@ -22,7 +22,11 @@ public enum DirectoryConflict {
   UNWRITABLE(5, "cannot be written"),
   LOG_LOST(
       6,
-      "has a bookings.log and a raft.log that do not match, and no replica holds the bookings between them");
+      "has a bookings.log and a raft.log that do not match, and no replica holds the bookings between them"),
+
+  /** Only a leader has this and the next conflict, which concern its whole shard. */
+  BEHIND_MARK(7, "lack bookings that the chain has had"),
+  CONTRADICTS_MARK(8, "are new, or from another chain, or from a copy that ran by itself");
 
   private final int code;
   private final String cause;
@@ -53,9 +57,20 @@ public enum DirectoryConflict {
     return this == UNWRITABLE || this == LOG_LOST;
   }
 
+  /** Returns whether the shard's directories contradict the high-water mark of a host. */
+  public boolean concernsMark() {
+    return this == BEHIND_MARK || this == CONTRADICTS_MARK;
+  }
+
   /** Tells an operator the replica, the cause and the repair. */
   public String describeConflict(Topology topology, int nodeIndex) {
     String name = topology.getNodeName(nodeIndex);
+    if (concernsMark()) {
+      return ("store-%d does not serve: by DIR/high-water-marks.json, the directories that elected %s"
+              + " %s. Stop the chain, move them away, and put back the shard's own. To serve them as"
+              + " they are and sell the missing seats again, run marisol restore DIR")
+          .formatted(topology.getShard(nodeIndex), name, cause);
+    }
     if (this == UNWRITABLE) {
       return ("%1$s does not vote or serve: its data directory %2$s, and DIR/logs/%1$s.log has the"
               + " error. If the disk is full, free 4 MiB for each replica, and room for new bookings."

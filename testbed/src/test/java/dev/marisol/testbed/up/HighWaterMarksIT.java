@@ -1,0 +1,186 @@
+package dev.marisol.testbed.up;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.marisol.node.process.PortLease;
+import dev.marisol.testbed.MarisolProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.ArrayUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Directories that look healthy to their replicas, but are not the chain's latest. */
+@Timeout(180)
+@EnabledOnOs(OS.LINUX)
+class HighWaterMarksIT {
+  @TempDir private Path root;
+  private final List<MarisolProcess> processes = new ArrayList<>();
+
+  @AfterEach
+  void stopProcesses() {
+    processes.forEach(MarisolProcess::close);
+  }
+
+  @Test
+  void oldDirectoryServesOnlyAfterARestore() throws Exception {
+    MarisolProcess up = startServing("chain", 1);
+    LiveChain chain = new LiveChain(root.resolve("chain"));
+    RiderClient riders = new RiderClient(chain.directory());
+    riders.bookSeats(0, 5);
+    replaceDirectory("chain/data", "old");
+    riders.bookSeats(5, 8);
+    assertThat(chain.runCommand(2, "restore")).contains("in use");
+    // No wait follows the last booking, so only the stop itself can save its mark.
+    stopProcess(up);
+    replaceDirectory("old", "chain/data");
+
+    assertRefused(startUp("chain", 1), 3, "has 5 bookings, and the high-water mark is 8");
+    assertThat(chain.runCommand(0, "restore")).contains("8 bookings");
+    startServing("chain", 1);
+    assertThat(new RiderClient(chain.directory()).listMissingBookings(8)).containsExactly(5, 6, 7);
+  }
+
+  @Test
+  void shardThatRestartsOnOldDirectoriesAnswersNothing() throws Exception {
+    MarisolProcess up = startServing("chain", 3);
+    LiveChain chain = new LiveChain(root.resolve("chain"));
+    RiderClient riders = new RiderClient(chain.directory());
+    riders.bookSeats(0, 5);
+    chain.injectFault(0, "kill store-0");
+    replaceDirectory("chain/data", "old");
+    chain.injectFault(0, "restart store-0 --duration=1ms --wait");
+    riders.bookSeats(5, 8);
+    waitForMark("chain", 8);
+    chain.injectFault(0, "kill store-0");
+    replaceDirectory("chain/data", "latest");
+    replaceDirectory("old", "chain/data");
+    chain.injectFault(0, "restart store-0 --duration=1ms --wait");
+
+    up.waitForOutput("has 5 bookings, and the high-water mark is 8");
+    assertThat(riders.sendRequest("GET", 7)).isGreaterThanOrEqualTo(503);
+    assertThat(riders.sendRequest("PUT", 9)).isGreaterThanOrEqualTo(503);
+
+    chain.injectFault(0, "kill store-0");
+    replaceDirectory("latest", "chain/data");
+    chain.injectFault(0, "restart store-0 --duration=1ms --wait");
+    assertThat(riders.listMissingBookings(8)).isEmpty();
+  }
+
+  /** The chain has no booking yet, so only its id tells the two apart. */
+  @Test
+  void majorityOfAnotherChainIsNotServed() throws Exception {
+    stopProcess(startServing("chain", 3));
+    MarisolProcess other = startServing("other", 3);
+    new RiderClient(root.resolve("other")).bookSeats(0, 3);
+    stopProcess(other);
+    replaceDirectory("other/data/store-0-0", "chain/data/store-0-0");
+    replaceDirectory("other/data/store-0-1", "chain/data/store-0-1");
+
+    MarisolProcess refused = startUp("chain", 3);
+    assertRefused(refused, 3, "from another chain");
+    assertThat(refused.readOutput()).doesNotContain("store-0-2");
+  }
+
+  /** Host 1 has the only replica, and returns as from an image of its whole disk. */
+  @Test
+  void otherHostRemembersWhatAnOldImageOfAHostLacks() throws Exception {
+    try (PortLease ports = new PortLease()) {
+      int basePort = ports.acquirePorts(2 + 3 * 4);
+      MarisolProcess first = startHost(0, basePort);
+      MarisolProcess second = startHost(1, basePort);
+      first.waitForOutput("Serving");
+      second.waitForOutput("Serving");
+      RiderClient riders = new RiderClient(root.resolve("0"));
+      riders.bookSeats(0, 5);
+      waitForMark("1", 5);
+      replaceDirectory("1", "image");
+      riders.bookSeats(5, 8);
+      waitForMark("0", 8);
+      stopProcess(second);
+      replaceDirectory("image", "1");
+
+      assertRefused(startHost(1, basePort), 3, "has 5 bookings, and the high-water mark is 8");
+      new LiveChain(root.resolve("1")).runCommand(0, "restore");
+      second = startHost(1, basePort);
+      second.waitForOutput("Serving");
+      assertThat(riders.listMissingBookings(8)).containsExactly(5, 6, 7);
+      waitForMark("0", 5);
+
+      stopProcess(second);
+      replaceDirectory("image", "1");
+      Path marksFile = root.resolve("1").resolve(ChainMarks.FILE_NAME);
+      Files.writeString(
+          marksFile, Files.readString(marksFile).replaceAll("(\"shard_id\" : )[0-9]+", "$11"));
+      assertRefused(startHost(1, basePort), 2, "directories of different chains");
+    }
+  }
+
+  private void waitForMark(String name, int bookingCount) throws Exception {
+    MarisolProcess.waitUntil(
+        "a mark of " + bookingCount,
+        () ->
+            new ClusterData(root.resolve(name)).getMarks().getMark(0).bookingCount()
+                == bookingCount);
+  }
+
+  private static void assertRefused(MarisolProcess up, int expectedStatus, String expectedMessage)
+      throws Exception {
+    MarisolProcess.waitUntil(
+        "a refusal or a start",
+        () -> !up.getHandle().isAlive() || up.readOutput().contains("Serving"));
+    assertThat(up.readOutput()).doesNotContain("Serving").contains(expectedMessage);
+    assertThat(up.waitForExit()).isEqualTo(expectedStatus);
+  }
+
+  private void replaceDirectory(String source, String destination) throws IOException {
+    FileUtils.deleteDirectory(root.resolve(destination).toFile());
+    FileUtils.copyDirectory(root.resolve(source).toFile(), root.resolve(destination).toFile());
+  }
+
+  private static void stopProcess(MarisolProcess up) throws Exception {
+    up.getHandle().destroy();
+    assertThat(up.waitForExit()).isZero();
+  }
+
+  private MarisolProcess startServing(String name, int replicaCount) throws Exception {
+    MarisolProcess up = startUp(name, replicaCount);
+    up.waitForOutput("Serving");
+    return up;
+  }
+
+  private MarisolProcess startHost(int hostIndex, int basePort) throws IOException {
+    return startUp(
+        Integer.toString(hostIndex),
+        1,
+        "--hosts=127.0.0.1,127.0.0.1",
+        "--bind=127.0.0.1",
+        "--host-index=" + hostIndex,
+        "--base-port=" + basePort);
+  }
+
+  private MarisolProcess startUp(String name, int replicaCount, String... options)
+      throws IOException {
+    MarisolProcess up =
+        new MarisolProcess(
+            Files.createTempDirectory(root, "up"),
+            ArrayUtils.insert(
+                0,
+                options,
+                "up",
+                "--scale=0.1",
+                "--set=topology={gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: %d}"
+                    .formatted(replicaCount),
+                "--output=" + root.resolve(name)));
+    processes.add(up);
+    return up;
+  }
+}
