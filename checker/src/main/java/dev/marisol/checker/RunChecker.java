@@ -15,6 +15,7 @@ import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.checker.verdict.AmplificationCheck;
+import dev.marisol.checker.verdict.CpuMarginCheck;
 import dev.marisol.checker.verdict.RecoveryCheck;
 import dev.marisol.checker.verdict.RunEvents;
 import dev.marisol.checker.verdict.ServiceCheck;
@@ -108,9 +109,15 @@ public final class RunChecker {
       promises.put(Promise.AMPLIFICATION, amplification.createResult().prefixSummary(scope));
     }
     if (valid) {
-      promises.put(Promise.RECOVERY, recovery.createResult());
+      // Such a run has no verdict, but its record still shows which promises it broke.
+      invalidReasons = CpuMarginCheck.findProblems(events, recovery.getVerdict());
+      valid = invalidReasons.isEmpty();
     } else {
       promises.replaceAll((promise, result) -> promise.isSafety() ? result : markUnknown(result));
+    }
+    if (valid) {
+      promises.put(Promise.RECOVERY, recovery.createResult());
+    } else {
       promises.put(
           Promise.RECOVERY, new PromiseResult(PromiseStatus.UNKNOWN, "The run is invalid."));
     }

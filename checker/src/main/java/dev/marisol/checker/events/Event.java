@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.marisol.checker.result.Verdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.ProcessDied.class, name = "process_died"),
   @JsonSubTypes.Type(value = Event.ChainDescribed.class, name = "chain_described"),
   @JsonSubTypes.Type(value = Event.ScenarioDescribed.class, name = "scenario_described"),
+  @JsonSubTypes.Type(value = Event.CpuCostsVaried.class, name = "cpu_costs_varied"),
   @JsonSubTypes.Type(value = Event.Verified.class, name = "verified"),
   @JsonSubTypes.Type(value = Event.RunFailed.class, name = "run_failed"),
   @JsonSubTypes.Type(value = Event.RunEnded.class, name = "run_ended"),
@@ -173,6 +175,22 @@ public sealed interface Event {
   record ScenarioDescribed(
       long timeNanos, long relapseDelayNanos, int riderRetryCount, boolean ridersHedge)
       implements Event {}
+
+  /**
+   * A simulation was repeated with other CPU costs. Its time is not recorded, and is 0. Absent
+   * before version 5 of the format.
+   *
+   * @param costFactor multiplied every cost in the repeat
+   * @param verdict that of the repeat
+   * @param nodeName the node that came closest to its CPU in this run
+   */
+  record CpuCostsVaried(long timeNanos, double costFactor, Verdict verdict, String nodeName)
+      implements Event {
+    public CpuCostsVaried {
+      requireNonNull(verdict, "verdict");
+      requireNonNull(nodeName, "nodeName");
+    }
+  }
 
   /** A node or generator ended although no fault stopped it. */
   record ProcessDied(long timeNanos, String name, String reason) implements Event {}

@@ -9,8 +9,11 @@ import java.util.function.ToLongFunction;
  *
  * @param schedule of the loop that serves requests
  * @param overheadNanos is called once for each occurrence, and returns its CPU time
+ * @param requestWeight the number of real requests that one simulated request stands for, which
+ *     divides the number of frames and connections that one poll takes
  */
-public record CpuModel(PollSchedule schedule, ToLongFunction<Overhead> overheadNanos) {
+public record CpuModel(
+    PollSchedule schedule, ToLongFunction<Overhead> overheadNanos, double requestWeight) {
   /** A message that may stand for a new connection, of which a poll accepts only a few. */
   public interface ConnectingMessage extends Message {
     boolean opensConnection();

@@ -36,6 +36,8 @@ final class PollingLoop extends SimulatedLoop {
 
   private final SimulatedCpu cpu;
   private final LoopPacer pacer;
+  private final int maxAcceptCount;
+  private final int maxFrameCount;
   private final Queue<Queue<Input>> readableSockets = new ArrayDeque<>();
   private final Queue<Event> dueTimers = new ArrayDeque<>();
   private final Queue<Event> tasks = new ArrayDeque<>();
@@ -64,6 +66,8 @@ final class PollingLoop extends SimulatedLoop {
       PollSchedule schedule) {
     super(scheduler, clockOffsetNanos, crashHandler);
     this.cpu = cpu;
+    maxAcceptCount = cpu.scaleRequestCount(Sockets.MAX_ACCEPTS_PER_POLL);
+    maxFrameCount = cpu.scaleRequestCount(MAX_FRAMES_PER_READ);
     pacer = new LoopPacer(schedule, 0, scheduler.nanoTime());
     continueAt(scheduler.nanoTime());
   }
@@ -241,10 +245,7 @@ final class PollingLoop extends SimulatedLoop {
     cpu.chargeOverhead(CpuModel.Overhead.SOCKET_CALL);
     pacer.recordSocketRead();
     pacer.detectStall(scheduler.nanoTime());
-    int maxCount =
-        socketBuffer.element().opensConnection()
-            ? Sockets.MAX_ACCEPTS_PER_POLL
-            : MAX_FRAMES_PER_READ;
+    int maxCount = socketBuffer.element().opensConnection() ? maxAcceptCount : maxFrameCount;
     while (!socketBuffer.isEmpty() && readInput.size() < maxCount) {
       readInput.add(socketBuffer.remove());
     }

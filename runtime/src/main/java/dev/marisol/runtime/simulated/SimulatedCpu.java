@@ -30,6 +30,11 @@ final class SimulatedCpu {
     return usedNanos;
   }
 
+  /** Returns the number of simulated requests that stand for {@code realCount} real ones. */
+  int scaleRequestCount(int realCount) {
+    return (int) Math.max(1, Math.round(realCount / model.requestWeight()));
+  }
+
   void chargeOverhead(CpuModel.Overhead overhead) {
     chargeTime(model.overheadNanos().applyAsLong(overhead));
   }

@@ -35,7 +35,7 @@ class PollingLoopTest {
   private long maxLagNanos;
 
   PollingLoopTest() {
-    server.setCpuModel(new CpuModel(SCHEDULE, overhead -> MICROSECONDS.toNanos(1)));
+    server.setCpuModel(new CpuModel(SCHEDULE, overhead -> MICROSECONDS.toNanos(1), 1));
     Environment environment = server.start();
     serverLoop = environment.loop();
     new RpcServer(

@@ -14,7 +14,7 @@ import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ShippedScenarios;
 import dev.marisol.testbed.scenario.Variant;
-import dev.marisol.testbed.simulation.SimulatedRunner;
+import dev.marisol.testbed.simulation.CpuMarginRunner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -89,15 +89,20 @@ final class BenchmarkCommand implements Callable<Integer> {
       return ExitStatus.EXPECTED;
     }
     List<BenchmarkRun> runs = planRuns();
+    ChainRunner runner =
+        simulated
+            ? new CpuMarginRunner(
+                CpuCostsSetting.readCosts(spec.commandLine()), /* testsExpectedFailure= */ true)
+            : new ProcessRunner();
     int jobCount = simulated ? batch.getJobCount() : 1;
     try (LockedDirectory directory = LockedDirectory.acquire(output.createDirectory("benchmark"))) {
       directory.archiveBenchmark(
           scenarios.stream().map(Path::of).filter(Files::isRegularFile).toList());
-      return executeRuns(runs, jobCount, directory.getPath());
+      return executeRuns(runs, runner, jobCount, directory.getPath());
     }
   }
 
-  private int executeRuns(List<BenchmarkRun> runs, int jobCount, Path directory)
+  private int executeRuns(List<BenchmarkRun> runs, ChainRunner runner, int jobCount, Path directory)
       throws IOException, InterruptedException {
     spec.commandLine()
         .getOut()
@@ -108,7 +113,7 @@ final class BenchmarkCommand implements Callable<Integer> {
           jobs.awaitResult(
               JobPool.collectAll(
                   runs.stream()
-                      .map(run -> jobs.submitJob(() -> executeRun(run, directory)))
+                      .map(run -> jobs.submitJob(() -> executeRun(run, runner, directory)))
                       .toList()));
     }
     printTable(finishedRuns.stream().map(BenchmarkRun.Finished::directory).toList());
@@ -147,9 +152,8 @@ final class BenchmarkCommand implements Callable<Integer> {
     return sets.stream().map(controls -> new BenchmarkRun(scenario, controls)).toList();
   }
 
-  private BenchmarkRun.Finished executeRun(BenchmarkRun run, Path parent)
+  private BenchmarkRun.Finished executeRun(BenchmarkRun run, ChainRunner runner, Path parent)
       throws IOException, InterruptedException {
-    ChainRunner runner = simulated ? new SimulatedRunner() : new ProcessRunner();
     BenchmarkRun.Finished finished = run.execute(runner, parent, keepsHistories);
     RunRecord result = ResultReader.readRuns(List.of(finished.directory())).get(0);
     spec.commandLine()

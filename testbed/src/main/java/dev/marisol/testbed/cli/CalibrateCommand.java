@@ -72,7 +72,9 @@ final class CalibrateCommand implements Callable<Integer> {
     }
     JsonFiles.writeFile(directory.resolve(OBSERVATIONS_FILE), observations);
     JsonFiles.writeFile(directory.resolve(CpuCosts.FILE_NAME), costs);
-    out.println("Wrote " + directory.resolve(CpuCosts.FILE_NAME));
+    out.printf(
+        "Simulations charge these costs if %s is %s%n",
+        CpuCostsSetting.VARIABLE, directory.resolve(CpuCosts.FILE_NAME).toAbsolutePath());
     return ExitStatus.EXPECTED;
   }
 

@@ -4,6 +4,7 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.report.ResultCommands;
+import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
@@ -18,7 +19,8 @@ import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.ServiceSpec;
 import dev.marisol.testbed.scenario.Variant;
-import dev.marisol.testbed.simulation.SimulatedRunner;
+import dev.marisol.testbed.simulation.CpuCosts;
+import dev.marisol.testbed.simulation.CpuMarginRunner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -83,6 +85,8 @@ final class RunCommand implements Callable<Integer> {
             : scenarioOptions.getOverrides().sizeForMachine(loaded, out);
     document.describeRateCsv().ifPresent(out::println);
     List<PlannedRun> runs = planRuns(document);
+    CpuCosts cpuCosts =
+        simulated ? CpuCostsSetting.readCosts(spec.commandLine()) : CpuCosts.SHIPPED;
     Scenario scenario = Variant.resolveWithVariants(document);
     try (LockedDirectory directory =
         LockedDirectory.acquire(output.createDirectory(scenario.name()))) {
@@ -98,7 +102,7 @@ final class RunCommand implements Callable<Integer> {
           runs.stream().map(PlannedRun::directoryName).toList(), scenarioOptions.listInputFiles());
       OutputDirectory.writeScenario(path, scenario);
       printSetup(scenario, path, out);
-      List<Path> runDirectories = executeRuns(runs, path, out);
+      List<Path> runDirectories = executeRuns(runs, cpuCosts, path, out);
       out.println();
 
       int status = ResultCommands.publishRuns(runDirectories, path, out);
@@ -154,23 +158,25 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  private List<Path> executeRuns(List<PlannedRun> runs, Path directory, PrintWriter out)
+  private List<Path> executeRuns(
+      List<PlannedRun> runs, CpuCosts cpuCosts, Path directory, PrintWriter out)
       throws IOException, InterruptedException {
     if (runs.stream().allMatch(run -> run.scenario().service() != null)) {
       return new RunSeries(new ProcessRunner(), directory, out, spec.commandLine().getErr())
           .executeRuns(runs);
     }
-    if (simulated && runs.get(0).notes().variant() != null) {
-      return simulateVariants(runs, directory, out);
+    if (!simulated) {
+      return ConcurrentRuns.forProcesses(runs, jobsOption.getJobCount())
+          .executeRuns(runs, directory, out);
     }
-    ConcurrentRuns executor =
-        simulated
-            ? new ConcurrentRuns(new SimulatedRunner(), jobsOption.getJobCount())
-            : ConcurrentRuns.forProcesses(runs, jobsOption.getJobCount());
-    return executor.executeRuns(runs, directory, out);
+    ChainRunner runner = new CpuMarginRunner(cpuCosts, /* testsExpectedFailure= */ true);
+    return runs.get(0).notes().variant() != null
+        ? simulateVariants(runner, runs, directory, out)
+        : new ConcurrentRuns(runner, jobsOption.getJobCount()).executeRuns(runs, directory, out);
   }
 
-  private List<Path> simulateVariants(List<PlannedRun> runs, Path directory, PrintWriter out)
+  private List<Path> simulateVariants(
+      ChainRunner runner, List<PlannedRun> runs, Path directory, PrintWriter out)
       throws IOException, InterruptedException {
     int jobCount = Math.min(runs.size(), jobsOption.getJobCount());
     out.printf("%nSimulating %d variants, %d at a time%n", runs.size(), jobCount);
@@ -178,8 +184,7 @@ final class RunCommand implements Callable<Integer> {
       List<CompletableFuture<Path>> runDirectories = new ArrayList<>();
       for (PlannedRun run : runs) {
         runDirectories.add(
-            jobs.submitJob(
-                    () -> run.execute(new SimulatedRunner(), directory, ProgressListener.SILENT))
+            jobs.submitJob(() -> run.execute(runner, directory, ProgressListener.SILENT))
                 .whenComplete(
                     (path, failure) -> out.println("  " + run.getTitle() + ": finished")));
       }

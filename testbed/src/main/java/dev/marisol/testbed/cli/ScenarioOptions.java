@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.math.NumberUtils;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
@@ -24,6 +25,11 @@ public final class ScenarioOptions {
   /** Returns the scenario's keys with the overrides applied, at the size that they state. */
   public ScenarioDocument loadDocument() {
     return overrides.loadDocument(pathOrName);
+  }
+
+  /** Returns the {@code scale} that the scenario has without the overrides. */
+  double readFileScale() {
+    return NumberUtils.toDouble(ScenarioDocument.load(pathOrName).findText("scale").orElse(""), 1);
   }
 
   /** Returns the scenario's file; nothing for a shipped name. */

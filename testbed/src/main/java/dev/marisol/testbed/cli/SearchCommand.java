@@ -11,7 +11,8 @@ import dev.marisol.testbed.search.IncidentRunner;
 import dev.marisol.testbed.search.Search;
 import dev.marisol.testbed.search.Severity;
 import dev.marisol.testbed.search.Variation;
-import dev.marisol.testbed.simulation.SimulatedRunner;
+import dev.marisol.testbed.simulation.CpuCosts;
+import dev.marisol.testbed.simulation.CpuMarginRunner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -146,12 +147,18 @@ final class SearchCommand implements Callable<Integer> {
             requireCount("--top", listedCount, 0),
             requireCount("--shrink", shrunkCount, 0),
             jobs.getJobCount());
+    CpuCosts costs = CpuCostsSetting.readCosts(spec.commandLine());
     Path directory = output.createDirectory("search");
     out.printf(
         "%,d incidents from seed %d, %d at a time. Output: %s%n",
         incidentCount, scenario.seed(), options.jobCount(), directory);
     IncidentRunner runner =
-        new IncidentRunner(generator, new SimulatedRunner(), controls, baseline, directory);
+        new IncidentRunner(
+            generator,
+            new CpuMarginRunner(costs, /* testsExpectedFailure= */ false),
+            controls,
+            baseline,
+            directory);
     Severity worst =
         new Search(runner, options, out)
             .run(directory, scenarioOptions.listInputFiles())

@@ -2,13 +2,14 @@ package dev.marisol.testbed.cli;
 
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.cluster.ProcessRunner;
+import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.run.JobPool;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.scenario.Variant;
-import dev.marisol.testbed.simulation.SimulatedRunner;
+import dev.marisol.testbed.simulation.CpuMarginRunner;
 import dev.marisol.testbed.sweep.Axis;
 import dev.marisol.testbed.sweep.CellFiles;
 import dev.marisol.testbed.sweep.MapConfirmer;
@@ -116,7 +117,12 @@ final class SweepCommand implements Callable<Integer> {
     SweepPlan plan = createPlan(document);
     plan.document().describeRateCsv().ifPresent(out::println);
     SweepPlan simulatedPlan =
-        scenarioOptions.getOverrides().hasScale() ? plan : plan.withReducedScale();
+        scenarioOptions.getOverrides().hasScale()
+            ? plan.withCpuScale(scenarioOptions.readFileScale())
+            : plan.withReducedScale();
+    ChainRunner runner =
+        new CpuMarginRunner(
+            CpuCostsSetting.readCosts(spec.commandLine()), /* testsExpectedFailure= */ false);
     Scenario scenario = simulatedPlan.document().resolve();
     int jobCount = batch.getJobCount();
     if (confirmsBoundary || randomPointCount > 0) {
@@ -128,7 +134,7 @@ final class SweepCommand implements Callable<Integer> {
       directory.archiveEntries(
           List.of(MapFiles.JSON_FILE, MapFiles.HTML_FILE, CellFiles.DIRECTORY_NAME),
           scenarioOptions.listInputFiles());
-      return runSweep(plan, simulatedPlan, jobCount, directory.getPath());
+      return runSweep(plan, simulatedPlan, runner, jobCount, directory.getPath());
     }
   }
 
@@ -143,7 +149,8 @@ final class SweepCommand implements Callable<Integer> {
     }
   }
 
-  private int runSweep(SweepPlan plan, SweepPlan simulatedPlan, int jobCount, Path directory)
+  private int runSweep(
+      SweepPlan plan, SweepPlan simulatedPlan, ChainRunner runner, int jobCount, Path directory)
       throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     Scenario scenario = simulatedPlan.document().resolve();
@@ -151,8 +158,7 @@ final class SweepCommand implements Callable<Integer> {
         "%s: simulating %s against %s at scale %s, %d at a time. Output: %s%n",
         scenario.name(), plan.x().key(), plan.y().key(), scenario.scale(), jobCount, directory);
 
-    PointClassifier simulation =
-        new RunClassifier(new SimulatedRunner(), directory, !completesRuns);
+    PointClassifier simulation = new RunClassifier(runner, directory, !completesRuns);
     VulnerabilityMap map;
     try (JobPool jobs = new JobPool(jobCount)) {
       map =
@@ -236,7 +242,7 @@ final class SweepCommand implements Callable<Integer> {
       MapFiles.writeFiles(map.withConfirmations(confirmations), directory);
       out.println("  " + new MapSummary(map).describeConfirmation(result));
       boolean invalid = result.real() == Region.INVALID;
-      boolean disagrees = !invalid && result.real() != result.simulated();
+      boolean disagrees = !invalid && !result.simulated().agreesWith(result.real());
       status = ExitStatus.combine(status, getStatus(result.violatedSafety() || disagrees, invalid));
     }
     return status;

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * already applied to every value. {@code ScenarioDocument} creates it.
  *
  * @param duration the configured measured period; see {@link #getMeasuredDuration}
+ * @param requestWeight the number of requests for whose CPU one simulated request pays, which is
+ *     {@code cpu_scale / scale} and at least 1
  * @param cpuLimits the cores of each process, for the tiers that have a limit; not scaled
  * @param trigger null if only the faults make the trigger
  * @param faults in ascending order of start time
@@ -38,6 +40,7 @@ public record Scenario(
     Duration duration,
     Duration recoveryWindow,
     double scale,
+    double requestWeight,
     Topology topology,
     Inventory inventory,
     Workload workload,
@@ -222,11 +225,6 @@ public record Scenario(
   /** Returns the cores of each process of {@code tier}: infinity if it has no limit. */
   public double getCpuLimit(Tier tier) {
     return cpuLimits.getOrDefault(tier, Double.POSITIVE_INFINITY);
-  }
-
-  /** Returns whether a tier or a fault limits the CPU of any process. */
-  public boolean hasCpuLimit() {
-    return !cpuLimits.isEmpty() || faults.stream().anyMatch(Fault.CpuLimit.class::isInstance);
   }
 
   /** Returns the settings of every node for a run with {@code controls}. */

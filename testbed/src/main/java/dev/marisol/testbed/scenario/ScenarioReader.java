@@ -64,6 +64,7 @@ final class ScenarioReader {
   private Scenario createScenario(List<Fault> faults, List<Action> actions) {
     Field rider = root.get("rider");
     Field protocol = service == null ? rider.get("protocol") : ServiceReader.getProtocol(root);
+    Field cpuScale = root.get("cpu_scale");
     Field description = root.get("description");
     return new Scenario(
         root.get("name").readLine(MAX_NAME_LENGTH),
@@ -72,6 +73,7 @@ final class ScenarioReader {
         root.get("duration").readDuration(Duration.ofSeconds(1)),
         root.get("recovery_window").readDuration(Duration.ofSeconds(1)),
         scale,
+        cpuScale.isAbsent() ? 1 : Math.max(1, cpuScale.readDouble(MIN_SCALE, 1000) / scale),
         service == null
             ? readTopology(root.get("topology"), root.get("cache").get("placement"))
             : service.toTopology(),

@@ -48,7 +48,7 @@ final class ChainGenerator {
 
   /**
    * Enlarges a drawn chain that its CPU would overload before any fault. This follows the draw of
-   * the faults, because a simulation charges for CPU only if a tier or a fault limits it.
+   * the faults, so that a change of these estimates leaves the faults of a seed as they are.
    */
   static ScenarioDocument relieveCpu(ScenarioDocument incident, Set<Variation> variations) {
     Scenario chain = incident.resolve();
@@ -56,9 +56,7 @@ final class ChainGenerator {
     ScenarioDocument relieved = incident;
     // A node has one event loop, and so at most one core whatever its limit.
     double gatewayCores = load.estimateCores(Tier.GATEWAY);
-    if (variations.contains(Variation.TOPOLOGY)
-        && chain.hasCpuLimit()
-        && gatewayCores > MAX_BOTTLENECK_UTILIZATION) {
+    if (variations.contains(Variation.TOPOLOGY) && gatewayCores > MAX_BOTTLENECK_UTILIZATION) {
       int count = (int) Math.ceil(chain.topology().gateways() * gatewayCores / MAX_UTILIZATION);
       relieved = YamlValues.setValue(relieved, "topology.gateways", count);
     }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.marisol.node.process.PollSchedules;
 import dev.marisol.runtime.simulated.CpuModel;
 import dev.marisol.runtime.simulated.SimulatedNode;
-import dev.marisol.services.settings.Tier;
 import java.util.Arrays;
 
 /** Charges the processes of one simulated node for their {@link Work}. */
@@ -32,20 +31,23 @@ final class CpuMeter {
   private final double[] nanosByWork;
   private final boolean isOptimized;
   private long remainingCompilationNanos;
+  private double cores = 1;
 
-  /** Makes each later process of {@code host} pay. {@code isOptimized} if it would use C2. */
-  CpuMeter(
-      SimulatedNode host, int nodeIndex, Tier tier, boolean isOptimized, SimulationHooks hooks) {
+  /** The charges since the last {@link #takeBusyNanos}, each divided by {@link #cores}. */
+  private double busyNanos;
+
+  /** Makes each later process of {@code host} pay. */
+  CpuMeter(SimulatedNode host, int nodeIndex, TierCosts costs, SimulationHooks hooks) {
     this.host = host;
     this.nodeIndex = nodeIndex;
     this.hooks = hooks;
-    this.isOptimized = isOptimized;
-    CpuCosts costs = hooks.getCpuCosts();
-    nanosByWork =
-        Arrays.stream(Work.values())
-            .mapToDouble(work -> costs.getNanos(work, isOptimized))
-            .toArray();
-    host.setCpuModel(new CpuModel(PollSchedules.DEFAULT.getSchedule(tier), this::countOverhead));
+    isOptimized = costs.isOptimized();
+    nanosByWork = Arrays.stream(Work.values()).mapToDouble(costs::getNanos).toArray();
+    host.setCpuModel(
+        new CpuModel(
+            PollSchedules.DEFAULT.getSchedule(costs.tier()),
+            this::countOverhead,
+            costs.requestWeight()));
   }
 
   /** Doubles every charge until the process has paid for {@code compilation}. */
@@ -60,6 +62,19 @@ final class CpuMeter {
 
   void chargeWork(Work work, int unitCount) {
     host.chargeCpu(countWork(work, unitCount));
+  }
+
+  /** Limits the current process. Its event loop has one core if {@code limit} is higher. */
+  void setLimit(double limit) {
+    host.setCpuLimit(limit);
+    cores = Math.min(1, limit);
+  }
+
+  /** Returns the time that the node's cores need for its charges since the last call. */
+  double takeBusyNanos() {
+    double result = busyNanos;
+    busyNanos = 0;
+    return result;
   }
 
   long getCpuNanos() {
@@ -82,6 +97,7 @@ final class CpuMeter {
     long workNanos = (long) (unitCount * nanosByWork[work.ordinal()]);
     long compilationNanos = Math.min(workNanos, remainingCompilationNanos);
     remainingCompilationNanos -= compilationNanos;
+    busyNanos += (workNanos + compilationNanos) / cores;
     return workNanos + compilationNanos;
   }
 }

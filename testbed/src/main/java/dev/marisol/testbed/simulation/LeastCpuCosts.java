@@ -1,8 +1,6 @@
 package dev.marisol.testbed.simulation;
 
 import dev.marisol.checker.events.ChainModel;
-import dev.marisol.node.process.JvmCommand;
-import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.phase.ChainModels;
 import dev.marisol.testbed.scenario.Scenario;
@@ -20,13 +18,9 @@ record LeastCpuCosts(Scenario scenario, CpuCosts costs) {
   }
 
   private long sumNanos(Tier tier, boolean isBooking) {
-    boolean isOptimized =
-        JvmCommand.usesOptimizingCompiler(
-            scenario.toChainSettings(ControlSet.ON),
-            tier,
-            scenario.workload().rateProfile().getMaxRate());
+    TierCosts tierCosts = TierCosts.create(scenario, tier, costs);
     return listWork(tier, isBooking).stream()
-        .mapToLong(work -> (long) costs.getNanos(work, isOptimized))
+        .mapToLong(work -> (long) tierCosts.getNanos(work))
         .sum();
   }
 

@@ -18,7 +18,13 @@ final class SimulatedAcceptQueue implements ConnectionAdmission.Listener {
   }
 
   private final Set<PendingConnection> connections = new LinkedHashSet<>();
+  private final long maxLength;
   private boolean isOpen = true;
+
+  /** One simulated connection stands for {@code requestWeight} real ones. */
+  SimulatedAcceptQueue(double requestWeight) {
+    maxLength = Math.max(1, Math.round(MAX_LENGTH / requestWeight));
+  }
 
   boolean isOpen() {
     return isOpen;
@@ -26,7 +32,7 @@ final class SimulatedAcceptQueue implements ConnectionAdmission.Listener {
 
   /** Returns false if the queue is full. */
   boolean tryAdd(PendingConnection connection) {
-    return connections.size() < MAX_LENGTH && connections.add(connection);
+    return connections.size() < maxLength && connections.add(connection);
   }
 
   /** Returns false if {@code connection} has been reset. */

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.marisol.checker.events.Event;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.node.assembly.RunningNode;
-import dev.marisol.node.process.JvmCommand;
 import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedNode;
@@ -18,11 +17,11 @@ import dev.marisol.testbed.fault.DiskImage;
 import dev.marisol.testbed.load.CachePreload;
 import dev.marisol.testbed.phase.RunRecorder;
 import dev.marisol.testbed.scenario.Scenario;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The nodes of the chain in a simulated world, under the operations of the fault injector. */
@@ -36,13 +35,13 @@ final class SimulatedCluster implements ClusterControl {
   private final SimulationHooks hooks;
   private final RunRecorder recorder;
 
-  /** Empty in a scenario without a CPU limit, where computation is free. */
-  private final Map<Integer, CpuMeter> meters = new TreeMap<>();
-
+  private final List<CpuMeter> meters = new ArrayList<>();
   private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
   private final Map<Integer, Map<String, byte[]>> savedDisks = new HashMap<>();
   private final Map<Integer, SimulatedAcceptQueue> acceptQueues = new HashMap<>();
+  private final double requestWeight;
   private ChainSettings settings;
+  private CpuPeak cpuPeak = CpuPeak.NONE;
 
   SimulatedCluster(
       SimulatedWorld world,
@@ -56,19 +55,28 @@ final class SimulatedCluster implements ClusterControl {
     this.recorder = recorder;
     settings = scenario.toChainSettings(controls);
     this.preload = preload;
-    if (scenario.hasCpuLimit()) {
-      double requestRate = scenario.workload().rateProfile().getMaxRate();
-      for (int node = 0; node < settings.topology().countNodes(); node++) {
-        Tier tier = settings.topology().getTier(node);
-        boolean isOptimized = JvmCommand.usesOptimizingCompiler(settings, tier, requestRate);
-        meters.put(node, new CpuMeter(world.getNode(node), node, tier, isOptimized, hooks));
-      }
-      recorder.runAtStart(this::sampleCpuTimes);
+    requestWeight = scenario.requestWeight();
+    CpuCosts costs = hooks.getCpuCosts();
+    for (int node = 0; node < settings.topology().countNodes(); node++) {
+      TierCosts tierCosts = TierCosts.create(scenario, settings.topology().getTier(node), costs);
+      meters.add(new CpuMeter(world.getNode(node), node, tierCosts, hooks));
     }
+    recorder.runAtStart(
+        () -> {
+          sampleCpuTimes();
+          meters.forEach(CpuMeter::takeBusyNanos);
+          updateCpuPeak();
+        });
+  }
+
+  /** Returns the peak since the start of the measured period. */
+  CpuPeak getCpuPeak() {
+    return cpuPeak;
   }
 
   SimulatedAcceptQueue getAcceptQueue(int gatewayIndex) {
-    return acceptQueues.computeIfAbsent(gatewayIndex, index -> new SimulatedAcceptQueue());
+    return acceptQueues.computeIfAbsent(
+        gatewayIndex, index -> new SimulatedAcceptQueue(requestWeight));
   }
 
   void startAllNodes() {
@@ -103,8 +111,7 @@ final class SimulatedCluster implements ClusterControl {
             RESTART_NANOS,
             () -> {
               startProcess(node);
-              Optional.ofNullable(meters.get(node))
-                  .ifPresent(meter -> meter.beginCompilation(CpuMeter.Compilation.RESTART));
+              meters.get(node).beginCompilation(CpuMeter.Compilation.RESTART);
               setConditions(node, conditions, onReady);
             });
   }
@@ -126,9 +133,7 @@ final class SimulatedCluster implements ClusterControl {
   public void setConditions(int node, NodeConditions conditions, Runnable onApplied) {
     world.getNode(node).setLinkConditions(conditions.links());
     world.getNode(node).getDisk().setAddedLatency(conditions.diskLatencyNanos());
-    if (meters.containsKey(node)) {
-      world.getNode(node).setCpuLimit(conditions.cpuLimit());
-    }
+    meters.get(node).setLimit(conditions.cpuLimit());
     runCommand(node, running -> running.setConditions(conditions), onApplied);
   }
 
@@ -193,15 +198,25 @@ final class SimulatedCluster implements ClusterControl {
   }
 
   private void sampleCpuTimes() {
-    meters.forEach(
-        (node, meter) -> {
-          long incarnation = getProcess(node).getIncarnation();
-          if (world.getNode(node).isRunning()) {
-            recorder.recordEvent(
-                time -> new Event.ProcessSample(time, node, incarnation, meter.getCpuNanos(), 0));
-          }
-        });
+    for (int index = 0; index < meters.size(); index++) {
+      int node = index;
+      long incarnation = getProcess(node).getIncarnation();
+      long cpuNanos = meters.get(node).getCpuNanos();
+      if (world.getNode(node).isRunning()) {
+        recorder.recordEvent(time -> new Event.ProcessSample(time, node, incarnation, cpuNanos, 0));
+      }
+    }
     world.getLoop().schedule(SECONDS.toNanos(1), this::sampleCpuTimes);
+  }
+
+  private void updateCpuPeak() {
+    for (int node = 0; node < meters.size(); node++) {
+      double utilization = meters.get(node).takeBusyNanos() / CpuPeak.WINDOW_NANOS;
+      if (utilization > cpuPeak.utilization()) {
+        cpuPeak = new CpuPeak(node, utilization);
+      }
+    }
+    world.getLoop().schedule(CpuPeak.WINDOW_NANOS, this::updateCpuPeak);
   }
 
   // A hook may have killed the node without the fault injector's knowledge.

@@ -37,8 +37,7 @@ final class SimulatedLoad implements LoadControl {
         hooks.decorateEnvironment(nodeIndex, world.getNode(nodeIndex).start());
     riderLoop = environment.loop();
     clockOffsetNanos = riderLoop.nanoTime() - world.nanoTime();
-    boolean isHttp1 =
-        scenario.hasCpuLimit() && scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1;
+    boolean isHttp1 = scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1;
     List<Caller> gateways =
         IntStream.range(0, scenario.topology().gateways())
             .<Caller>mapToObj(

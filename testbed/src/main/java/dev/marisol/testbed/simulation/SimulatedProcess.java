@@ -35,7 +35,7 @@ final class SimulatedProcess {
   private final long incarnation;
   private final long sampleIntervalNanos;
   private final Consumer<Sample> sampleSink;
-  private final @Nullable CpuMeter meter;
+  private final CpuMeter meter;
   private final RunningNode node;
   private final Queue<Runnable> pendingConfirmations = new ArrayDeque<>();
   private boolean hasLagged;
@@ -44,7 +44,7 @@ final class SimulatedProcess {
       ChainSettings settings,
       int nodeIndex,
       Environment environment,
-      @Nullable CpuMeter meter,
+      CpuMeter meter,
       @Nullable SimulatedAcceptQueue acceptQueue,
       EventLoop runnerLoop,
       Consumer<Sample> sampleSink) {
@@ -63,21 +63,19 @@ final class SimulatedProcess {
         environment.replication() == null ? SAMPLE_INTERVAL_NANOS : STORE_SAMPLE_INTERVAL_NANOS;
     Tier tier = settings.topology().getTier(nodeIndex);
     node =
-        meter == null
-            ? NodeAssembly.startNode(settings, nodeIndex, environment)
-            : NodeAssembly.startNode(
-                settings,
-                nodeIndex,
-                MeteredEnvironment.decorate(environment, tier, meter),
-                running ->
-                    acceptQueue != null
-                        ? new SimulatedFrontEnd(
-                            running,
-                            meter,
-                            acceptQueue,
-                            new ConnectionAdmission(
-                                environment.loop(), running::getMaxAcceptWaitNanos, acceptQueue))
-                        : running);
+        NodeAssembly.startNode(
+            settings,
+            nodeIndex,
+            MeteredEnvironment.decorate(environment, tier, meter),
+            running ->
+                acceptQueue != null
+                    ? new SimulatedFrontEnd(
+                        running,
+                        meter,
+                        acceptQueue,
+                        new ConnectionAdmission(
+                            environment.loop(), running::getMaxAcceptWaitNanos, acceptQueue))
+                    : running);
     nodeLoop.execute(this::reportSample);
   }
 
@@ -101,12 +99,10 @@ final class SimulatedProcess {
   }
 
   private void reportSample() {
-    if (meter != null) {
-      meter.chargeWork(Work.SAMPLE);
-      if (!hasLagged && nodeLoop.getLagNanos() > MIN_OVERLOAD_LAG_NANOS) {
-        hasLagged = true;
-        meter.beginCompilation(CpuMeter.Compilation.FIRST_OVERLOAD);
-      }
+    meter.chargeWork(Work.SAMPLE);
+    if (!hasLagged && nodeLoop.getLagNanos() > MIN_OVERLOAD_LAG_NANOS) {
+      hasLagged = true;
+      meter.beginCompilation(CpuMeter.Compilation.FIRST_OVERLOAD);
     }
     Sample sample =
         new Sample(nodeIndex, incarnation, runnerLoop.nanoTime(), node.getMetrics().takeSnapshot());

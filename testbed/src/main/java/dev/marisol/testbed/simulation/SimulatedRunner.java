@@ -31,7 +31,8 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /**
  * Runs a scenario on a virtual clock, on the calling thread. The same scenario and controls give
- * the same files, byte for byte. Several threads may each run a scenario at once.
+ * the same files, byte for byte. Several threads may each run a scenario at once. Commands that
+ * give a verdict use it through {@link CpuMarginRunner}.
  */
 public final class SimulatedRunner implements ChainRunner {
   /** Virtual time between checks for the end of the run, a stop request or an interrupt. */
@@ -50,40 +51,70 @@ public final class SimulatedRunner implements ChainRunner {
     this.hooks = hooks;
   }
 
+  /** Adds events to the log of a run that has reached its end. */
+  @FunctionalInterface
+  interface FinalEvents {
+    List<Event> createEvents(CpuPeak cpuPeak) throws IOException, InterruptedException;
+  }
+
   @Override
   public void run(
       Scenario scenario, ControlSet controls, Path runDirectory, ProgressListener listener)
+      throws IOException, InterruptedException {
+    run(scenario, controls, runDirectory, listener, cpuPeak -> List.of());
+  }
+
+  void run(
+      Scenario scenario,
+      ControlSet controls,
+      Path runDirectory,
+      ProgressListener listener,
+      FinalEvents finalEvents)
       throws IOException, InterruptedException {
     Fault.External.checkHosts(scenario.faults(), 0);
     PeerPresets.validateSimulation(controls, scenario.controlParameters());
     RunDescription description = RunDescriptions.describeRun(scenario, controls, true, 1, 1);
     try (EventLogWriter events = new EventLogWriter(runDirectory, 0, description);
         RiderHistoryWriter history = new RiderHistoryWriter(runDirectory, 0)) {
-      SimulatedWorld world =
-          new SimulatedWorld(scenario.seed(), scenario.topology().countNodes() + 1);
-      RunRecorder recorder = new RunRecorder(world.getLoop(), events::writeEvent);
-      CachePreload preload = new CachePreload(scenario, controls);
-      events.writeEvent(
-          new Event.ChainDescribed(
-              0,
-              ChainModels.describeSimulation(
-                  scenario,
-                  preload,
-                  SimulatedCluster.RESTART_NANOS,
-                  new LeastCpuCosts(scenario, hooks.getCpuCosts())::describeTier)));
-      SimulatedCluster cluster =
-          new SimulatedCluster(world, scenario, controls, preload, hooks, recorder);
-      cluster.startAllNodes();
-      SimulatedLoad load = new SimulatedLoad(world, cluster, scenario, controls, history, hooks);
-      RunContext context = new RunContext(world.getLoop(), load, HostGroup.SINGLE_HOST, recorder);
-      RunSequence sequence = new RunSequence(scenario, controls, context, listener);
-      runToCompletion(
-          world,
-          sequence.run(
-              new ChainUnderTest(
-                  scenario, controls, context, cluster, List.of(planWarmUp(scenario)))),
-          listener);
+      CpuPeak cpuPeak = simulateChain(scenario, controls, events, history, listener);
+      if (!listener.isStopRequested()) {
+        finalEvents.createEvents(cpuPeak).forEach(events::writeEvent);
+      }
     }
+  }
+
+  private CpuPeak simulateChain(
+      Scenario scenario,
+      ControlSet controls,
+      EventLogWriter events,
+      RiderHistoryWriter history,
+      ProgressListener listener)
+      throws IOException, InterruptedException {
+    SimulatedWorld world =
+        new SimulatedWorld(scenario.seed(), scenario.topology().countNodes() + 1);
+    RunRecorder recorder = new RunRecorder(world.getLoop(), events::writeEvent);
+    CachePreload preload = new CachePreload(scenario, controls);
+    events.writeEvent(
+        new Event.ChainDescribed(
+            0,
+            ChainModels.describeSimulation(
+                scenario,
+                preload,
+                SimulatedCluster.RESTART_NANOS,
+                new LeastCpuCosts(scenario, hooks.getCpuCosts())::describeTier)));
+    SimulatedCluster cluster =
+        new SimulatedCluster(world, scenario, controls, preload, hooks, recorder);
+    cluster.startAllNodes();
+    SimulatedLoad load = new SimulatedLoad(world, cluster, scenario, controls, history, hooks);
+    RunContext context = new RunContext(world.getLoop(), load, HostGroup.SINGLE_HOST, recorder);
+    RunSequence sequence = new RunSequence(scenario, controls, context, listener);
+    runToCompletion(
+        world,
+        sequence.run(
+            new ChainUnderTest(
+                scenario, controls, context, cluster, List.of(planWarmUp(scenario)))),
+        listener);
+    return cluster.getCpuPeak();
   }
 
   /**

@@ -11,6 +11,16 @@ public interface SimulationHooks {
   /** Changes nothing. */
   SimulationHooks NONE = new SimulationHooks() {};
 
+  /** Returns hooks that only replace the shipped CPU costs with {@code costs}. */
+  static SimulationHooks chargeCosts(CpuCosts costs) {
+    return new SimulationHooks() {
+      @Override
+      public CpuCosts getCpuCosts() {
+        return costs;
+      }
+    };
+  }
+
   /** Returns the environment of a starting process. Called again at each restart. */
   default Environment decorateEnvironment(int nodeIndex, Environment environment) {
     return environment;
@@ -19,7 +29,7 @@ public interface SimulationHooks {
   /** Called at time zero of the measured period, on the loop of {@code world}. */
   default void onMeasuredPeriodStart(SimulatedWorld world) {}
 
-  /** Returns what nodes pay for their work in a scenario with a CPU limit. */
+  /** Returns what nodes pay for their work. */
   default CpuCosts getCpuCosts() {
     return CpuCosts.SHIPPED;
   }

@@ -56,4 +56,16 @@ public enum Work {
   public boolean isOptimizable() {
     return isOptimizable;
   }
+
+  /**
+   * Returns whether its count is proportional to the requests. The other kinds occur once for each
+   * batch, connection or period, however many requests that has.
+   */
+  boolean isPerRequest() {
+    return switch (this) {
+      case WAKE_UP, COLD_WAKE_UP, SOCKET_CALL, THROTTLING, SAMPLE -> false;
+      case PING, FEED_POLL, REPLICATION_MESSAGE, SYNC -> false;
+      default -> true;
+    };
+  }
 }

@@ -18,8 +18,8 @@ public record Boundary(@Nullable Double stable, @Nullable Double unstable, boole
         stable,
         unstable.value(),
         regions.contains(Region.INVALID)
-            && !regions.contains(Region.VULNERABLE)
-            && !regions.contains(Region.OVERLOADED));
+            && regions.stream()
+                .allMatch(region -> region == Region.INVALID || region == Region.STABLE));
   }
 
   /**

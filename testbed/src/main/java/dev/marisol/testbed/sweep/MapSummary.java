@@ -36,7 +36,7 @@ public record MapSummary(VulnerabilityMap map) {
           map.x().key());
     }
     out.printf(
-        "%n. stable   v vulnerable   # overloaded   ? invalid%n"
+        "%n. stable   m marginal (stable, but not with 25%% higher CPU costs)   v vulnerable   # overloaded   ? invalid%n"
             + "On the right, for the stable point with the highest loss: that loss, the requests lost after over 50 ms, and the p99 latency of the worst second.%n%s%n",
         describeMethod());
   }
@@ -192,6 +192,7 @@ public record MapSummary(VulnerabilityMap map) {
       symbols.append(
           switch (nearest.findWorstRegion()) {
             case STABLE -> '.';
+            case MARGINAL -> 'm';
             case VULNERABLE -> 'v';
             case OVERLOADED -> '#';
             case INVALID -> '?';

@@ -7,6 +7,9 @@ public enum Region {
   /** Healthy before the trigger, and recovers from it. */
   STABLE,
 
+  /** Stable in the simulation, but not with 25% higher CPU costs. */
+  MARGINAL,
+
   /** Healthy before the trigger, and collapsed or degraded after it. */
   VULNERABLE,
 
@@ -15,6 +18,11 @@ public enum Region {
 
   /** The run is invalid for another reason, and proves nothing. */
   INVALID;
+
+  /** Returns whether a point that is in this region when simulated may be in {@code real}. */
+  public boolean agreesWith(Region real) {
+    return this == real || this == MARGINAL;
+  }
 
   public String getName() {
     return name().toLowerCase(Locale.ROOT);

@@ -3,6 +3,7 @@ package dev.marisol.testbed.sweep;
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
+import dev.marisol.checker.verdict.CpuMarginCheck;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.OutputDirectory;
@@ -49,16 +50,23 @@ public record RunClassifier(ChainRunner runner, Path outputDirectory, boolean st
     return outcome;
   }
 
+  private static Region classifyInvalidRun(RunResult result) {
+    List<String> reasons = result.invalidReasons();
+    if (reasons.stream().allMatch(reason -> reason.startsWith(CpuMarginCheck.DEPENDS_ON_COSTS))) {
+      return Region.MARGINAL;
+    }
+    return result.periods().preTrigger().get(Figure.GOODPUT) < EarlyStop.HEALTHY_GOODPUT
+            && reasons.size() == 1
+        ? Region.OVERLOADED
+        : Region.INVALID;
+  }
+
   private Classification classifyResult(RunResult result) {
     Region region =
         switch (result.verdict()) {
           case RECOVERED -> Region.STABLE;
           case COLLAPSED, DEGRADED -> Region.VULNERABLE;
-          case INVALID ->
-              result.periods().preTrigger().get(Figure.GOODPUT) < EarlyStop.HEALTHY_GOODPUT
-                      && result.invalidReasons().size() == 1
-                  ? Region.OVERLOADED
-                  : Region.INVALID;
+          case INVALID -> classifyInvalidRun(result);
         };
     double maxP99LatencyMs = result.getMaxP99LatencyMs();
     return new Classification(

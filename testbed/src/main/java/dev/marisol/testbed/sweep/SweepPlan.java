@@ -31,6 +31,7 @@ public record SweepPlan(
 
   static final String RATE_KEY = "workload.rate";
 
+  private static final String CPU_SCALE_KEY = "cpu_scale";
   private static final String RATE_FACTOR_KEY = "workload.rate_factor";
 
   /** How long the load stays up after the trigger, before the hidden capacity search lowers it. */
@@ -90,7 +91,23 @@ public record SweepPlan(
     }
     return SmallForms.findFormWithAllNodes(document)
         .map(form -> new SweepPlan(form, x, y, rowCount, controls, seeds))
+        .map(plan -> plan.withCpuScale(document.resolve().scale()))
         .orElse(this);
+  }
+
+  /**
+   * Returns this plan with nodes that pay for the CPU of the chain at {@code fullScale}, since the
+   * loads of a map are in that chain's units. A {@code cpu_scale} of the scenario remains.
+   */
+  public SweepPlan withCpuScale(double fullScale) {
+    if (document.resolve().scale() >= fullScale
+        || document.findText(CPU_SCALE_KEY).isPresent()
+        || List.of(x.key(), y.key()).contains("scale")) {
+      return this;
+    }
+    ScenarioDocument weighted =
+        document.withValue(CPU_SCALE_KEY, Double.toString(fullScale), ORIGIN);
+    return new SweepPlan(weighted, x, y, rowCount, controls, seeds);
   }
 
   /** Returns the scenario's own value of {@code axis}, or its upper bound if it has none. */

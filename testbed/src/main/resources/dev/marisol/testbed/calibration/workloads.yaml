@@ -7,7 +7,7 @@ topology: {gateways: 1, booking_nodes: 1, cache_nodes: 2, store_shards: 1, repli
 inventory: {trains: 100, days: 30, seats: 4000}
 workload: {rate: 3000}
 rider: {retries: 0}
-gateway: {cpu: 1000, retries: 0}   # The limit is never reached. It makes the simulation count work.
+gateway: {retries: 0}
 booking: {retries: 0, max_concurrency: 8192}
 store: {capacity: 40000, service_time: 2ms}
 variants:

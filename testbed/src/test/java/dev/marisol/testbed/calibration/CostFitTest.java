@@ -40,9 +40,9 @@ class CostFitTest {
   }
 
   @Test
-  void everyWorkloadMakesTheSimulationCountWork() throws Exception {
+  void noWorkloadLimitsTheCpuThatItMeasures() throws Exception {
     assertThat(Calibration.listWorkloads())
         .isNotEmpty()
-        .allMatch(workload -> workload.scenario().hasCpuLimit());
+        .allMatch(workload -> workload.scenario().cpuLimits().isEmpty());
   }
 }

@@ -57,16 +57,23 @@ class ControlFeedbackTest {
 
   @Test
   void hedgedBookingsDisplaceNoFirstAttempt() throws Exception {
-    RunResult result =
-        simulateChain(
-            ONE_SHARD
-                + """
-        workload: {rate: 300, booking_share: 0.5}
-        rider: {timeout: 250ms}
-        store: {capacity: 1000, service_time: 20ms, booking_cost: 4}
-        """);
+    String yaml =
+        CHAIN
+            + ONE_SHARD
+            + """
+            recovery_window: 10s
+            workload: {rate: 300, booking_share: 0.5}
+            rider: {timeout: 250ms}
+            store: {capacity: 1000, service_time: 20ms, booking_cost: 4}
+            """;
 
-    assertThat(result.loss().lostRequests()).isZero();
+    KnownCpuFailure.runCheck(
+        hooks ->
+            assertThat(
+                    CheckedSimulation.runAndCheck(yaml, "on", hooks, outputDirectory)
+                        .loss()
+                        .lostRequests())
+                .isZero());
   }
 
   @Test

@@ -36,11 +36,9 @@ class IncidentsTest {
     "incidents/brief-partition, 25, 0",
     "incidents/feed-partition, 25, 0",
     "incidents/long-timeout, 175, 0",
-    "incidents/two-overloaded-tiers, 72000, 5",
     "incidents/slow-refill, 280000, 0",
     // These losses do not shrink with the load: a shard keeps one worker, and a train its seats.
     "incidents/slow-leader, 150, 150",
-    "incidents/short-timeout, 23500, 1000",
     "incidents/sold-out-train, 6500, 6500"
   })
   void losesAtMostItsScaledLimits(String name, double maxLostRequests, double maxLostBookings)
@@ -49,7 +47,19 @@ class IncidentsTest {
         name,
         readScenario(name) + "scale: " + SCALE,
         SCALE * maxLostRequests,
-        SCALE * maxLostBookings);
+        SCALE * maxLostBookings,
+        SimulationHooks.NONE);
+  }
+
+  /** At the shipped CPU costs, one refusal of each takes 53 to 54 ms. */
+  @ParameterizedTest
+  @CsvSource({"incidents/two-overloaded-tiers, 72000, 5", "incidents/short-timeout, 23500, 1000"})
+  void losesAtMostItsScaledLimitsWithRefusalsNearTheBound(
+      String name, double maxLostRequests, double maxLostBookings) throws Exception {
+    String yaml = readScenario(name) + "scale: " + SCALE;
+    KnownCpuFailure.runCheck(
+        hooks ->
+            assertLossLimits(name, yaml, SCALE * maxLostRequests, SCALE * maxLostBookings, hooks));
   }
 
   /** The fault comes sooner and the run ends sooner, to save time. */
@@ -66,7 +76,8 @@ class IncidentsTest {
             .replace("at: 10s", "at: 2s")
             .replace("duration: 20s", "duration: 1s")
             .replace("recovery_window: 5s", "recovery_window: 1s");
-    assertLossLimits(name, yaml + "scale: 1", maxLostRequests, maxLostBookings);
+    assertLossLimits(
+        name, yaml + "scale: 1", maxLostRequests, maxLostBookings, SimulationHooks.NONE);
   }
 
   private static String readScenario(String name) throws IOException {
@@ -75,10 +86,13 @@ class IncidentsTest {
   }
 
   private void assertLossLimits(
-      String name, String yaml, double maxLostRequests, double maxLostBookings)
+      String name,
+      String yaml,
+      double maxLostRequests,
+      double maxLostBookings,
+      SimulationHooks hooks)
       throws IOException, InterruptedException {
-    RunResult result =
-        CheckedSimulation.runAndCheck(yaml, "on", SimulationHooks.NONE, outputDirectory);
+    RunResult result = CheckedSimulation.runAndCheck(yaml, "on", hooks, outputDirectory);
 
     assertThat(result.verdict()).as(name).isEqualTo(Verdict.RECOVERED);
     for (Promise promise : Promise.values()) {

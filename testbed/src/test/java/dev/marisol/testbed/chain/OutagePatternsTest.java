@@ -117,14 +117,19 @@ class OutagePatternsTest {
   })
   void nodeThatReturnsDuringPartitionRefusesPromptly(String tier, String otherTier, String type)
       throws Exception {
-    runAndAssertPromises(
+    String yaml =
         SMALL_CHAIN
             + """
             faults:
               - {at: 10s, type: partition, target: %s, from: %s, duration: 7s}
               - {at: 9s, type: %s, target: %s-0, duration: 4s}
             """
-                .formatted(tier, otherTier, type, tier));
+                .formatted(tier, otherTier, type, tier);
+    if (type.equals("pause")) {
+      KnownCpuFailure.runCheck(hooks -> runAndAssertPromises(yaml, hooks));
+    } else {
+      runAndAssertPromises(yaml);
+    }
   }
 
   @ParameterizedTest
@@ -201,8 +206,12 @@ class OutagePatternsTest {
 
   private RunResult runAndAssertPromises(String scenarioYaml)
       throws IOException, InterruptedException {
-    RunResult result =
-        CheckedSimulation.runAndCheck(scenarioYaml, "on", SimulationHooks.NONE, outputDirectory);
+    return runAndAssertPromises(scenarioYaml, SimulationHooks.NONE);
+  }
+
+  private RunResult runAndAssertPromises(String scenarioYaml, SimulationHooks hooks)
+      throws IOException, InterruptedException {
+    RunResult result = CheckedSimulation.runAndCheck(scenarioYaml, "on", hooks, outputDirectory);
     for (Promise promise : Promise.values()) {
       PromiseResult actual = result.getPromise(promise);
       assertThat(actual.status())

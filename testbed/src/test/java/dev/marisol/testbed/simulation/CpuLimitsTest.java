@@ -123,14 +123,7 @@ class CpuLimitsTest {
   @Test
   void gatewayCpuCollapsesOnCoresThatAreThreeTimesAsFast() throws Exception {
     SimulationHooks fastCores =
-        new SimulationHooks() {
-          @Override
-          public CpuCosts getCpuCosts() {
-            Map<Work, Double> nanos = new EnumMap<>(CpuCosts.SHIPPED.nanos());
-            nanos.replaceAll((work, cost) -> cost / 3);
-            return new CpuCosts(CpuCosts.FORMAT_VERSION, nanos, CpuCosts.SHIPPED.optimizedFactor());
-          }
-        };
+        SimulationHooks.chargeCosts(CpuCosts.SHIPPED.multiplyCosts(1.0 / 3));
 
     assertThat(simulateShipped("gateway-cpu", "off", fastCores).verdict())
         .isEqualTo(Verdict.COLLAPSED);

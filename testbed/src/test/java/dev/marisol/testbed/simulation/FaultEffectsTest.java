@@ -36,7 +36,8 @@ class FaultEffectsTest {
 
     assertThat(result.periods().duringTrigger().get(Figure.GOODPUT))
         .isCloseTo(1 - lostShare, within(0.03));
-    assertThat(result.refusals().maxMs()).isLessThan(1);
+    // The fault adds no delay to that of the nodes' polls, which are up to 3 ms apart.
+    assertThat(result.refusals().maxMs()).isLessThan(7);
     assertThat(result.periods().last().get(Figure.GOODPUT)).isEqualTo(1);
   }
 

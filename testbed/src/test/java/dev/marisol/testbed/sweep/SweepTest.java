@@ -355,6 +355,7 @@ class SweepTest {
 
     assertThat(reduced.topology()).isEqualTo(DOCUMENT.resolve().topology());
     assertThat(reduced.store().capacity()).isEqualTo(5 * 200);
+    assertThat(reduced.requestWeight()).isEqualTo(5);
   }
 
   @ParameterizedTest
