@@ -48,6 +48,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SweepCommand.class,
       SearchCommand.class,
       BenchmarkCommand.class,
+      IncidentsCommand.class,
       CalibrateCommand.class,
       AutoComplete.GenerateCompletion.class,
       CommandLine.HelpCommand.class
