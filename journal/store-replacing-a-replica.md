@@ -59,3 +59,24 @@ which [replacing a machine by hand](store-duplicate-replica.md) still needs.
 
 A silent replica of three and a restart of another still stop the shard, now only if the restart comes before the repair. No protocol without clocks avoids that. The third replica cannot tell that restart from one
 with an old disk, after the other two have committed while it was cut off.
+
+## What the random faults found
+
+`REPLACEMENT` replaces random members amid the other schedules' faults, with learners that crash and retired machines that run on.
+
+**A crash of the leader**, in 3 of the first 2,600 seeds. MicroRaft keeps the last tenth of an interval before each snapshot in memory, and assumes that it has those entries. A learner's snapshot
+is at any index, so in one case of ten it lies inside that tenth. As a leader, the replica then read a missing entry for a follower that lagged. A restored backup has such a snapshot too.
+Aligning the learner's snapshot would have left that case, so `Followers` now sends the snapshot to a follower that needs such an entry.
+
+**Each rule was removed in turn**, to see which check notices.
+
+| without | `ReplacementTest` | random seeds with 3 replicas |
+|---|---|---|
+| The old machine drops the entry | Fails | 2 of 150 fail |
+| Its vote is ignored | Fails | 0 of 150 |
+| It is refused | Fails | 0 of 150, and 6 of 60 once the schedule also checked that no retired machine passes its gate |
+| Generations are saved | Fails | Several fail |
+| The gate waits for a witness's later generation | Fails | 0 of 150 |
+| A foreign directory's generations are ignored, the copy is paced, or admission needs a majority without the old machine | Each fails | Not run |
+
+The first pacing test could not fail, because the test transport throttled only requests and the copy travels in replies.

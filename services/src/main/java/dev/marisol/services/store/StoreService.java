@@ -163,6 +163,7 @@ public final class StoreService implements Service {
     metrics.bind(Metric.STORE_GENERATION, replication::generation);
     metrics.bind(Metric.STORE_PHASE, () -> replica.getPhase().getCode());
     metrics.bind(Metric.STORE_SILENT_REPLICA, () -> replica.getLongestSilence().replica());
+    metrics.bind(Metric.STORE_SILENT_GENERATION, () -> replica.getLongestSilence().generation());
     metrics.bind(Metric.STORE_SILENT_NANOS, () -> replica.getLongestSilence().durationNanos());
     metrics.bind(Metric.STORE_BOOKINGS, () -> replica.getDirectory().getLedger().countBookings());
     metrics.bind(Metric.STORE_DISK_BYTES, () -> replica.getDirectory().countBytes());

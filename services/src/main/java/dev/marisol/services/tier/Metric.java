@@ -58,6 +58,8 @@ public enum Metric {
       Kind.GAUGE, "0 for a member of its shard, 1 for a learner that copies it, 2 once replaced."),
   STORE_SILENT_REPLICA(
       Kind.GAUGE, "The follower that has been silent longest, or -1 unless leading."),
+  STORE_SILENT_GENERATION(
+      Kind.GAUGE, "The generation that the shard has committed for that follower."),
   STORE_SILENT_NANOS(
       Kind.GAUGE, "How long that follower has left this leader's requests unanswered."),
   STORE_TRANSFERS(Kind.COUNTER, "Times that this replica chose to hand its leadership to another."),

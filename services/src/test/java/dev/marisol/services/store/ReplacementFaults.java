@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.services.store.SimulatedShard.Machine;
 import dev.marisol.services.store.replication.RaftInvariants;
+import dev.marisol.services.store.replication.Replica;
 import dev.marisol.services.store.replication.ReplicaPhase;
 import dev.marisol.services.tier.Metric;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -35,8 +37,8 @@ final class ReplacementFaults {
   private final List<Machine> learners = new ArrayList<>();
   private final List<Machine> retiredMachines = new ArrayList<>();
 
-  /** For each retired machine, its booking count when its successor's gate opened. */
-  private final Map<Machine, Long> finalBookingCounts = new HashMap<>();
+  /** For each retired machine, its process when its successor's gate had opened. */
+  private final Map<Machine, Optional<Replica>> lastProcesses = new HashMap<>();
 
   private boolean isActive;
 
@@ -113,14 +115,18 @@ final class ReplacementFaults {
     }
   }
 
-  /** A leader gains bookings by committing them, so a retired one must gain none as leader. */
+  /** An earlier process may still open its gate, with replies from before the successor's gate. */
   private void verifyRetiredMachines() {
     for (Machine machine : retiredMachines) {
-      if (machine.node.isRunning() && machine.getMetric(Metric.STORE_LEADER) == 1) {
-        long bookingCount = machine.getMetric(Metric.STORE_BOOKINGS);
-        if (finalBookingCounts.computeIfAbsent(machine, unused -> bookingCount) < bookingCount) {
-          throw new AssertionError("a retired machine commits bookings");
+      Replica process = machine.findRunningReplica();
+      if (!lastProcesses.containsKey(machine)) {
+        if (shard.hasOpenGate(machine.replica)) {
+          lastProcesses.put(machine, Optional.ofNullable(process));
         }
+      } else if (process != null
+          && process.findSyncNanos().isPresent()
+          && !lastProcesses.get(machine).equals(Optional.of(process))) {
+        throw new AssertionError("a retired machine has passed its gate: " + machine);
       }
     }
   }
@@ -149,14 +155,24 @@ final class ReplacementFaults {
     }
   }
 
-  /** Gives one member the addresses of retired machines for a while, and lets them reply. */
+  /** Gives some members the addresses of retired machines for a while, and lets them reply. */
   private void useRetiredMachines() {
-    SimulatedNode sender = shard.getNode(random.nextInt(shard.replicaCount));
+    List<SimulatedNode> senders =
+        random
+            .ints(random.nextLong(1, 2L * shard.replicaCount), 0, shard.replicaCount)
+            .distinct()
+            .mapToObj(shard::getNode)
+            .toList();
     for (Machine retired : retiredMachines) {
       if (random.nextBoolean()) {
+        if (random.nextBoolean()) {
+          retired.node.kill();
+        }
         removeFaults(retired);
-        sender.setAddress(retired.node);
-        restoreAddressLater(sender, retired.replica);
+        for (SimulatedNode sender : senders) {
+          sender.setAddress(retired.node);
+          restoreAddressLater(sender, retired.replica);
+        }
       }
     }
   }

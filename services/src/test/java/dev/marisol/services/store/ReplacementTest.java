@@ -9,6 +9,7 @@ import dev.marisol.services.protocol.BookingResult;
 import dev.marisol.services.protocol.RiderRequest.ReadBooking;
 import dev.marisol.services.store.SimulatedShard.Machine;
 import dev.marisol.services.store.disk.DataDirectoryException;
+import dev.marisol.services.store.disk.LogPosition;
 import dev.marisol.services.store.replication.DirectoryConflict;
 import dev.marisol.services.store.replication.ReplicaPhase;
 import dev.marisol.services.tier.Metric;
@@ -62,6 +63,23 @@ class ReplacementTest {
     assertServesEveryBooking(shard);
   }
 
+  /** The learner's snapshot is at any index, and MicroRaft's next one may follow it closely. */
+  @ParameterizedTest
+  @ValueSource(ints = {42, 43, 44, 45, 46, 47})
+  void successorLeadsFollowerThatStoppedAtItsSnapshot(int bookingCount) {
+    SimulatedShard shard = new SimulatedShard(1, 3);
+    shard.bookSeats(shard.waitForLeader(), 0, bookingCount);
+    shard.replaceMachine(2);
+    shard.runForMillis(200);
+    shard.isolate(1);
+    shard.transferLeadership(0, 2);
+    shard.runForMillis(300);
+    assertThat(shard.findLeader()).isEqualTo(2);
+    shard.bookSeats(2, bookingCount, 20);
+    shard.healLinks();
+    shard.waitForBookingCount(1, bookingCount + 20L);
+  }
+
   @Test
   void learnerHoldsEveryBookingBeforeItIsAdmitted() {
     SimulatedShard shard = createShard(3);
@@ -95,6 +113,24 @@ class ReplacementTest {
     shard.runForMillis(100);
     assertThat(shard.readHistory(2).position().index()).isEqualTo(lastIndex);
     assertThat(learner.isInPhase(ReplicaPhase.LEARNER)).isTrue();
+  }
+
+  /** The other two may have committed the entry, and may elect a leader in the same term. */
+  @Test
+  void oldMachineElectsNoCandidateThatHoldsItsReplacement() {
+    SimulatedShard shard = createShard(3);
+    shard.startLearner(2);
+    LogPosition position = shard.readHistory(0).position();
+    shard.blockLink(0, 1);
+    shard.waitUntil("the entry", 300, () -> position.isBehind(shard.readHistory(0).position()));
+    shard.cutLink(1, 2);
+    shard.runForMillis(10);
+    shard.restart(0, files -> files);
+    shard.healLink(0, 1);
+    shard.waitUntil("an open gate", 2000, () -> shard.hasOpenGate(0));
+    shard.isolate(1);
+    shard.runForMillis(3000);
+    assertThat(shard.readHistory(0).position().term()).isEqualTo(position.term());
   }
 
   @Test
@@ -191,7 +227,7 @@ class ReplacementTest {
   void generationsOfForeignDirectoryRetireNoMember() {
     SimulatedShard other = new SimulatedShard(2, 3);
     other.bookSeats(other.waitForLeader(), 1000, 10);
-    IntStream.of(0, 1).forEach(other::replaceMachine);
+    other.replaceMachine(1);
     other.runForMillis(200);
     SimulatedShard shard = createShard(3);
     long term = shard.getTerm(0);
@@ -237,7 +273,7 @@ class ReplacementTest {
       shard.bookSeats(0, rider, 1000);
     }
     shard.getNode(2).kill();
-    shard.setLinkBytesPerSecond(125_000);
+    shard.setReplyBytesPerSecond(125_000);
     long term = shard.getTerm(0);
     long startNanos = shard.world.nanoTime();
     Machine learner = shard.startLearner(2);

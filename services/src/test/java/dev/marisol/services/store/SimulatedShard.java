@@ -71,6 +71,7 @@ final class SimulatedShard {
   private Runnable eventCheck = () -> {};
   private boolean hasControls;
   private long linkBytesPerSecond;
+  private long replyBytesPerSecond;
   private long maxLedgerBytes = LedgerLimit.DEFAULT_BYTES;
   private long riderTimeoutNanos;
   private long serviceTimeNanos = MILLISECONDS.toNanos(1);
@@ -215,6 +216,10 @@ final class SimulatedShard {
 
   void setLinkBytesPerSecond(long bytesPerSecond) {
     linkBytesPerSecond = bytesPerSecond;
+  }
+
+  void setReplyBytesPerSecond(long bytesPerSecond) {
+    replyBytesPerSecond = bytesPerSecond;
   }
 
   /** Applies to replicas that start later. */
@@ -510,7 +515,8 @@ final class SimulatedShard {
                           new ThrottledTransport(
                               redirects.get(replica).decorateTransport(replication.transport()),
                               replication.loop(),
-                              () -> linkBytesPerSecond)),
+                              () -> linkBytesPerSecond,
+                              () -> replyBytesPerSecond)),
                       new ReplicationCodec()),
                   replication.storage(),
                   replication.generation()));

@@ -14,35 +14,44 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the requests of a process to {@code bytesPerSecond}, unless that is 0. Its connections
+ * Limits the requests and the replies of a process, each unless its rate is 0. Its connections
  * share one queue.
  */
 final class ThrottledTransport implements Transport {
   private final Transport delegate;
   private final EventLoop loop;
-  private final LongSupplier bytesPerSecond;
+  private final LongSupplier requestBytesPerSecond;
+  private final LongSupplier replyBytesPerSecond;
   private long busyUntilNanos;
 
-  ThrottledTransport(Transport delegate, EventLoop loop, LongSupplier bytesPerSecond) {
+  ThrottledTransport(
+      Transport delegate,
+      EventLoop loop,
+      LongSupplier requestBytesPerSecond,
+      LongSupplier replyBytesPerSecond) {
     this.delegate = delegate;
     this.loop = loop;
-    this.bytesPerSecond = bytesPerSecond;
+    this.requestBytesPerSecond = requestBytesPerSecond;
+    this.replyBytesPerSecond = replyBytesPerSecond;
     this.busyUntilNanos = loop.nanoTime();
   }
 
   @Override
   public void listen(Function<Connection, ConnectionHandler> acceptor) {
-    delegate.listen(acceptor);
+    delegate.listen(
+        connection -> acceptor.apply(throttleConnection(connection, replyBytesPerSecond)));
   }
 
   @Override
   public void connect(
       int nodeIndex, Function<Connection, ConnectionHandler> onOpen, Runnable onFailure) {
     delegate.connect(
-        nodeIndex, connection -> onOpen.apply(throttleConnection(connection)), onFailure);
+        nodeIndex,
+        connection -> onOpen.apply(throttleConnection(connection, requestBytesPerSecond)),
+        onFailure);
   }
 
-  private Connection throttleConnection(Connection connection) {
+  private Connection throttleConnection(Connection connection, LongSupplier bytesPerSecond) {
     return new Connection() {
       @Override
       public void send(Frame frame) {

@@ -14,6 +14,7 @@ import dev.marisol.services.store.replication.ReplicationMessage.SnapshotProgres
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.model.impl.message.DefaultAppendEntriesRequestOrBuilder;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -103,6 +104,12 @@ final class Followers {
   private boolean isPipelineScheduled;
   private boolean isBatching;
 
+  /** The log holds no entry up to this index in memory. */
+  private long truncatedIndex;
+
+  /** Whether MicroRaft takes some of those entries to be there. See {@link #recordTruncation}. */
+  private boolean hasMissingEntries;
+
   Followers(
       RaftNodeImpl node,
       ReplicaContext context,
@@ -112,6 +119,7 @@ final class Followers {
     this.context = context;
     this.calls = calls;
     this.snapshotTransfer = snapshotTransfer;
+    this.truncatedIndex = node.state().log().snapshotIndex();
     // Standbys are those that would campaign last, since their logs are the shortest.
     for (Member member : context.members().getOthers()) {
       boolean standby = followers.size() + 1 >= context.identity().getMajority();
@@ -179,6 +187,20 @@ final class Followers {
       } else {
         resendEntries(follower);
       }
+    }
+  }
+
+  /**
+   * Called before MicroRaft drops the entries up to {@code index}. It keeps the last tenth of an
+   * interval before each snapshot, even if the log began with a snapshot inside that tenth, as that
+   * of a learner or a backup may. It would then fail to read those entries, so a follower that
+   * needs one gets the snapshot.
+   */
+  void recordTruncation(long index) {
+    hasMissingEntries = index < truncatedIndex;
+    truncatedIndex = Math.max(truncatedIndex, index);
+    if (isLeading()) {
+      followers.values().forEach(this::skipMissingEntries);
     }
   }
 
@@ -364,6 +386,9 @@ final class Followers {
 
   private void applyResult(Follower follower, IncarnationVector sender, Result result) {
     if (result instanceof AppendSuccess success) {
+      if (isMissingEntry(success.response().getLastLogIndex())) {
+        return;
+      }
       // With three replicas, each follower completes a majority by itself.
       if (isLeading() && context.identity().getMajority() > 2) {
         discardDisagreeingAcknowledgements(follower, sender);
@@ -449,7 +474,19 @@ final class Followers {
     return !follower.standby || hedgeTicks > 0;
   }
 
+  private boolean isMissingEntry(long index) {
+    return hasMissingEntries && index <= truncatedIndex;
+  }
+
+  private void skipMissingEntries(Follower follower) {
+    FollowerState state = getState(follower);
+    if (isMissingEntry(state.nextIndex() - 1)) {
+      state.nextIndex(RaftLog.FIRST_VALID_LOG_INDEX);
+    }
+  }
+
   private void resendEntries(Follower follower) {
+    skipMissingEntries(follower);
     getState(follower).resetRequestBackoff();
     follower.resending = true;
     node.sendAppendEntriesRequest(follower.member);

@@ -58,7 +58,7 @@ final class RaftCalls {
                   if (response.term() > node.state().term()) {
                     node.toFollower(response.term());
                   }
-                  context.silences().endSilence(member);
+                  context.silences().recordResponse(member);
                   syncNanosByMember.put(member, response.syncNanos());
                   restarts.recordRestartToken(member, response.restartToken());
                   if (term == node.state().term()) {

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
  *   <li>A follower's match index and next index may be set from outside.
  *   <li>An append request without a flow control number expects no response.
  *   <li>An exception from the state machine is caught, and fails only that entry.
+ *   <li>The store hears of each truncation after a snapshot before the next request is sent.
  *   <li>A snapshot request without its chunk makes the follower ask for the chunk.
  * </ul>
  */

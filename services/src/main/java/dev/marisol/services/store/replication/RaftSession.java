@@ -80,7 +80,7 @@ final class RaftSession implements Leader {
     this.coldStartTerm = bounds.coldStartTerm();
     this.onStatus = onStatus;
     this.onFailure = onFailure;
-    store = new RaftStoreAdapter(directory, context.loop());
+    store = new RaftStoreAdapter(directory, context.loop(), this::recordTruncation);
     RestoredRaftState restoredState = store.restoreState(context.identity());
     stateMachine = new BookingStateMachine(directory, this::createTermId, this::applyReplacement);
     node =
@@ -277,6 +277,10 @@ final class RaftSession implements Leader {
     if (status.leader() != null) {
       runStep(() -> transfer.beginTransfer(new Member(replica)));
     }
+  }
+
+  private void recordTruncation(long index) {
+    followers.recordTruncation(index);
   }
 
   private void applyReplacement(Replacement replacement) {

@@ -21,6 +21,7 @@ import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +39,7 @@ final class RaftStoreAdapter implements RaftStore {
   private final DataDirectory directory;
   private final RaftLogFile log;
   private final EventLoop loop;
+  private final LongConsumer onTruncation;
   private boolean isFlushDeferred;
   private volatile long expectedSyncEndNanos;
   private volatile long lastSyncNanos;
@@ -45,7 +47,9 @@ final class RaftStoreAdapter implements RaftStore {
   private int idleTicks;
   private boolean isSyncTimeRenewed;
 
-  RaftStoreAdapter(DataDirectory directory, EventLoop loop) {
+  /** {@code onTruncation} receives the last index that MicroRaft is about to drop from memory. */
+  RaftStoreAdapter(DataDirectory directory, EventLoop loop, LongConsumer onTruncation) {
+    this.onTruncation = onTruncation;
     this.loop = loop;
     this.expectedSyncEndNanos = loop.nanoTime();
     this.directory = directory;
@@ -193,9 +197,11 @@ final class RaftStoreAdapter implements RaftStore {
   @Override
   public void truncateLogEntriesFrom(long logIndexInclusive) {}
 
-  /** Does nothing: saving the snapshot has compacted the log. */
+  /** Writes nothing: saving the snapshot has compacted the log. */
   @Override
-  public void truncateLogEntriesUntil(long logIndexInclusive) {}
+  public void truncateLogEntriesUntil(long logIndexInclusive) {
+    onTruncation.accept(logIndexInclusive);
+  }
 
   /** Does nothing: a snapshot has one chunk, so it is never partly saved. */
   @Override

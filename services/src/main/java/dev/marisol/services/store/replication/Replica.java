@@ -60,8 +60,6 @@ public final class Replica {
   private @Nullable StartupGate gate;
   private volatile @Nullable RaftSession session;
   private int retryDelayTicks;
-  private Generations previousGenerations = Generations.ORIGINAL;
-  private volatile Silence longestSilence = Silence.NONE;
 
   /**
    * Loads the data directory.
@@ -103,7 +101,7 @@ public final class Replica {
             identity,
             environment.loop(),
             members,
-            new SilenceDetector(),
+            new SilenceDetector(members.getOthers()),
             random,
             snapshotInterval,
             timing);
@@ -154,7 +152,7 @@ public final class Replica {
 
   /** Returns the follower that has been silent longest, if this replica leads. Thread-safe. */
   public Silence getLongestSilence() {
-    return longestSilence;
+    return context.silences().getLongestSilence();
   }
 
   /** Returns whether the replica has passed its start-up gate and caught up. Thread-safe. */
@@ -189,8 +187,13 @@ public final class Replica {
 
   private void onTick() {
     context.loop().schedule(ReplicaTiming.TICK_NANOS, this::onTick);
-    updateSilences();
     Membership membership = context.members().getMembership();
+    context
+        .silences()
+        .onTick(
+            session != null && session.isServing(),
+            membership.getGenerations(),
+            context.loop().nanoTime());
     if (membership.isSuperseded(membership.getOwnIncarnation())) {
       restartIncarnation(membership.getOwnIncarnation().id());
     }
@@ -222,20 +225,6 @@ public final class Replica {
         }
       }
     }
-  }
-
-  private void updateSilences() {
-    Generations generations = context.members().getMembership().getGenerations();
-    for (Member member : context.members().getOthers()) {
-      int generation = generations.getGeneration(member.replica());
-      if (generation > previousGenerations.getGeneration(member.replica())) {
-        context.silences().endSilence(member);
-      }
-    }
-    previousGenerations = generations;
-    context.silences().onTick(session != null && session.isServing());
-    longestSilence =
-        context.silences().findLongestSilence(context.loop().nanoTime()).orElse(Silence.NONE);
   }
 
   private void reportConflict(DirectoryConflict newConflict) {

@@ -2,10 +2,11 @@ package dev.marisol.services.store.replication;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Comparator;
+import dev.marisol.services.store.disk.Generations;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Measures how long each other member has left this replica's Raft requests unanswered. A member is
@@ -18,8 +19,16 @@ import java.util.Optional;
 final class SilenceDetector {
   private static final long MIN_SERVING_NANOS = SECONDS.toNanos(1);
 
+  private final List<Member> members;
   private final Map<Member, Long> silentSinceNanos = new HashMap<>();
+  private Generations generations = Generations.ORIGINAL;
   private long servingNanos;
+  private volatile Silence longestSilence = Silence.NONE;
+
+  /** {@code members} are the other members of the shard. */
+  SilenceDetector(Collection<Member> members) {
+    this.members = List.copyOf(members);
+  }
 
   void recordRequest(Member member, long nowNanos) {
     if (!silentSinceNanos.containsKey(member)) {
@@ -27,21 +36,43 @@ final class SilenceDetector {
     }
   }
 
-  /** Called when {@code member} responds, and when another machine becomes that member. */
-  void endSilence(Member member) {
+  void recordResponse(Member member) {
     silentSinceNanos.remove(member);
   }
 
-  /** Counts ticks and not the clock, so that a pause of this replica is no time of serving. */
-  void onTick(boolean isServing) {
+  /**
+   * Ends the silence of each member that {@code committed} gives another machine. Counts ticks and
+   * not the clock, so that a pause of this replica is no time of serving.
+   */
+  void onTick(boolean isServing, Generations committed, long nowNanos) {
+    if (committed.isAheadOf(generations)) {
+      silentSinceNanos
+          .keySet()
+          .removeIf(
+              member ->
+                  committed.getGeneration(member.replica())
+                      > generations.getGeneration(member.replica()));
+      generations = committed;
+    }
     servingNanos = isServing ? servingNanos + ReplicaTiming.TICK_NANOS : 0;
+    longestSilence = servingNanos < MIN_SERVING_NANOS ? Silence.NONE : findLongestSilence(nowNanos);
   }
 
-  /** Returns the member that has been silent longest, if this replica may report it. */
-  Optional<Silence> findLongestSilence(long nowNanos) {
-    return silentSinceNanos.entrySet().stream()
-        .filter(since -> servingNanos >= MIN_SERVING_NANOS)
-        .map(since -> new Silence(since.getKey().replica(), nowNanos - since.getValue()))
-        .max(Comparator.comparingLong(Silence::durationNanos));
+  /** Returns the silence that this replica reports as of its last tick. Thread-safe. */
+  Silence getLongestSilence() {
+    return longestSilence;
+  }
+
+  private Silence findLongestSilence(long nowNanos) {
+    Silence longest = Silence.NONE;
+    for (Member member : members) {
+      long durationNanos = nowNanos - silentSinceNanos.getOrDefault(member, nowNanos);
+      if (durationNanos >= longest.durationNanos()) {
+        longest =
+            new Silence(
+                member.replica(), generations.getGeneration(member.replica()), durationNanos);
+      }
+    }
+    return longest;
   }
 }
