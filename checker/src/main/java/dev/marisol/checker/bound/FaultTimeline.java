@@ -6,6 +6,7 @@ import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
+import dev.marisol.checker.samples.NodePresence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -50,8 +51,13 @@ final class FaultTimeline {
   private final List<Entry> entries = new ArrayList<>();
   private final RunDescription run;
   private final long lagNanos;
+  private final long startupNanos;
+  private final NodePresence presence;
 
-  FaultTimeline(RunDescription run, List<FaultStarted> starts, ChainModel model) {
+  FaultTimeline(
+      RunDescription run, List<FaultStarted> starts, ChainModel model, NodePresence presence) {
+    this.presence = presence;
+    startupNanos = model.startupNanos();
     this.run = run;
     lagNanos = model.faultLagNanos();
     var startsByIndex =
@@ -120,12 +126,23 @@ final class FaultTimeline {
   }
 
   private List<Interval> listProcessStops(int node) {
-    return listPeriods(node, FaultType.KILL, FaultType.RESTART, FaultType.PAUSE);
+    return sortPeriods(
+        Stream.concat(listDowntimes(node).stream(), listPeriods(node, FaultType.PAUSE).stream()));
   }
 
   /** Returns the periods in which {@code node} refuses connections, ordered by start. */
   List<Interval> listDowntimes(int node) {
-    return listPeriods(node, FaultType.KILL, FaultType.RESTART);
+    Stream<Interval> absences =
+        node == RIDERS
+            ? Stream.empty()
+            : presence.listAbsences(node).stream()
+                .map(
+                    absence ->
+                        new Interval(
+                            absence.startNanos() + lagNanos,
+                            Math.min(Fault.NOT_REMOVED, absence.endNanos() + startupNanos)));
+    return sortPeriods(
+        Stream.concat(listPeriods(node, FaultType.KILL, FaultType.RESTART).stream(), absences));
   }
 
   /**

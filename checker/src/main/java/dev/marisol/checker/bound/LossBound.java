@@ -41,7 +41,12 @@ public final class LossBound {
     this.model = model;
     run = events.run();
     bins = TimeBins.covering(events.endNanos() + run.riderTimeoutNanos());
-    faults = new FaultTimeline(run, events.findEvents(Event.FaultStarted.class), model);
+    faults =
+        new FaultTimeline(
+            run,
+            events.findEvents(Event.FaultStarted.class),
+            model,
+            events.samples().getPresence());
     gatewayCaches = model.gatewayCaches();
     retrySpanNanos = model.retrySpanNanos();
     routes = new ChainRoutes(run, faults, gatewayCaches);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.FaultEnded.class, name = "fault_ended"),
   @JsonSubTypes.Type(value = Event.ActionStarted.class, name = "action_started"),
   @JsonSubTypes.Type(value = Event.ActionEnded.class, name = "action_ended"),
+  @JsonSubTypes.Type(value = Event.PresenceChanged.class, name = "presence_changed"),
   @JsonSubTypes.Type(value = Event.NodeSample.class, name = "node_sample"),
   @JsonSubTypes.Type(value = Event.SampleCopied.class, name = "sample_copied"),
   @JsonSubTypes.Type(value = Event.ProcessSample.class, name = "process_sample"),
@@ -94,6 +95,12 @@ public sealed interface Event {
 
   /** This host confirmed an action that it started, and the action's duration is over. */
   record ActionEnded(long timeNanos, int actionIndex) implements Event {}
+
+  /**
+   * Scaling or a drain is about to launch a node of this host, or has stopped it. Absent before
+   * version 5 of the format.
+   */
+  record PresenceChanged(long timeNanos, int node, boolean present) implements Event {}
 
   /**
    * A node's cumulative counters and its gauges. Record one shortly before time 0 as the baseline.

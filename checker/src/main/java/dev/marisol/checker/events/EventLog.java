@@ -167,6 +167,8 @@ public record EventLog(
       RunDescription.checkRange("values length", sample.values().length, metricCount, metricCount);
     } else if (event instanceof Event.ProcessSample sample) {
       checkNode(sample.node());
+    } else if (event instanceof Event.PresenceChanged change) {
+      checkNode(change.node());
     } else if (event instanceof Event.FaultStarted fault) {
       RunDescription.checkRange("fault_index", fault.faultIndex(), 0, run.faultCount() - 1);
       RunDescription.checkRange("latency_nanos", fault.latencyNanos(), 0, maxNanos);

@@ -56,6 +56,11 @@ final class EventLogFormat {
       run.putArray("request_kinds");
       run.putArray("final_controls");
     }
+    for (JsonNode node : run.path("nodes")) {
+      if (node instanceof ObjectNode fields && !fields.has("spare")) {
+        fields.put("spare", false);
+      }
+    }
     if (version < CHECKSUM_VERSION) {
       ((ObjectNode) header).put("run_id", 0);
     }

@@ -16,7 +16,9 @@ public enum FaultType {
   RELEASE,
   COMMAND,
   /** Applied to hosts by something other than the testbed, with an unknown effect. */
-  EXTERNAL;
+  EXTERNAL,
+  /** A graceful stop, which excuses nothing. {@link Event.PresenceChanged} has its downtime. */
+  DRAIN;
 
   /** Returns whether the target's process may not run while the fault is in effect. */
   public boolean stopsProcess() {

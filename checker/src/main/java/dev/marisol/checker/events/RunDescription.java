@@ -79,10 +79,15 @@ public record RunDescription(
     return nodes.stream().allMatch(node -> node.tier() == Tier.GATEWAY);
   }
 
-  /** Returns the number of shards of the store, or the number of nodes of another tier. */
+  /** Returns the number of nodes at the start. */
+  public int countInitialNodes() {
+    return (int) nodes.stream().filter(node -> !node.spare()).count();
+  }
+
+  /** Returns the number of shards of the store, or the initial number of nodes of another tier. */
   public int countGroups(Tier tier) {
     return nodes.stream()
-        .filter(node -> node.tier() == tier)
+        .filter(node -> node.tier() == tier && !node.spare())
         .mapToInt(node -> node.group() + 1)
         .max()
         .orElse(0);
@@ -151,8 +156,13 @@ public record RunDescription(
    *
    * @param name such as {@code cache-3} or {@code store-1-2}
    * @param group the shard of a store replica; for another node, its index within its tier
+   * @param spare whether it has no process at the start, and may be added later
    */
-  public record Node(String name, Tier tier, int group) {
+  public record Node(String name, Tier tier, int group, boolean spare) {
+    public Node(String name, Tier tier, int group) {
+      this(name, tier, group, false);
+    }
+
     public Node {
       requireNonNull(name, "name");
       requireNonNull(tier, "tier");
@@ -163,7 +173,8 @@ public record RunDescription(
   /**
    * The configured service of one tier.
    *
-   * @param capacity the whole tier's requests/s, or 0 if only the CPU limits it
+   * @param capacity the requests/s of the tier's initial nodes together, or 0 if only the CPU
+   *     limits it
    * @param serviceTimeNanos the mean service time, or 0 without a capacity
    * @param callerTimeoutNanos the per-attempt timeout of the layer that calls this tier
    */

@@ -9,12 +9,13 @@ import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.history.Nanos;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * The faults on the paths that one failed attempt can have taken. There is one path through each
- * booking node, and its index is that node's index within the tier.
+ * booking node that is present, and its index is that node's index within the tier.
  */
 final class AttemptPaths {
   /** The most that faults can add on one path while a gateway has another path without them. */
@@ -43,6 +44,7 @@ final class AttemptPaths {
   private final ChainLayout layout;
   private final long timeoutNanos;
   private final int homePath;
+  private final int[] paths;
   private final List<PathFault> faults = new ArrayList<>();
 
   AttemptPaths(Attempt attempt, boolean refused, ChainLayout layout, long timeoutNanos) {
@@ -51,11 +53,13 @@ final class AttemptPaths {
     this.layout = layout;
     this.timeoutNanos = timeoutNanos;
     homePath = attempt.homeBookingNode();
+    paths = layout.listPaths(attempt);
   }
 
   void addFault(FaultEffect effect, int[] messageCounts, boolean undetectable) {
     long minAddedNanos =
-        effect.getAddedNanos(attempt, IntStream.of(messageCounts).min().orElseThrow());
+        effect.getAddedNanos(
+            attempt, streamPaths().map(path -> messageCounts[path]).min().orElseThrow());
     faults.add(new PathFault(effect, IntList.of(messageCounts), minAddedNanos, undetectable));
   }
 
@@ -135,7 +139,7 @@ final class AttemptPaths {
 
   private boolean mayHaveTaken(int path) {
     List<Integer> route = attempt.route();
-    return route == null || route.contains(path);
+    return Arrays.binarySearch(paths, path) >= 0 && (route == null || route.contains(path));
   }
 
   /**
@@ -188,6 +192,6 @@ final class AttemptPaths {
   }
 
   private IntStream streamPaths() {
-    return IntStream.range(0, layout.countPaths());
+    return IntStream.of(paths);
   }
 }

@@ -9,6 +9,7 @@ import dev.marisol.checker.samples.SampledMetric;
 import dev.marisol.checker.samples.Series;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Finds the nodes that an attempt can have passed. Immutable. */
 final class ChainLayout {
@@ -32,6 +33,20 @@ final class ChainLayout {
   /** Returns one for each booking node, and one for a user's service, which has none. */
   int countPaths() {
     return Math.max(1, getBookingNodes().size());
+  }
+
+  /** Returns the paths whose booking node was present at some time during {@code attempt}. */
+  int[] listPaths(Attempt attempt) {
+    List<Integer> nodes = getBookingNodes();
+    int[] paths =
+        IntStream.range(0, nodes.size())
+            .filter(
+                path ->
+                    samples
+                        .getPresence()
+                        .isPresent(nodes.get(path), attempt.sendNanos(), attempt.endNanos()))
+            .toArray();
+    return paths.length > 0 ? paths : IntStream.range(0, countPaths()).toArray();
   }
 
   /**

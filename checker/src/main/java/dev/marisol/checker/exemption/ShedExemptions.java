@@ -61,8 +61,8 @@ public final class ShedExemptions {
     isExternalService = run.isExternalService();
     layout = new ChainLayout(samples);
     stops = faults.stream().filter(fault -> STOPPING_TYPES.contains(fault.type())).toList();
-    silentGateways = new SilentGateways(run, faults, scenario);
-    withoutSamples = new ExemptionRule(run, normalized, new ClusterSamples(run));
+    silentGateways = new SilentGateways(run, samples.getPresence(), faults, scenario);
+    withoutSamples = new ExemptionRule(run, normalized, samples.withoutMetrics());
     withSamples = new ExemptionRule(run, normalized, samples);
   }
 

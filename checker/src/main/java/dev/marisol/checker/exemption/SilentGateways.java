@@ -6,6 +6,7 @@ import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Attempt;
+import dev.marisol.checker.samples.NodePresence;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SilentGateways {
   private final List<Integer> gateways;
+  private final NodePresence presence;
   private final List<Fault> gatewayFaults;
   private final List<Fault> silencingFaults;
   private final Map<Long, List<Attempt>> silencedAttemptsByRequest = new HashMap<>();
@@ -36,7 +38,11 @@ final class SilentGateways {
   private final boolean ridersHedge;
 
   SilentGateways(
-      RunDescription run, List<Fault> faults, Event.@Nullable ScenarioDescribed scenario) {
+      RunDescription run,
+      NodePresence presence,
+      List<Fault> faults,
+      Event.@Nullable ScenarioDescribed scenario) {
+    this.presence = presence;
     couldHedge = run.cooperativeRiders() && scenario != null && scenario.riderRetryCount() > 0;
     ridersHedge = scenario != null && scenario.ridersHedge();
     gateways = run.findNodes(RunDescription.Tier.GATEWAY);
@@ -96,6 +102,7 @@ final class SilentGateways {
   }
 
   private boolean hadUntriedGateway(Attempt attempt) {
+    List<Integer> present = presence.filterPresent(gateways, attempt.sendNanos());
     long stoppedCount =
         gatewayFaults.stream()
             .filter(fault -> fault.type().stopsProcess() || silencingFaults.contains(fault))
@@ -105,10 +112,10 @@ final class SilentGateways {
                         attempt.arrivalNanos() - ShedExemptions.RECONNECT_NANOS,
                         attempt.sendNanos()))
             .flatMap(fault -> fault.nodes().stream())
-            .filter(gateways::contains)
+            .filter(present::contains)
             .distinct()
             .count();
     // One of the earlier attempts, if it had any, went to the silent gateway.
-    return Math.max(0, attempt.attemptIndex() - 1) < gateways.size() - stoppedCount;
+    return Math.max(0, attempt.attemptIndex() - 1) < present.size() - stoppedCount;
   }
 }

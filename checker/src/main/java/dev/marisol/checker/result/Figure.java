@@ -67,5 +67,9 @@ public enum Figure {
   /** As {@link #P99_LATENCY_MS}, but of the answered requests alone. */
   ANSWER_P99_LATENCY_MS,
   /** Requests that the gateways rejected for their path, method, headers or body. */
-  GATEWAY_INVALID_RATE
+  GATEWAY_INVALID_RATE,
+  /** The nodes of a tier that are present. Only for a tier that is scaled or drained. */
+  GATEWAY_NODE_COUNT,
+  BOOKING_NODE_COUNT,
+  CACHE_NODE_COUNT
 }

@@ -21,11 +21,16 @@ public final class ClusterSamples {
   private final List<List<Integer>> replicasByShard;
   private final List<Series> cpuNanos;
   private final List<Series> residentBytes;
+  private final NodePresence presence;
 
   /** One metric of every node; {@code valueIndex} is -1 if the run did not record it. */
   private record Column(int valueIndex, List<Series> seriesByNode) {}
 
   public ClusterSamples(RunDescription run) {
+    this(run, new NodePresence(run));
+  }
+
+  private ClusterSamples(RunDescription run, NodePresence presence) {
     this.run = run;
     for (Tier tier : Tier.values()) {
       nodesByTier.put(tier, run.findNodes(tier));
@@ -43,13 +48,14 @@ public final class ClusterSamples {
         IntStream.range(0, run.countGroups(Tier.STORE)).mapToObj(run::findReplicas).toList();
     cpuNanos = createSeries(run, true);
     residentBytes = createSeries(run, false);
+    this.presence = presence;
   }
 
   private static List<Series> createSeries(RunDescription run, boolean counter) {
     return run.nodes().stream().map(node -> new Series(counter)).toList();
   }
 
-  /** Adds {@code event} if it is a node sample or a process sample. */
+  /** Adds {@code event} if it is a node sample, a process sample or a change of presence. */
   public void addEvent(Event event) {
     long time = event.timeNanos();
     if (event instanceof Event.NodeSample sample) {
@@ -62,6 +68,8 @@ public final class ClusterSamples {
     } else if (event instanceof Event.ProcessSample sample) {
       cpuNanos.get(sample.node()).addSample(time, sample.incarnation(), sample.cpuNanos());
       residentBytes.get(sample.node()).addSample(time, 0, sample.residentBytes());
+    } else if (event instanceof Event.PresenceChanged change) {
+      presence.addEvent(change);
     }
   }
 
@@ -73,7 +81,16 @@ public final class ClusterSamples {
         .forEach(series -> series.discardBefore(timeNanos));
   }
 
-  /** Returns the indexes of the nodes of {@code tier}. */
+  /** Returns the presence of the nodes alone, which the runner records and no node reports. */
+  public ClusterSamples withoutMetrics() {
+    return new ClusterSamples(run, presence);
+  }
+
+  public NodePresence getPresence() {
+    return presence;
+  }
+
+  /** Returns the indexes of the nodes of {@code tier}, present or not. */
   public List<Integer> getNodes(Tier tier) {
     return requireNonNull(nodesByTier.get(tier));
   }

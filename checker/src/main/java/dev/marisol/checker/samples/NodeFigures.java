@@ -59,10 +59,20 @@ public final class NodeFigures {
     figures.put(Figure.CACHE_CPU_CORES, samples.getCores(Tier.CACHE, interval));
     figures.put(Figure.STORE_CPU_CORES, samples.getCores(Tier.STORE, interval));
     figures.put(Figure.RESIDENT_MIB, samples.sumResidentBytes(interval.endNanos()) / BYTES_PER_MIB);
+    addNodeCount(figures, Figure.GATEWAY_NODE_COUNT, Tier.GATEWAY, interval);
+    addNodeCount(figures, Figure.BOOKING_NODE_COUNT, Tier.BOOKING, interval);
+    addNodeCount(figures, Figure.CACHE_NODE_COUNT, Tier.CACHE, interval);
     addGatewayFigures(figures, interval);
     addCacheFigures(figures, interval);
     addStoreFigures(figures, interval);
     return figures;
+  }
+
+  private void addNodeCount(Figures figures, Figure figure, Tier tier, Interval interval) {
+    List<Integer> nodes = samples.getNodes(tier);
+    if (samples.getPresence().hasAbsence(nodes)) {
+      figures.put(figure, samples.getPresence().filterPresent(nodes, interval.endNanos()).size());
+    }
   }
 
   private void addGatewayFigures(Figures figures, Interval interval) {

@@ -317,14 +317,23 @@ public final class RecoveryCheck {
     }
     for (RunDescription.TierSettings settings : run.tiers()) {
       Tier tier = settings.tier();
-      double share = getSurvivingShare(run.findNodes(tier), killed);
+      List<Integer> nodes =
+          events.samples().getPresence().filterPresent(run.findNodes(tier), events.endNanos());
+      // The capacity is that of the initial nodes, so added nodes can make the share exceed 1.
+      double share =
+          tier == Tier.STORE
+              ? getSurvivingShare(nodes, killed)
+              : (double) nodes.stream().filter(node -> !killed.contains(node)).count()
+                  / run.countGroups(tier);
       var load = tier == Tier.CACHE ? traffic.getReads() : traffic.getRequests();
       double rate = load.requests().sumInterval(afterTrigger) / afterTrigger.getLengthSeconds();
       boolean limited = tier != Tier.STORE && share < 1 && settings.capacity() > 0;
       if (share == 0 || (limited && settings.capacity() * share < rate)) {
         return Optional.of(
-            "A kill left the %s tier with less capacity than the load needs."
-                .formatted(tier.name().toLowerCase(Locale.ROOT)));
+            "%s left the %s tier with less capacity than the load needs."
+                .formatted(
+                    nodes.stream().anyMatch(killed::contains) ? "A kill" : "Scaling",
+                    tier.name().toLowerCase(Locale.ROOT)));
       }
     }
     return Optional.empty();

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -76,15 +77,13 @@ public record HashRanges(List<Range> ranges) {
     return (double) sumSizes().getOrDefault(owner, 0L) / HASH_COUNT;
   }
 
-  /** Returns the ranges in which the owners from 0 up to {@code ownerCount} have even shares. */
-  public HashRanges resize(int ownerCount) {
-    if (ownerCount < 1) {
-      throw new IllegalArgumentException("ownerCount must be positive, got " + ownerCount);
+  /** Returns the ranges in which {@code owners} have even shares. */
+  public HashRanges resize(Set<Integer> owners) {
+    if (owners.isEmpty()) {
+      throw new IllegalArgumentException("owners must not be empty");
     }
     Map<Integer, Long> targetSizes = new TreeMap<>();
-    for (int owner = 0; owner < ownerCount; owner++) {
-      targetSizes.put(owner, HASH_COUNT / ownerCount);
-    }
+    owners.forEach(owner -> targetSizes.put(owner, HASH_COUNT / owners.size()));
     return rebalance(targetSizes);
   }
 

@@ -11,6 +11,7 @@ import dev.marisol.services.settings.Topology;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -45,7 +46,7 @@ class HashRangesTest {
     for (int index = 1; index < counts.size(); index++) {
       int oldCount = counts.get(index - 1);
       int count = counts.get(index);
-      HashRanges resized = ranges.resize(count);
+      HashRanges resized = ranges.resize(listOwners(count));
 
       for (int owner = 0; owner < count; owner++) {
         assertThat(resized.getShare(owner) * count).isCloseTo(1, within(0.04));
@@ -61,8 +62,8 @@ class HashRangesTest {
   void doublingGivesEachNewNodeOneRangeOfOneSibling() {
     HashRanges ranges = createEvenRanges(12);
 
-    assertThat(ranges.resize(24).ranges()).hasSize(24);
-    assertThat(ranges.resize(24).resize(12)).isEqualTo(ranges);
+    assertThat(ranges.resize(listOwners(24)).ranges()).hasSize(24);
+    assertThat(ranges.resize(listOwners(24)).resize(listOwners(12))).isEqualTo(ranges);
   }
 
   @Example
@@ -71,7 +72,7 @@ class HashRangesTest {
     HashRanges ranges = createEvenRanges(8);
     int maxRangeCount = 0;
     for (int change = 0; change < 2000; change++) {
-      ranges = ranges.resize(random.nextInt(4, 17));
+      ranges = ranges.resize(listOwners(random.nextInt(4, 17)));
       maxRangeCount = Math.max(maxRangeCount, ranges.ranges().size());
     }
 
@@ -94,7 +95,7 @@ class HashRangesTest {
       @ForAll @IntRange(min = 1, max = 30) int oldCount,
       @ForAll @IntRange(min = 1, max = 30) int count) {
     HashRanges ranges = createEvenRanges(oldCount);
-    HashRanges target = ranges.resize(count);
+    HashRanges target = ranges.resize(listOwners(count));
     for (int step = 0; step < 8; step++) {
       HashRanges next = ranges.moveTowards(target, 8);
       for (int owner = 0; owner < count; owner++) {
@@ -114,6 +115,10 @@ class HashRangesTest {
         .containsExactly(
             "store-0-0", "store-0-1", "store-0-2", "gateway-2", "booking-2", "cache-2");
     assertThat(topology.listSlots(Tier.BOOKING)).containsExactly(2, 3, 10);
+  }
+
+  private static Set<Integer> listOwners(int count) {
+    return IntStream.range(0, count).boxed().collect(Collectors.toSet());
   }
 
   private static HashRanges createEvenRanges(int count) {

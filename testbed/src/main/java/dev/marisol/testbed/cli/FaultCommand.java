@@ -40,7 +40,7 @@ final class FaultCommand implements Callable<Integer> {
       index = "1",
       paramLabel = "TYPE",
       description =
-          "restart, kill, flush, pause, partition, delay, slowdown, error, slow_disk or cpu_limit.")
+          "restart, drain, kill, flush, pause, partition, delay, slowdown, error, slow_disk or cpu_limit.")
   void setType(String type) {
     keys.put("type", type);
   }

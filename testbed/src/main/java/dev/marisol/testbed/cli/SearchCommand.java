@@ -1,6 +1,5 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.run.ExitStatus;
 import dev.marisol.testbed.scenario.Fault;
@@ -131,10 +130,7 @@ final class SearchCommand implements Callable<Integer> {
             parseNames(
                 "--vary", variationNames, EnumSet.allOf(Variation.class), Variation::getName),
             parseNames(
-                "--faults",
-                faultTypeNames,
-                EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL)),
-                Fault::formatType),
+                "--faults", faultTypeNames, IncidentGenerator.FAULT_TYPES, Fault::formatType),
             parseNames(
                 "--patterns",
                 patternNames,

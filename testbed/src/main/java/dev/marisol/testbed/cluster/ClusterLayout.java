@@ -2,6 +2,8 @@ package dev.marisol.testbed.cluster;
 
 import dev.marisol.node.process.NodeAddress;
 import dev.marisol.node.process.PortLease;
+import dev.marisol.services.membership.KeyRouter;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.hosts.HostList;
 import java.io.IOException;
@@ -16,13 +18,15 @@ import java.util.stream.IntStream;
  * Where each node listens, and which processes this host runs. Generators go to their hosts in
  * turn.
  *
- * @param addresses by node index
+ * @param addresses by node index, spares included
  * @param hostsByNode the index of each node's host
+ * @param initialNodeCount the node index of the first spare
  * @param token the secret of the inner ports
  */
 public record ClusterLayout(
     List<NodeAddress> addresses,
     List<Integer> hostsByNode,
+    int initialNodeCount,
     String bindHost,
     String token,
     int hostIndex,
@@ -33,12 +37,13 @@ public record ClusterLayout(
   public static ClusterLayout createLocal(Topology topology, PortLease ports) throws IOException {
     String host = InetAddress.getLoopbackAddress().getHostAddress();
     List<NodeAddress> addresses = new ArrayList<>();
-    while (addresses.size() < topology.countNodes()) {
+    while (addresses.size() < topology.countSlots()) {
       addresses.add(NodeAddress.acquireOnLoopback(ports));
     }
     return new ClusterLayout(
         addresses,
         Collections.nCopies(addresses.size(), 0),
+        topology.countNodes(),
         host,
         UUID.randomUUID().toString(),
         0,
@@ -50,7 +55,7 @@ public record ClusterLayout(
   public static ClusterLayout createDistributed(Topology topology, HostList hosts, String token) {
     List<Integer> hostsByNode = hosts.assignNodes(topology);
     List<NodeAddress> addresses = new ArrayList<>();
-    for (int node = 0; node < topology.countNodes(); node++) {
+    for (int node = 0; node < topology.countSlots(); node++) {
       int port = hosts.getFirstNodePort(node);
       addresses.add(
           new NodeAddress(hosts.names().get(hostsByNode.get(node)), port, port + 1, port + 2));
@@ -58,6 +63,7 @@ public record ClusterLayout(
     return new ClusterLayout(
         addresses,
         hostsByNode,
+        topology.countNodes(),
         hosts.bindHost(),
         token,
         hosts.localIndex(),
@@ -65,20 +71,25 @@ public record ClusterLayout(
         hosts.generatorHostCount());
   }
 
-  /** Returns the base URL of each gateway's rider API. */
-  public List<String> listGatewayUrls(Topology topology) {
-    return addresses.stream()
-        .limit(topology.gateways())
+  /** Returns the base URL of the rider API of each gateway that {@code router} gives traffic. */
+  public List<String> listGatewayUrls(KeyRouter router) {
+    return router.listServingNodes(Tier.GATEWAY).stream()
+        .map(addresses::get)
         .map(gateway -> ClusterFile.formatUrl(gateway.host(), gateway.tierPort()))
         .toList();
+  }
+
+  public boolean isLocal(int node) {
+    return hostsByNode.get(node) == hostIndex;
   }
 
   public List<Integer> listLocalNodes() {
     return listNodes(hostIndex);
   }
 
+  /** Returns the nodes with which {@code host} starts. */
   public List<Integer> listNodes(int host) {
-    return IntStream.range(0, addresses.size())
+    return IntStream.range(0, initialNodeCount)
         .filter(node -> hostsByNode.get(node) == host)
         .boxed()
         .toList();

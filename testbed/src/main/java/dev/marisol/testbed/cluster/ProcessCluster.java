@@ -8,6 +8,8 @@ import dev.marisol.node.process.NodeCommand;
 import dev.marisol.node.process.NodeEvent;
 import dev.marisol.node.process.NodeLaunch;
 import dev.marisol.node.process.NodeProtocol;
+import dev.marisol.services.membership.ChainMembership;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
@@ -36,7 +38,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of this host as real processes. Confined to the group's event loop. */
@@ -62,6 +66,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
 
   private ChainSettings settings;
   private volatile @Nullable MarkRecorder markRecorder;
+  private volatile KeyRouter router;
 
   /** Creates a cluster that keeps its data and {@code cluster.json} in {@code directory}. */
   public ProcessCluster(
@@ -76,6 +81,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     settings = scenario.toChainSettings(controls);
     topology = scenario.topology();
     disks = new NodeDisks(directory);
+    router = KeyRouter.createInitial(topology);
     preload = new CachePreload(scenario, controls);
     requestRate = scenario.workload().rateProfile().getMaxRate();
     localNodeCount = listLocalNodes().size();
@@ -150,11 +156,13 @@ public final class ProcessCluster implements ClusterControl, Closeable {
 
   /** Writes {@code cluster.json}. Blocks, and is thread-safe. */
   public synchronized void writeClusterFile() throws IOException {
+    Set<Integer> servingNodes = listServingNodes();
     ClusterFile contents =
         new ClusterFile(
             ClusterFile.FORMAT_VERSION,
-            layout.listGatewayUrls(topology),
+            layout.listGatewayUrls(router),
             getPids().entrySet().stream()
+                .filter(entry -> servingNodes.contains(entry.getKey()))
                 .map(entry -> describeNode(entry.getKey(), entry.getValue()))
                 .toList());
     group.getDirectory().requireAtPath();
@@ -186,31 +194,25 @@ public final class ProcessCluster implements ClusterControl, Closeable {
 
   @Override
   public void start(int node, NodeConditions conditions, Runnable onReady) {
-    Runnable publish =
-        () ->
-            runFileTask(
-                this::writeClusterFile,
-                error ->
-                    addFailure(node, "has an old pid in " + ClusterFile.FILE_NAME + ": " + error),
-                onReady);
-    applyIfLocal(
-        node,
-        onReady,
-        previous ->
-            restarts.submitStart(
-                onStarted -> {
-                  if (hasShardLostAllLogs(node)) {
-                    reportDeath(
-                        node,
-                        "cannot start: no replica of its shard has a raft.log, so its seats would be"
-                            + " sold again. Put back %s, and restart it"
-                                .formatted(disks.getDataDirectory(topology.getNodeName(node))));
-                    group.getLoop().execute(onStarted);
-                  } else {
-                    launchNode(node, true, false, conditions, onStarted);
-                  }
-                },
-                publish));
+    Runnable publish = () -> publishClusterFile(node, onReady);
+    if (!isLocal(node)) {
+      onReady.run();
+      return;
+    }
+    restarts.submitStart(
+        onStarted -> {
+          if (hasShardLostAllLogs(node)) {
+            reportDeath(
+                node,
+                "cannot start: no replica of its shard has a raft.log, so its seats would be"
+                    + " sold again. Put back %s, and restart it"
+                        .formatted(disks.getDataDirectory(topology.getNodeName(node))));
+            group.getLoop().execute(onStarted);
+          } else {
+            launchNode(node, true, false, conditions, onStarted);
+          }
+        },
+        publish);
   }
 
   @Override
@@ -243,6 +245,26 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   @Override
   public void setLaunchSettings(ChainSettings newSettings) {
     settings = newSettings;
+  }
+
+  @Override
+  public void setMembership(ChainMembership membership) {
+    Set<Integer> previousNodes = listServingNodes();
+    router = new KeyRouter(topology, membership);
+    Set<Integer> nodes = listServingNodes();
+    Stream.concat(previousNodes.stream(), nodes.stream())
+        .filter(node -> previousNodes.contains(node) != nodes.contains(node))
+        .findFirst()
+        .ifPresent(node -> publishClusterFile(node, () -> {}));
+    NodeCommand command = new NodeCommand.SetMembership(membership);
+    processesByNode.keySet().stream()
+        .filter(node -> topology.getTier(node) != Tier.STORE)
+        .forEach(node -> sendCommand(node, command, () -> {}));
+  }
+
+  @Override
+  public boolean isLocal(int node) {
+    return layout.isLocal(node);
   }
 
   @Override
@@ -288,6 +310,25 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   @Override
   public void close() throws IOException {
     disks.close();
+  }
+
+  /** Returns the replicas, and the other nodes that get traffic, on all hosts. Thread-safe. */
+  private Set<Integer> listServingNodes() {
+    KeyRouter current = router;
+    return Stream.of(Tier.values())
+        .flatMap(tier -> current.listServingNodes(tier).stream())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Rewrites {@code cluster.json} after a change of {@code node}, which a file error is put down
+   * to.
+   */
+  private void publishClusterFile(int node, Runnable onDone) {
+    runFileTask(
+        this::writeClusterFile,
+        error -> addFailure(node, "has an old pid in " + ClusterFile.FILE_NAME + ": " + error),
+        onDone);
   }
 
   /**
@@ -351,6 +392,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     processesByNode.put(node, process);
     List<NodeCommand> initialCommands = new ArrayList<>();
     initialCommands.add(new NodeCommand.SetConditions(conditions));
+    initialCommands.add(new NodeCommand.SetMembership(router.getMembership()));
     initialCommands.add(new NodeCommand.SetWarmUp(isChainWarmingUp));
     if (markRecorder != null && topology.getTier(node) == Tier.STORE) {
       initialCommands.add(

@@ -2,7 +2,9 @@ package dev.marisol.testbed.cluster;
 
 import dev.marisol.node.http.ShadowTrains;
 import dev.marisol.node.process.JvmCommand;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.load.GeneratorCommand;
 import dev.marisol.testbed.load.GeneratorEvent;
@@ -78,7 +80,9 @@ final class ProcessLoad implements LoadControl {
                     scenario.yaml(),
                     controls,
                     new KeyPartition(index, generatorCount),
-                    layout.addresses().subList(0, scenario.topology().gateways()),
+                    scenario.topology().listSlots(Tier.GATEWAY).stream()
+                        .map(layout.addresses()::get)
+                        .toList(),
                     ShadowTrains.deriveFrom(layout.token()),
                     runDirectory.toAbsolutePath().toString())));
   }
@@ -91,6 +95,12 @@ final class ProcessLoad implements LoadControl {
   @Override
   public void startMeasuring(long originNanos) {
     sendCommand(new GeneratorCommand.Measure(originNanos), () -> {});
+  }
+
+  @Override
+  public void setMembership(ChainMembership membership) {
+    String line = GeneratorProtocol.COMMANDS.encode(new GeneratorCommand.SetMembership(membership));
+    generators.forEach(generator -> generator.writeLine(line));
   }
 
   @Override

@@ -55,6 +55,7 @@ public final class ActionExecutor {
         action instanceof Action.SetControls change ? change.controls().name() : null;
     return injector
         .resolveTargets("action/" + actionIndex, targets)
+        .thenApply(injector::selectExistingNodes)
         .thenCompose(
             nodes -> {
               eventSink.accept(
@@ -65,14 +66,14 @@ public final class ActionExecutor {
                           action.getLabel(),
                           newControls,
                           List.copyOf(nodes)));
-              return applyAction(action, duration, nodes);
+              return applyAction(actionIndex, action, duration, nodes);
             })
         .thenRun(
             () -> eventSink.accept(timeNanos -> new Event.ActionEnded(timeNanos, actionIndex)));
   }
 
   private CompletableFuture<Void> applyAction(
-      Action action, Duration duration, Set<Integer> nodes) {
+      int actionIndex, Action action, Duration duration, Set<Integer> nodes) {
     return switch (action.type()) {
       case SET_CONTROLS -> {
         controls = ((Action.SetControls) action).controls();
@@ -88,6 +89,12 @@ public final class ActionExecutor {
               NodeConditions.ofThrottle(((Action.Throttle) action).admittedShare()),
               duration);
       case RESTART -> injector.restartNodes(nodes, duration);
+      case SCALE -> {
+        Action.Scale scale = (Action.Scale) action;
+        yield injector
+            .getScaler()
+            .resizeTier("action/" + actionIndex + "/started", scale.tier(), scale.count());
+      }
     };
   }
 }

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.fault;
 
 import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
 
 /**
@@ -20,7 +21,8 @@ public interface ClusterControl {
   void replaceDisk(int node, DiskImage image, Runnable onReplaced);
 
   /**
-   * Starts a killed {@code node}, which is under {@code conditions} from its first message.
+   * Starts a killed {@code node} or a spare, which is under {@code conditions} from its first
+   * message.
    *
    * @param onReady runs when the node accepts connections
    */
@@ -38,6 +40,17 @@ public interface ClusterControl {
 
   /** Switches a running node to the controls, timeouts, retries and TTL of {@code newSettings}. */
   void setControls(int node, ChainSettings newSettings, Runnable onApplied);
+
+  /**
+   * Gives {@code membership} to every running node, and to every node that starts later. A paused
+   * node adopts it once it is resumed.
+   */
+  void setMembership(ChainMembership membership);
+
+  /** Returns whether {@code node} runs on this host. */
+  default boolean isLocal(int node) {
+    return true;
+  }
 
   /** Makes a gateway accept or refuse shadow trains. */
   void setWarmUp(int node, boolean enabled, Runnable onApplied);

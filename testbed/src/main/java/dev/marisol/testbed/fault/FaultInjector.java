@@ -3,6 +3,7 @@ package dev.marisol.testbed.fault;
 import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
+import dev.marisol.checker.events.FaultType;
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.fault.LinkConditions;
@@ -37,11 +38,13 @@ import java.util.stream.IntStream;
 public final class FaultInjector {
   private final Topology topology;
   private final EventLoop loop;
+  private final HostGroup hosts;
   private final ClusterControl cluster;
   private final Consumer<LongFunction<Event>> eventSink;
   private final List<NodeFaultState> nodes;
   private final LatestSamples samples;
   private final TargetResolver resolver;
+  private final ClusterScaler scaler;
   private final Map<Integer, String> activeLabelsByIndex = new TreeMap<>();
   private final Set<Integer> killedNodes = new TreeSet<>();
   private int nextImpairmentId;
@@ -63,23 +66,30 @@ public final class FaultInjector {
 
   /** Creates an injector that passes each event to {@code eventSink} as a function of the time. */
   public FaultInjector(
-      Topology topology,
+      ChainSettings settings,
       EventLoop loop,
       ClusterControl cluster,
       HostGroup hosts,
       LatestSamples samples,
       Consumer<LongFunction<Event>> eventSink) {
-    this.topology = topology;
+    this.topology = settings.topology();
     this.loop = loop;
+    this.hosts = hosts;
     this.cluster = cluster;
     this.eventSink = eventSink;
     this.samples = samples;
     List<NodeFaultState> states =
-        IntStream.range(0, topology.countNodes())
-            .mapToObj(node -> new NodeFaultState(node, loop, cluster))
+        IntStream.range(0, topology.countSlots())
+            .mapToObj(node -> new NodeFaultState(node, topology.isSpare(node), loop, cluster))
             .toList();
     nodes = states;
     resolver = new TargetResolver(loop, hosts, samples, node -> states.get(node).isRunning());
+    scaler = new ClusterScaler(settings, loop, hosts, new ScaledProcesses());
+    scaler.addListener(cluster::setMembership);
+  }
+
+  public ClusterScaler getScaler() {
+    return scaler;
   }
 
   /**
@@ -105,7 +115,12 @@ public final class FaultInjector {
    * Agrees with the other hosts on the holders of the roles of {@code fault}, and applies nothing.
    */
   public CompletableFuture<?> skipFault(int faultIndex, Fault fault) {
-    return resolveFault(faultIndex, fault, (targetNodes, fromNodes) -> targetNodes);
+    return resolveFault(faultIndex, fault, (targetNodes, fromNodes) -> targetNodes)
+        .thenCompose(
+            targetNodes ->
+                Futures.runAll(
+                    fault.type() == FaultType.DRAIN ? targetNodes : Set.<Integer>of(),
+                    node -> hosts.waitForHosts(getDrainKey(faultIndex, node))));
   }
 
   /** Records {@code fault} on {@code hostNodes}, the nodes of its hosts, and applies nothing. */
@@ -145,6 +160,7 @@ public final class FaultInjector {
   /** Gives {@code settings} to every running node, and to every node that starts later. */
   CompletableFuture<Void> reconfigureNodes(ChainSettings settings) {
     cluster.setLaunchSettings(settings);
+    scaler.setSettings(settings);
     return Futures.runAll(
         IntStream.range(0, nodes.size()).boxed().toList(),
         node -> nodes.get(node).sendCommand(done -> cluster.setControls(node, settings, done)));
@@ -159,8 +175,14 @@ public final class FaultInjector {
 
   /** Acts as a fault does, but records no event. Completes once the nodes are back. */
   CompletableFuture<Void> restartNodes(Set<Integer> targets, Duration duration) {
-    Fault restart = new Fault.Restart(Duration.ZERO, duration, List.of(), Fault.Disk.KEEP);
-    return startEffect(targets, createEffect(restart, targets, Set.of()), duration).removed();
+    return startEffect(targets, createRestart(targets, DiskImage.CURRENT), duration).removed();
+  }
+
+  /** Returns {@code namedNodes} without those that scaling has removed, or not yet added. */
+  Set<Integer> selectExistingNodes(Set<Integer> namedNodes) {
+    return namedNodes.stream()
+        .filter(scaler::hasNode)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns the labels of the faults that have started and are not confirmed removed. */
@@ -216,11 +238,17 @@ public final class FaultInjector {
       int faultIndex,
       Fault fault,
       Duration duration,
-      Set<Integer> targets,
+      Set<Integer> namedNodes,
       Set<Integer> fromNodes) {
+    // Other faults of a tier also hold for the nodes that are added while they last.
+    Set<Integer> targets =
+        fault.type() == FaultType.KILL || fault.type() == FaultType.RESTART
+            ? selectExistingNodes(namedNodes)
+            : namedNodes;
     activeLabelsByIndex.put(faultIndex, fault.getLabel());
     eventSink.accept(timeNanos -> describeStart(timeNanos, faultIndex, fault, targets, fromNodes));
-    ActiveFault active = startEffect(targets, createEffect(fault, targets, fromNodes), duration);
+    ActiveFault active =
+        startEffect(targets, createEffect(faultIndex, fault, targets, fromNodes), duration);
     CompletableFuture<Void> recorded =
         active
             .removed()
@@ -242,7 +270,8 @@ public final class FaultInjector {
     return new ActiveFault(targets, applied, CompletableFuture.allOf(applied, removed));
   }
 
-  private Effect createEffect(Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
+  private Effect createEffect(
+      int faultIndex, Fault fault, Set<Integer> targets, Set<Integer> fromNodes) {
     return switch (fault.type()) {
       case KILL ->
           new Effect(
@@ -257,11 +286,8 @@ public final class FaultInjector {
               targets,
               node -> nodes.get(node).sendCommand(done -> cluster.flushCache(node, done)),
               state -> Futures.getCompleted());
-      case RESTART -> {
-        DiskImage disk = getDiskImage(((Fault.Restart) fault).disk());
-        yield new Effect(
-            targets, node -> nodes.get(node).killNode(disk), NodeFaultState::startNode);
-      }
+      case RESTART -> createRestart(targets, getDiskImage(((Fault.Restart) fault).disk()));
+      case DRAIN -> createDrain(faultIndex, targets);
       case PAUSE ->
           new Effect(targets, node -> nodes.get(node).pauseNode(), NodeFaultState::resumeNode);
       case PARTITION -> {
@@ -303,6 +329,58 @@ public final class FaultInjector {
       case SURGE, RELEASE, COMMAND, EXTERNAL ->
           impairNodes(Set.of(), fault.duration(), node -> NodeConditions.HEALTHY);
     };
+  }
+
+  private Effect createRestart(Set<Integer> targets, DiskImage disk) {
+    return new Effect(targets, node -> nodes.get(node).killNode(disk), NodeFaultState::startNode);
+  }
+
+  private Effect createDrain(int faultIndex, Set<Integer> targets) {
+    Map<Integer, CompletableFuture<Void>> stopsByNode = new TreeMap<>();
+    return new Effect(
+        targets,
+        node -> stopsByNode.computeIfAbsent(node, scaler::drainNode),
+        state ->
+            requireNonNull(stopsByNode.get(state.getNode()))
+                .thenCompose(
+                    stopped ->
+                        scaler.restoreNode(
+                            getDrainKey(faultIndex, state.getNode()), state.getNode())));
+  }
+
+  private static String getDrainKey(int faultIndex, int node) {
+    return "fault/" + faultIndex + "/started/" + node;
+  }
+
+  /** Starts and stops nodes for the scaler, and records when those of this host are present. */
+  private final class ScaledProcesses implements ClusterScaler.Processes {
+    /** By node, how many stops of the scaler no start has matched, beyond a spare's initial one. */
+    private final int[] stopCounts = new int[topology.countSlots()];
+
+    @Override
+    public boolean isLocal(int node) {
+      return cluster.isLocal(node);
+    }
+
+    @Override
+    public CompletableFuture<Void> startNode(int node) {
+      stopCounts[node]--;
+      recordPresence(node);
+      return nodes.get(node).startNode();
+    }
+
+    @Override
+    public CompletableFuture<Void> stopNode(int node) {
+      stopCounts[node]++;
+      return nodes.get(node).killNode(DiskImage.CURRENT).thenRun(() -> recordPresence(node));
+    }
+
+    private void recordPresence(int node) {
+      boolean isPresent = stopCounts[node] == (topology.isSpare(node) ? -1 : 0);
+      if (cluster.isLocal(node)) {
+        eventSink.accept(timeNanos -> new Event.PresenceChanged(timeNanos, node, isPresent));
+      }
+    }
   }
 
   private Effect impairNodes(

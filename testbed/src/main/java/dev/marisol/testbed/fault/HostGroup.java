@@ -1,6 +1,7 @@
 package dev.marisol.testbed.fault;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,6 +23,11 @@ public interface HostGroup {
   /** Completes once every host that is not lost has reached {@code key}. */
   default CompletableFuture<Void> waitForHosts(String key) {
     return agreeOnMaximum(key, 0).thenRun(() -> {});
+  }
+
+  /** Completes once {@code nodes} run, which each host has just started its share of. */
+  default CompletableFuture<Void> waitForNodes(String key, List<Integer> nodes) {
+    return waitForHosts(key);
   }
 
   default boolean isOnHost(int node, int hostIndex) {

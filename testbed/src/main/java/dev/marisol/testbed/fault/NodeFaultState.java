@@ -31,10 +31,16 @@ final class NodeFaultState {
   private int downCount;
   private int pauseCount;
 
-  NodeFaultState(int node, EventLoop loop, ClusterControl cluster) {
+  /** A spare starts as if it had been killed once. */
+  NodeFaultState(int node, boolean isSpare, EventLoop loop, ClusterControl cluster) {
+    downCount = isSpare ? 1 : 0;
     this.node = node;
     this.loop = loop;
     this.cluster = cluster;
+  }
+
+  int getNode() {
+    return node;
   }
 
   boolean isRunning() {

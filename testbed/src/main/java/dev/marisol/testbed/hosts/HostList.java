@@ -86,7 +86,7 @@ public record HostList(
   /** Returns the host of each node, by node index. */
   public List<Integer> assignNodes(Topology topology) {
     return zones.isEmpty()
-        ? IntStream.range(0, topology.countNodes()).mapToObj(node -> node % names.size()).toList()
+        ? IntStream.range(0, topology.countSlots()).mapToObj(node -> node % names.size()).toList()
         : new ZonePlacement(topology, zones).assignNodes();
   }
 
@@ -102,11 +102,11 @@ public record HostList(
           "--hosts must have a host for each of topology.replicas = %d, got %d"
               .formatted(topology.replicas(), names.size()));
     }
-    int maxBasePort = PORT_COUNT - (getFirstNodePort(topology.countNodes()) - basePort);
+    int maxBasePort = PORT_COUNT - (getFirstNodePort(topology.countSlots()) - basePort);
     if (basePort < MIN_PORT || basePort > maxBasePort) {
       throw new IllegalArgumentException(
           "--base-port must be from %d to %d for %d nodes, got %d"
-              .formatted(MIN_PORT, maxBasePort, topology.countNodes(), basePort));
+              .formatted(MIN_PORT, maxBasePort, topology.countSlots(), basePort));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.marisol.testbed.hosts;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -37,15 +39,24 @@ final class ZonePlacement {
             .sorted(Comparator.comparing(topology::countNodes))
             .toList();
     Stream.concat(Stream.of(Tier.STORE, Tier.GATEWAY), cachingTiers.stream())
-        .forEach(this::assignTier);
+        .forEach(tier -> assignNodes(tier, 0, topology.countNodes(tier)));
+    // Spares come last, so that they change the host of no other node.
+    for (Tier tier : Tier.values()) {
+      assignNodes(tier, topology.countNodes(tier), topology.countSlots(tier));
+    }
     return List.copyOf(hostsByNode.values());
   }
 
-  private void assignTier(Tier tier) {
+  private void assignNodes(Tier tier, int firstIndex, int endIndex) {
     int[] tierCounts = new int[zones.size()];
     Map<String, Integer> tierCountsByZone = new HashMap<>();
-    for (int index = 0; index < topology.countNodes(tier); index++) {
-      int node = topology.getFirstIndex(tier) + index;
+    for (int index = 0; index < firstIndex; index++) {
+      int host = requireNonNull(hostsByNode.get(topology.getNodeIndex(tier, index)));
+      tierCounts[host]++;
+      tierCountsByZone.merge(zones.get(host), 1, Integer::sum);
+    }
+    for (int index = firstIndex; index < endIndex; index++) {
+      int node = topology.getNodeIndex(tier, index);
       double[] overlaps = new double[zones.size()];
       Map<String, Double> overlapsByZone = new HashMap<>();
       hostsByNode.forEach(
@@ -85,6 +96,9 @@ final class ZonePlacement {
   private double getOverlap(int node, int other) {
     int first = Math.min(node, other);
     int second = Math.max(node, other);
+    if (topology.isSpare(second)) {
+      return 0;
+    }
     if (topology.getTier(first) == Tier.STORE) {
       return topology.getShard(first) == topology.getShard(second) ? 1 : 0;
     }

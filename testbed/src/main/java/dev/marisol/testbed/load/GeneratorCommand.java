@@ -1,8 +1,11 @@
 package dev.marisol.testbed.load;
 
+import dev.marisol.services.membership.ChainMembership;
+
 /**
- * A line from the runner to a generator, which answers each with one {@link
- * GeneratorEvent.Confirmed}. Times are values of {@link System#nanoTime} on the generator's host.
+ * A line from the runner to a generator, which answers all but {@link SetMembership} with one
+ * {@link GeneratorEvent.Confirmed}. Times are values of {@link System#nanoTime} on the generator's
+ * host.
  */
 public sealed interface GeneratorCommand {
   /** See {@link LoadGenerator#warmUp}. Confirmed when none of its attempts is open. */
@@ -10,6 +13,11 @@ public sealed interface GeneratorCommand {
 
   /** See {@link LoadGenerator#startMeasuring}. Confirmed at once. */
   record Measure(long originNanos) implements GeneratorCommand {}
+
+  /**
+   * See {@link LoadGenerator#setMembership}. Never confirmed, since an earlier command may be open.
+   */
+  record SetMembership(ChainMembership membership) implements GeneratorCommand {}
 
   /** See {@link LoadGenerator#stopAt}. Confirmed when no request is open. */
   record StopAt(long endNanos) implements GeneratorCommand {}

@@ -137,6 +137,12 @@ public final class GeneratorMain {
     loops.forEach(riders -> riders.loop.execute(() -> reportProgress(riders)));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       GeneratorCommand command = GeneratorProtocol.COMMANDS.decode(line);
+      if (command instanceof GeneratorCommand.SetMembership change) {
+        loops.forEach(
+            riders ->
+                riders.loop.execute(() -> riders.generator.setMembership(change.membership())));
+        continue;
+      }
       isWarmingUp = command instanceof GeneratorCommand.WarmUp;
       AtomicInteger pendingCount = new AtomicInteger(loops.size());
       for (RiderLoop riders : loops) {

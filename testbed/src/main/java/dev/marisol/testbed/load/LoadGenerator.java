@@ -8,6 +8,7 @@ import dev.marisol.node.assembly.ServiceControls;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.Caller;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.KeyTables;
 import dev.marisol.testbed.scenario.OfferedLoad;
@@ -44,7 +45,7 @@ public final class LoadGenerator {
   /**
    * Creates a generator.
    *
-   * @param gateways a client of each gateway, in tier order
+   * @param gateways a client of each gateway, spares included, in tier order
    * @param history receives the measured period; {@link #readBack} closes it
    */
   public LoadGenerator(
@@ -71,11 +72,12 @@ public final class LoadGenerator {
     this.history = history;
     keyTables = new KeyTables(scenario);
     RiderPolicy policy = RiderPolicy.fromScenario(scenario, controls);
-    List<Caller> clients = List.copyOf(gateways);
+    RiderRoutes routes = new RiderRoutes(scenario.topology());
     context =
         new LoadPeriod.Context(
             loop,
-            clients,
+            routes.redirectClients(gateways),
+            routes,
             scenario,
             policy,
             ServiceControls.createCacheLayout(scenario.toChainSettings(controls))
@@ -145,6 +147,11 @@ public final class LoadGenerator {
           closeHistory(requestCount);
           onFinished.run();
         });
+  }
+
+  /** Sends later attempts to the gateways of {@code membership}. */
+  public void setMembership(ChainMembership membership) {
+    context.routes().setMembership(membership);
   }
 
   public LoadCounts getCounts() {

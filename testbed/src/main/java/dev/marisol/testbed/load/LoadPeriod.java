@@ -17,6 +17,7 @@ final class LoadPeriod {
   record Context(
       EventLoop loop,
       List<Caller> gateways,
+      RiderRoutes routes,
       Scenario scenario,
       RiderPolicy policy,
       boolean hasKeyAffinity,

@@ -30,6 +30,7 @@ final class RiderClient {
 
   private final EventLoop loop;
   private final List<Caller> gateways;
+  private final RiderRoutes routes;
   private final Scenario scenario;
   private final RiderPolicy policy;
   private final ReplyClassifier classifier;
@@ -55,6 +56,7 @@ final class RiderClient {
   RiderClient(LoadPeriod.Context context, RiderHistoryWriter history, long originNanos) {
     loop = context.loop();
     gateways = context.gateways();
+    routes = context.routes();
     scenario = context.scenario();
     policy = context.policy();
     hasKeyAffinity = scenario.service() == null && context.hasKeyAffinity();
@@ -102,7 +104,7 @@ final class RiderClient {
     OpenRequest(Arrival arrival, Message message) {
       this.arrival = arrival;
       this.message = message;
-      nextGateway = arrival.gateway();
+      nextGateway = routes.selectFirstGateway(arrival);
     }
 
     @Override
@@ -146,19 +148,8 @@ final class RiderClient {
       return originNanos + arrival.timeNanos() + policy.timeoutNanos() - nowNanos;
     }
 
-    /**
-     * Visits the other gateways in turn, from a seeded one, so that a failed gateway's riders
-     * spread evenly and none is tried twice before all have been.
-     */
     private void advanceGateway() {
-      int otherCount = gateways.size() - 1;
-      if (otherCount > 0) {
-        int offset =
-            nextGateway == arrival.gateway()
-                ? Math.floorMod(HashCommon.murmurHash3(arrival.requestId()), otherCount)
-                : Math.floorMod(nextGateway - arrival.gateway(), gateways.size()) % otherCount;
-        nextGateway = (arrival.gateway() + 1 + offset) % gateways.size();
-      }
+      nextGateway = routes.selectNextGateway(arrival, nextGateway);
     }
 
     private void countOutcome(Attempt attempt) {
@@ -193,6 +184,7 @@ final class RiderClient {
       }
 
       void callNextGateway() {
+        nextGateway = routes.findServingGateway(nextGateway);
         gateway = nextGateway;
         connectCount++;
         if (policy.failover()) {
@@ -217,7 +209,7 @@ final class RiderClient {
       public void onFailure(CallFailure failure) {
         if (!policy.failover()) {
           advanceGateway();
-        } else if (failure == CallFailure.NOT_SENT && connectCount < gateways.size()) {
+        } else if (failure == CallFailure.NOT_SENT && connectCount < routes.countGateways()) {
           callNextGateway();
           return;
         }
@@ -233,7 +225,7 @@ final class RiderClient {
         answered |= outcome.isAnswer();
         if (answered) {
           scheduleAttempt(RiderPolicy.NEVER);
-        } else if (reply == Refusal.LOCAL_SHED && attemptCount == 1 && gateways.size() > 1) {
+        } else if (reply == Refusal.LOCAL_SHED && attemptCount == 1 && routes.countGateways() > 1) {
           // One overloaded gateway is a partial failure. A second shed suggests that all are.
           scheduleRetry(Outcome.UNAVAILABLE, endNanos);
         } else if (attemptIndex == attemptCount - 1 || outcome == Outcome.SHED) {
@@ -252,10 +244,10 @@ final class RiderClient {
                 scenario.inventory().getDay(arrival.key()),
                 Placement.getShard(arrival.key(), scenario.topology()),
                 scenario.service() == null
-                    ? Placement.getCacheNode(arrival.key(), scenario.topology())
+                    ? routes.getRouter().getCacheNode(arrival.key())
                     : Attempt.UNKNOWN_NODE,
                 hasKeyAffinity
-                    ? Placement.getBookingNode(arrival.key(), scenario.topology())
+                    ? routes.getRouter().getBookingNode(arrival.key())
                     : Attempt.UNKNOWN_NODE,
                 gateway,
                 outcome,

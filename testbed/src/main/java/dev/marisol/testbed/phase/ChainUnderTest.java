@@ -4,6 +4,7 @@ import dev.marisol.checker.events.FaultType;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.ActionExecutor;
+import dev.marisol.testbed.fault.Autoscaler;
 import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.DiskGuard;
 import dev.marisol.testbed.fault.FaultInjector;
@@ -35,6 +36,7 @@ public final class ChainUnderTest implements SystemUnderTest {
   private final DiskGuard diskGuard;
   private final QueueDrain drain;
   private final NodeBroadcast nodes;
+  private final List<Autoscaler> autoscalers;
 
   /** The part of the measured period that passed before this runner rejoined. */
   private Duration missedPeriod = Duration.ZERO;
@@ -51,7 +53,7 @@ public final class ChainUnderTest implements SystemUnderTest {
     this.warmUpSteps = warmUpSteps;
     injector =
         new FaultInjector(
-            scenario.topology(),
+            scenario.toChainSettings(controls),
             context.loop(),
             cluster,
             context.hosts(),
@@ -61,6 +63,27 @@ public final class ChainUnderTest implements SystemUnderTest {
     diskGuard = new DiskGuard(scenario, context.loop(), context.hosts(), injector::hasIntactDisk);
     drain = new QueueDrain(context, injector::isRunning);
     nodes = new NodeBroadcast(scenario.topology(), cluster, injector::isRunning);
+    injector.getScaler().addListener(context.load()::setMembership);
+    autoscalers =
+        scenario.autoscalers().stream()
+            .map(
+                settings ->
+                    new Autoscaler(
+                        settings,
+                        scenario,
+                        context.loop(),
+                        context.hosts(),
+                        context.recorder().getLatestSamples(),
+                        injector.getScaler()))
+            .toList();
+    for (Autoscaler autoscaler : autoscalers) {
+      context
+          .recorder()
+          .runAtStart(
+              () ->
+                  autoscaler.start(
+                      context.loop().nanoTime() - context.recorder().getElapsedNanos()));
+    }
   }
 
   @Override
@@ -134,7 +157,7 @@ public final class ChainUnderTest implements SystemUnderTest {
   }
 
   private Set<Integer> findHostNodes(List<Integer> hostIndexes) {
-    return IntStream.range(0, scenario.topology().countNodes())
+    return IntStream.range(0, scenario.topology().countSlots())
         .filter(node -> hostIndexes.stream().anyMatch(host -> context.hosts().isOnHost(node, host)))
         .boxed()
         .collect(Collectors.toCollection(TreeSet::new));
@@ -168,6 +191,7 @@ public final class ChainUnderTest implements SystemUnderTest {
 
   /** Every rider has finished, so no caller waits for a request that is still queued. */
   private CompletableFuture<?> drainQueues() {
+    autoscalers.forEach(Autoscaler::stop);
     return nodes
         .setSlowdown(NodeBroadcast.DRAIN_SLOWDOWN_FACTOR)
         .thenCompose(done -> nodes.commandTier(Tier.GATEWAY, cluster::expireQueue))

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.phase;
 
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.testbed.load.LoadCounts;
 
 /**
@@ -15,6 +16,9 @@ public interface LoadControl {
 
   /** Starts the measured arrivals, with time zero at {@code originNanos}, until {@link #stopAt}. */
   void startMeasuring(long originNanos);
+
+  /** Makes riders pick their gateways from {@code membership}. */
+  void setMembership(ChainMembership membership);
 
   /** Returns the latest counts, summed over the generators of this host. */
   LoadCounts getCounts();

@@ -18,14 +18,13 @@ record NodeBroadcast(Topology topology, ClusterControl cluster, IntPredicate isR
   CompletableFuture<Void> setSlowdown(double factor) {
     NodeConditions conditions = NodeConditions.ofSlowdown(factor);
     return commandNodes(
-        IntStream.range(0, topology.countNodes()),
+        IntStream.range(0, topology.countSlots()),
         (node, onDone) -> cluster.setConditions(node, conditions, onDone));
   }
 
   CompletableFuture<Void> commandTier(Tier tier, BiConsumer<Integer, Runnable> command) {
-    int firstIndex = topology.getFirstIndex(tier);
-    return commandNodes(
-        IntStream.range(firstIndex, firstIndex + topology.countNodes(tier)), command);
+
+    return commandNodes(topology.listSlots(tier).stream().mapToInt(Integer::intValue), command);
   }
 
   CompletableFuture<Void> commandNodes(IntStream nodes, BiConsumer<Integer, Runnable> command) {

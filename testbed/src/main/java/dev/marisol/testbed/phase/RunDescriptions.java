@@ -63,7 +63,7 @@ public final class RunDescriptions {
         settings.cache().maxStalenessNanos(),
         scenario.recoveryWindow().toNanos(),
         predictFinalQueryRatio(scenario),
-        IntStream.range(0, isChain ? topology.countNodes() : topology.gateways())
+        IntStream.range(0, isChain ? topology.countSlots() : topology.gateways())
             .mapToObj(node -> describeNode(topology, node))
             .toList(),
         isChain
@@ -131,7 +131,8 @@ public final class RunDescriptions {
     return new RunDescription.Node(
         topology.getNodeName(node),
         RunDescription.Tier.valueOf(tier.name()),
-        tier == Tier.STORE ? topology.getShard(node) : topology.getTierIndex(node));
+        tier == Tier.STORE ? topology.getShard(node) : topology.getTierIndex(node),
+        topology.isSpare(node));
   }
 
   private static RunDescription.TierSettings describeTier(

@@ -50,6 +50,14 @@ record ChartDefinition(String title, String note, Axis axis, List<Line> lines) {
               Axis.PERCENT,
               Figure.CACHE_UTILIZATION),
           new ChartDefinition(
+              "Node counts",
+              "Nodes of each tier that is scaled or drained",
+              Axis.COUNT,
+              List.of(
+                  new Line("gateway", Figure.GATEWAY_NODE_COUNT),
+                  new Line("booking", Figure.BOOKING_NODE_COUNT),
+                  new Line("cache", Figure.CACHE_NODE_COUNT))),
+          new ChartDefinition(
               "Store utilization",
               "Busy share of the store's workers",
               Axis.PERCENT,

@@ -144,7 +144,7 @@ final class Headline {
             run ->
                 Stream.of(
                     run.simulated() ? "simulated" : "real processes",
-                    (run.isExternalService() ? "own service" : run.nodes().size() + " nodes")
+                    (run.isExternalService() ? "own service" : run.countInitialNodes() + " nodes")
                         + (run.hostCount() > 1 ? " on " + run.hostCount() + " hosts" : ""),
                     "scale " + Formats.roundValue(run.scale()).toPlainString(),
                     "seed " + run.seed()))

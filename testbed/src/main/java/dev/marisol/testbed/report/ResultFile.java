@@ -50,7 +50,7 @@ final class ResultFile {
 
   private static Map<String, Object> describeSetup(RunDescription run) {
     return describeSetup(
-        run.scenario(), run.seed(), run.scale(), run.nodes().size(), run.simulated());
+        run.scenario(), run.seed(), run.scale(), run.countInitialNodes(), run.simulated());
   }
 
   private static Map<String, Object> describeSetup(

@@ -1,6 +1,7 @@
 package dev.marisol.testbed.scenario;
 
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Tier;
 import java.time.Duration;
 import java.util.List;
 
@@ -11,7 +12,8 @@ public sealed interface Action {
     SET_CONTROLS,
     THROTTLE,
     SET,
-    RESTART
+    RESTART,
+    SCALE
   }
 
   Type type();
@@ -70,6 +72,21 @@ public sealed interface Action {
     @Override
     public String getLabel() {
       return "set " + key + "=" + value;
+    }
+  }
+
+  /**
+   * Adds nodes to {@code tier}, or gracefully removes its last ones, until it has {@code count}.
+   */
+  record Scale(Duration at, Tier tier, int count) implements Action {
+    @Override
+    public Type type() {
+      return Type.SCALE;
+    }
+
+    @Override
+    public String getLabel() {
+      return "scale " + tier.getName() + " to " + count;
     }
   }
 

@@ -39,6 +39,7 @@ final class ActionReader {
       case THROTTLE -> List.of("at", "type", "duration", "admit");
       case SET -> List.of("at", "type", "key", "value");
       case RESTART -> List.of("at", "type", "duration", "target");
+      case SCALE -> List.of("at", "type", "target", "count");
     };
   }
 
@@ -67,6 +68,11 @@ final class ActionReader {
           new Action.Throttle(
               at, FaultReader.readDuration(entry), entry.get("admit").readDouble(0, 1));
       case SET -> readSetKey(entry, at);
+      case SCALE ->
+          new Action.Scale(
+              at,
+              ScalingReader.readTier(entry.get("target")),
+              ScalingReader.readCount(entry.get("count")));
       case RESTART ->
           new Action.Restart(
               at, FaultReader.readDuration(entry), faultReader.readTargets(entry.get("target")));

@@ -96,6 +96,16 @@ public sealed interface Fault {
     }
   }
 
+  /**
+   * A graceful stop, then a new process after {@code duration}, or after the stop if that is later.
+   */
+  record Drain(Duration at, Duration duration, List<Target> targets) implements Fault {
+    @Override
+    public FaultType type() {
+      return FaultType.DRAIN;
+    }
+  }
+
   /** SIGKILL with no restart. */
   record Kill(Duration at, List<Target> targets) implements Fault {
     @Override

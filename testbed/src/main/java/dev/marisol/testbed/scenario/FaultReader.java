@@ -28,7 +28,7 @@ final class FaultReader {
         switch (type) {
           case KILL, FLUSH -> List.of("target");
           case RESTART -> List.of("duration", "target", "disk");
-          case PAUSE, EXTERNAL -> List.of("duration", "target");
+          case PAUSE, DRAIN, EXTERNAL -> List.of("duration", "target");
           case PARTITION -> List.of("duration", "target", "from", "direction");
           case DELAY -> List.of("duration", "target", "from", "latency");
           case SLOWDOWN -> List.of("duration", "target", "factor");
@@ -62,6 +62,7 @@ final class FaultReader {
               readTargets(
                   target, tier -> tier != Tier.STORE, "must name cache, booking or gateway nodes"));
       case RESTART -> readRestart(entry, at);
+      case DRAIN -> readDrain(entry, at);
       case PAUSE -> new Fault.Pause(at, readDuration(entry), readTargets(target));
       case PARTITION -> readPartition(entry, at);
       case DELAY ->
@@ -136,6 +137,21 @@ final class FaultReader {
             tier -> disk == Fault.Disk.KEEP || tier == Tier.STORE,
             "must name store replicas unless disk is keep");
     return new Fault.Restart(at, readDuration(entry), targets, disk);
+  }
+
+  private Fault readDrain(Field entry, Duration at) {
+    Field names = entry.get("target");
+    List<Target> targets =
+        readTargets(names, tier -> tier != Tier.STORE, "must name gateway, booking or cache nodes");
+    List<Integer> nodes =
+        targets.stream().flatMap(target -> target.nodeIndexes().stream()).toList();
+    for (Target target : targets) {
+      if (nodes.containsAll(chain.topology().listSlots(target.tier()))) {
+        throw names.createError(
+            "must leave a node of the " + target.tier().getName() + " tier to take the traffic");
+      }
+    }
+    return new Fault.Drain(at, readDuration(entry), targets);
   }
 
   private Fault readPartition(Field entry, Duration at) {

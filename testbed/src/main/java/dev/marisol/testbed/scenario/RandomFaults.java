@@ -105,6 +105,7 @@ final class RandomFaults {
                 switch (type) {
                   case SURGE, RELEASE, COMMAND, EXTERNAL -> true;
                   case FLUSH -> group.tier() == Tier.CACHE;
+                  case DRAIN -> group.tier() != Tier.STORE && hasSpareNode(group, start, end);
                   case SLOWDOWN -> scenario.getCapacity(group.tier()) > 0;
                   case SLOW_DISK -> group.tier() == Tier.STORE && hasSpareNode(group, start, end);
                   case RESTART, KILL, PAUSE, PARTITION, DELAY, ERROR, CPU_LIMIT ->
@@ -114,7 +115,7 @@ final class RandomFaults {
   }
 
   private boolean hasSpareNode(Target group, Duration start, Duration end) {
-    return group.nodeIndexes().size() > 1
+    return countInitialNodes(group) > 1
         && scheduled.stream()
             .filter(fault -> !(fault instanceof Fault.Slowdown || fault instanceof Fault.Flush))
             .filter(fault -> fault.at().compareTo(end.plus(CATCH_UP_TIME)) <= 0)
@@ -127,13 +128,18 @@ final class RandomFaults {
             .noneMatch(group.nodeIndexes()::contains);
   }
 
+  private int countInitialNodes(Target group) {
+    return (int)
+        group.nodeIndexes().stream().filter(node -> !scenario.topology().isSpare(node)).count();
+  }
+
   private Map<String, String> drawFault(
       FaultType type, Duration at, Duration duration, Target group) {
     boolean isShard = group.tier() == Tier.STORE;
     String member =
         isShard
             ? pickElement(List.of("leader", "follower"))
-            : Integer.toString(random.nextInt(group.nodeIndexes().size()));
+            : Integer.toString(random.nextInt(countInitialNodes(group)));
     Map<String, String> keys = new LinkedHashMap<>();
     keys.put("at", Durations.format(at));
     keys.put("type", Fault.formatType(type));

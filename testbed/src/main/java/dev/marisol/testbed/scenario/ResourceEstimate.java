@@ -64,7 +64,7 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
   }
 
   private static ResourceEstimate estimateResources(Scenario scenario, double rate) {
-    int nodeCount = scenario.topology().countNodes();
+    int nodeCount = scenario.topology().countSlots();
     boolean isCompact = nodeCount >= JvmCommand.MIN_COMPACT_NODE_COUNT;
     long nodeBytes = isCompact ? COMPACT_NODE_BYTES : NODE_BYTES;
     double wakeUpSeconds =

@@ -53,6 +53,7 @@ public record Scenario(
     @Nullable Trigger trigger,
     List<Fault> faults,
     List<Action> actions,
+    List<AutoscalerSettings> autoscalers,
     Map<String, String> controlParameters,
     Map<String, Expectation> expectations,
     @Nullable ServiceSpec service,

@@ -75,7 +75,8 @@ final class ScenarioReader {
         scale,
         cpuScale.isAbsent() ? 1 : Math.max(1, cpuScale.readDouble(MIN_SCALE, 1000) / scale),
         service == null
-            ? readTopology(root.get("topology"), root.get("cache").get("placement"))
+            ? ScalingReader.addSpares(
+                root, readTopology(root.get("topology"), root.get("cache").get("placement")))
             : service.toTopology(),
         service == null ? readInventory(root.get("inventory")) : service.toInventory(),
         workload,
@@ -91,6 +92,7 @@ final class ScenarioReader {
         Trigger.readTrigger(root.get("trigger"), workload.rateProfile(), !faults.isEmpty()),
         faults,
         actions,
+        ScalingReader.readAutoscalers(root),
         ControlKeysReader.readParameters(root.get("control_parameters")),
         service == null
             ? ControlKeysReader.readExpectations(root.get("expect"))

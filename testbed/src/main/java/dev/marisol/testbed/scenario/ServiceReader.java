@@ -27,6 +27,7 @@ final class ServiceReader {
           "store",
           "random_faults",
           "actions",
+          "autoscaler",
           "control_parameters",
           "workload.riders",
           "workload.booking_share",

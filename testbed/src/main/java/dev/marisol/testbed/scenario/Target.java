@@ -40,15 +40,15 @@ public sealed interface Target {
       if (!tier.getName().equals(parts[0]) || parts.length > (tier == Tier.STORE ? 3 : 2)) {
         continue;
       }
-      int firstIndex = topology.getFirstIndex(tier);
+
       if (parts.length == 1) {
-        return new Nodes(name, tier, listRange(firstIndex, topology.countNodes(tier)));
+        return new Nodes(name, tier, topology.listSlots(tier));
       }
       if (tier == Tier.STORE) {
         return parseStoreTarget(name, parts, topology);
       }
-      int tierIndex = parseIndex(parts[1], topology.countNodes(tier), tier.getName() + " index");
-      return new Nodes(name, tier, List.of(firstIndex + tierIndex));
+      int tierIndex = parseIndex(parts[1], topology.countSlots(tier), tier.getName() + " index");
+      return new Nodes(name, tier, List.of(topology.getNodeIndex(tier, tierIndex)));
     }
     throw new IllegalArgumentException(
         "must be a tier (gateway, booking, cache, store), a node (cache-3, store-1-2), a shard"

@@ -101,7 +101,7 @@ final class FaultGenerator {
             .withValue("target", targets.drawNodeOrGroup(tier, 0.5))
             .withValue("cpu", drawCores(tier, MIN_CPU_SHARE));
       }
-      case COMMAND, EXTERNAL ->
+      case COMMAND, EXTERNAL, DRAIN ->
           throw new IllegalArgumentException(
               "a fault of type " + Fault.formatType(type) + " cannot be simulated");
       case SURGE -> drawSurge(fault);

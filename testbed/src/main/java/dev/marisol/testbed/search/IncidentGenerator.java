@@ -5,11 +5,18 @@ import dev.marisol.testbed.scenario.MinimalYaml;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
 /** Draws incidents on one scenario's chain. An incident depends on its seed and on nothing else. */
 public final class IncidentGenerator {
+  /** The types that a search can draw. A further one would change the incident of every seed. */
+  public static final Set<FaultType> FAULT_TYPES =
+      Collections.unmodifiableSet(
+          EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL, FaultType.DRAIN)));
+
   /** The keys that describe one particular incident instead of the chain. */
   private static final Set<String> INCIDENT_KEYS =
       Set.of("description", "faults", "random_faults", "trigger", "actions", "variants", "expect");

@@ -9,6 +9,7 @@ import dev.marisol.runtime.Environment;
 import dev.marisol.runtime.simulated.SimulatedDisk;
 import dev.marisol.runtime.simulated.SimulatedNode;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of the chain in a simulated world, under the operations of the fault injector. */
 final class SimulatedCluster implements ClusterControl {
@@ -42,6 +45,7 @@ final class SimulatedCluster implements ClusterControl {
   private final double requestWeight;
   private ChainSettings settings;
   private CpuPeak cpuPeak = CpuPeak.NONE;
+  private @Nullable ChainMembership membership;
 
   SimulatedCluster(
       SimulatedWorld world,
@@ -57,7 +61,7 @@ final class SimulatedCluster implements ClusterControl {
     this.preload = preload;
     requestWeight = scenario.requestWeight();
     CpuCosts costs = hooks.getCpuCosts();
-    for (int node = 0; node < settings.topology().countNodes(); node++) {
+    for (int node = 0; node < settings.topology().countSlots(); node++) {
       TierCosts tierCosts = TierCosts.create(scenario, settings.topology().getTier(node), costs);
       meters.add(new CpuMeter(world.getNode(node), node, tierCosts, hooks));
     }
@@ -112,6 +116,7 @@ final class SimulatedCluster implements ClusterControl {
             () -> {
               startProcess(node);
               meters.get(node).beginCompilation(CpuMeter.Compilation.RESTART);
+              sendMembership(node);
               setConditions(node, conditions, onReady);
             });
   }
@@ -149,6 +154,12 @@ final class SimulatedCluster implements ClusterControl {
   }
 
   @Override
+  public void setMembership(ChainMembership newMembership) {
+    membership = newMembership;
+    IntStream.range(0, settings.topology().countSlots()).forEach(this::sendMembership);
+  }
+
+  @Override
   public void setControls(int node, ChainSettings newSettings, Runnable onApplied) {
     runCommand(node, running -> running.setControls(newSettings), onApplied);
   }
@@ -182,7 +193,7 @@ final class SimulatedCluster implements ClusterControl {
             : host.start();
     SimulatedAcceptQueue acceptQueue = null;
     if (settings.topology().getTier(node) == Tier.GATEWAY) {
-      acceptQueue = getAcceptQueue(node);
+      acceptQueue = getAcceptQueue(settings.topology().getTierIndex(node));
       acceptQueue.reset();
     }
     processes.put(
@@ -197,12 +208,19 @@ final class SimulatedCluster implements ClusterControl {
             recorder::recordSample));
   }
 
+  private void sendMembership(int node) {
+    ChainMembership latest = membership;
+    if (latest != null && settings.topology().getTier(node) != Tier.STORE) {
+      runCommand(node, running -> running.setMembership(latest), () -> {});
+    }
+  }
+
   private void sampleCpuTimes() {
     for (int index = 0; index < meters.size(); index++) {
       int node = index;
-      long incarnation = getProcess(node).getIncarnation();
-      long cpuNanos = meters.get(node).getCpuNanos();
       if (world.getNode(node).isRunning()) {
+        long incarnation = getProcess(node).getIncarnation();
+        long cpuNanos = meters.get(node).getCpuNanos();
         recorder.recordEvent(time -> new Event.ProcessSample(time, node, incarnation, cpuNanos, 0));
       }
     }

@@ -6,14 +6,16 @@ import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.rpc.RpcClient;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.load.KeyPartition;
 import dev.marisol.testbed.load.LoadCounts;
 import dev.marisol.testbed.load.LoadGenerator;
 import dev.marisol.testbed.phase.LoadControl;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** One load generator, on a simulated node of its own, that calls the gateways by RPC. */
 final class SimulatedLoad implements LoadControl {
@@ -32,19 +34,22 @@ final class SimulatedLoad implements LoadControl {
       SimulationHooks hooks) {
     this.world = world;
     this.hooks = hooks;
-    int nodeIndex = scenario.topology().countNodes();
+    Topology topology = scenario.topology();
+    int nodeIndex = topology.countSlots();
     Environment environment =
         hooks.decorateEnvironment(nodeIndex, world.getNode(nodeIndex).start());
     riderLoop = environment.loop();
     clockOffsetNanos = riderLoop.nanoTime() - world.nanoTime();
     boolean isHttp1 = scenario.rider().protocol() == Scenario.Rider.Protocol.HTTP1;
     List<Caller> gateways =
-        IntStream.range(0, scenario.topology().gateways())
-            .<Caller>mapToObj(
+        topology.listSlots(Tier.GATEWAY).stream()
+            .<Caller>map(
                 gateway ->
                     isHttp1
                         ? new SimulatedHttp1Client(
-                            environment, gateway, cluster.getAcceptQueue(gateway))
+                            environment,
+                            gateway,
+                            cluster.getAcceptQueue(topology.getTierIndex(gateway)))
                         : new RpcClient(environment, gateway))
             .toList();
     generator =
@@ -62,6 +67,11 @@ final class SimulatedLoad implements LoadControl {
     world
         .getLoop()
         .schedule(originNanos - world.nanoTime(), () -> hooks.onMeasuredPeriodStart(world));
+  }
+
+  @Override
+  public void setMembership(ChainMembership membership) {
+    riderLoop.execute(() -> generator.setMembership(membership));
   }
 
   @Override

@@ -91,7 +91,7 @@ public final class SimulatedRunner implements ChainRunner {
       ProgressListener listener)
       throws IOException, InterruptedException {
     SimulatedWorld world =
-        new SimulatedWorld(scenario.seed(), scenario.topology().countNodes() + 1);
+        new SimulatedWorld(scenario.seed(), scenario.topology().countSlots() + 1);
     RunRecorder recorder = new RunRecorder(world.getLoop(), events::writeEvent);
     CachePreload preload = new CachePreload(scenario, controls);
     events.writeEvent(

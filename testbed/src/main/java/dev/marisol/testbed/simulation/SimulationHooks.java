@@ -5,7 +5,7 @@ import dev.marisol.runtime.simulated.SimulatedWorld;
 
 /**
  * Lets a test plant a bug, observe traffic, or apply a fault that scenarios cannot express. The
- * riders run on the node whose index is the topology's node count.
+ * riders run on the node whose index is the topology's slot count.
  */
 public interface SimulationHooks {
   /** Changes nothing. */

@@ -7,6 +7,7 @@ import dev.marisol.node.process.ClassArchive;
 import dev.marisol.node.process.PortLease;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.fault.NetworkFaults;
+import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -121,7 +122,7 @@ public final class InteractiveCluster {
                 markFile);
     FaultInjector injector =
         new FaultInjector(
-            scenario.topology(),
+            scenario.toChainSettings(controls),
             group.getLoop(),
             cluster,
             HostGroup.SINGLE_HOST,
@@ -153,7 +154,7 @@ public final class InteractiveCluster {
                 "the start-up",
                 startNodes(
                     cluster, injector, conflicts, group.getLoop(), otherHosts::isChainServing)));
-    List<String> gateways = layout.listGatewayUrls(scenario.topology());
+    List<String> gateways = layout.listGatewayUrls(KeyRouter.createInitial(topology));
     new GatewayClient(
             layout.listLocalNodes().stream()
                 .filter(node -> node < gateways.size())

@@ -44,5 +44,6 @@ actions: []
 variants: []
 service: null
 # The empty mappings take keys of their own.
+autoscaler: {}
 control_parameters: {}
 expect: {}

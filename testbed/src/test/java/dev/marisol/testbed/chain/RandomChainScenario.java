@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  */
 final class RandomChainScenario {
   private static final int FAULT_COUNT = 10;
+  private static final int CHANGE_COUNT = 3;
   private static final int SHARD_COUNT = 2;
 
   private final long seed;
@@ -25,6 +26,37 @@ final class RandomChainScenario {
 
   static String generateYaml(long seed) {
     return new RandomChainScenario(seed).drawScenario();
+  }
+
+  /** Returns the scenario of {@link #generateYaml}, with drains and resizes among its faults. */
+  static String generateYamlWithScaling(long seed) {
+    RandomChainScenario scenario = new RandomChainScenario(seed);
+    return scenario.drawScenario() + scenario.drawScaling();
+  }
+
+  /** Continues the list of faults. A drain may name a node that is absent at its start. */
+  private String drawScaling() {
+    StringBuilder yaml = new StringBuilder();
+    for (int count = 0; count < CHANGE_COUNT; count++) {
+      yaml.append(
+          "  - {at: %dms, type: drain, target: %s-%d, duration: %dms}\n"
+              .formatted(
+                  random.nextInt(2000, 7000),
+                  drawScalableTier(),
+                  random.nextInt(2),
+                  random.nextInt(10, 3500)));
+    }
+    yaml.append("actions:\n");
+    for (int count = 0; count < CHANGE_COUNT; count++) {
+      yaml.append(
+          "  - {at: %dms, type: scale, target: %s, count: %d}\n"
+              .formatted(random.nextInt(1000, 7000), drawScalableTier(), random.nextInt(1, 6)));
+    }
+    return yaml.toString();
+  }
+
+  private String drawScalableTier() {
+    return pickElement("gateway", "booking", "cache");
   }
 
   private String drawScenario() {

@@ -16,8 +16,8 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /**
  * Simulates a {@link RandomChainScenario} for each seed of a range, on all cores: even seeds with
- * controls off, odd seeds with controls on. Each runs without and with {@link RandomPauses}. It
- * needs no test library on the class path.
+ * controls off, odd seeds with controls on. Each runs without and with {@link RandomPauses}, and
+ * both again with drains and resizes. It needs no test library on the class path.
  */
 final class RandomFaultsMain {
   private RandomFaultsMain() {}
@@ -42,14 +42,22 @@ final class RandomFaultsMain {
   static List<String> findFailures(long firstSeed, long seedCount, Path outputDirectory) {
     return LongStream.range(firstSeed, firstSeed + seedCount)
         .parallel()
-        .mapToObj(seed -> checkSeed(seed, outputDirectory))
+        .mapToObj(
+            seed ->
+                checkScenario(seed, RandomChainScenario.generateYaml(seed), outputDirectory)
+                    .or(
+                        () ->
+                            checkScenario(
+                                seed,
+                                RandomChainScenario.generateYamlWithScaling(seed),
+                                outputDirectory)))
         .flatMap(Optional::stream)
         .toList();
   }
 
-  private static Optional<String> checkSeed(long seed, Path outputDirectory) {
+  private static Optional<String> checkScenario(long seed, String scenario, Path outputDirectory) {
     String controls = seed % 2 == 0 ? "off" : "on";
-    String scenario = RandomChainScenario.generateYaml(seed);
+
     Optional<String> cause;
     try {
       int nodeCount = ScenarioDocument.parse(scenario, "seed").resolve().topology().countNodes();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -86,6 +87,11 @@ public final class FakeCluster implements ClusterControl {
   public void setWarmUp(int node, boolean enabled, Runnable onApplied) {
     operations.add("warm-up " + node + " " + enabled);
     confirmCommand(node, onApplied);
+  }
+
+  @Override
+  public void setMembership(ChainMembership membership) {
+    operations.add("membership " + membership.version());
   }
 
   @Override

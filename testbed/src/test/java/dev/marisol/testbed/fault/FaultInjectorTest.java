@@ -8,6 +8,7 @@ import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -220,7 +221,7 @@ class FaultInjectorTest {
     final List<CompletableFuture<Void>> removals = new ArrayList<>();
     final FaultInjector injector =
         new FaultInjector(
-            SCENARIO.topology(),
+            SCENARIO.toChainSettings(ControlSet.ON),
             loop,
             cluster,
             HostGroup.SINGLE_HOST,

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.fault.FakeCluster;
 import dev.marisol.testbed.fault.HostGroup;
@@ -142,6 +143,9 @@ class RunSequenceTest {
 
   /** Leaves work in the leader's queue for 7 s after the last request. */
   private final class FakeLoad implements LoadControl {
+    @Override
+    public void setMembership(ChainMembership membership) {}
+
     @Override
     public void warmUp(double rateFactor, long durationNanos, Runnable onFinished) {
       cluster.operations.add("send warm-up");

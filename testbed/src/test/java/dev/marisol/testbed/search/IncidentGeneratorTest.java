@@ -21,8 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class IncidentGeneratorTest {
-  private static final Set<FaultType> TYPES =
-      EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL));
+  private static final Set<FaultType> TYPES = IncidentGenerator.FAULT_TYPES;
 
   @Property(seed = "1", tries = 60)
   void drawsAValidHealthyChainThatItsFileReproduces(@ForAll long seed) {
@@ -71,7 +70,12 @@ class IncidentGeneratorTest {
             .collect(Collectors.toSet());
 
     assertThat(EnumSet.complementOf(EnumSet.copyOf(drawnTypes)))
-        .containsOnly(FaultType.KILL, FaultType.RELEASE, FaultType.COMMAND, FaultType.EXTERNAL);
+        .containsOnly(
+            FaultType.KILL,
+            FaultType.RELEASE,
+            FaultType.COMMAND,
+            FaultType.EXTERNAL,
+            FaultType.DRAIN);
   }
 
   @ParameterizedTest

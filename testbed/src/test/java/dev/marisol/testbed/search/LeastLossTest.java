@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.events.Event;
 import dev.marisol.checker.events.EventLog;
-import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.HostNoise;
@@ -65,7 +64,7 @@ class LeastLossTest {
         new IncidentGenerator(
             ScenarioDocument.parse("{scale: 0.03, recovery_window: 1s}", "chain").resolve(),
             EnumSet.allOf(Variation.class),
-            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL)),
+            IncidentGenerator.FAULT_TYPES,
             EnumSet.allOf(FaultPattern.class));
     Incident incident = generator.drawIncident(seed);
     List<RunResult.MinLoss> bounds = new ArrayList<>();

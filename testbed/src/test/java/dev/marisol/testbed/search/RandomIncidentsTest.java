@@ -33,7 +33,7 @@ class RandomIncidentsTest {
         runSearch(
             40,
             EnumSet.allOf(Variation.class),
-            EnumSet.complementOf(EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL)),
+            IncidentGenerator.FAULT_TYPES,
             EnumSet.allOf(FaultPattern.class),
             directory);
   }

@@ -8,6 +8,7 @@ import dev.marisol.checker.history.ServiceResponse;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.runtime.rpc.Caller;
 import dev.marisol.runtime.simulated.SimulatedWorld;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
@@ -222,6 +223,9 @@ class ServiceHealthTest {
   private RunContext createContext(DoubleFunction<LoadCounts> countsAtSeconds) {
     LoadControl load =
         new LoadControl() {
+          @Override
+          public void setMembership(ChainMembership membership) {}
+
           @Override
           public void warmUp(double rateFactor, long durationNanos, Runnable onFinished) {}
 
