@@ -19,5 +19,7 @@ which never explains one.
 load balancer would have changed them all. `RouteReporter` instead holds the ending call in a field while its reply is delivered. If a handler ever
 defers a reply, the route is missing and the promise is `unknown` again, never wrongly `pass`. `BookingRouteTest` covers both ways through the gateway.
 
+**Result.** The simulation at twice the load passes. So did one run of it on real processes, with 233 exempt failures and no late one.
+
 **In the checker.** The route only decides what was undecided, and can withdraw the excuse of a delay. Nothing that failed before passes now. So a refusal behind a restarted
 node that is not its key's home still fails, although the route shows it: excusing it would have widened an exemption.

@@ -6,11 +6,13 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The route in a slow refusal reaches the checker, which then has a verdict on it. */
+@SlowSimulation
 class BookingRouteTest {
   @TempDir Path outputDirectory;
 
