@@ -1,0 +1,91 @@
+# Where the time goes
+
+The main job at full size, before any work on its speed. Add a section after each large change.
+
+## Method
+
+```sh
+benchmarks/profile-run off ./marisol run --controls off,on
+benchmarks/profile-run on ./marisol run --controls on,off
+```
+
+The profiler reads `/proc` for every thread of one run's nodes and generators, five times a second. A process stands for a machine. It has
+*finished* a phase when it has used 95% of the CPU that it uses in that phase. In a phase of fixed length that is 95% of the length, so only the
+spread means anything there. *Kernel* is an event loop's system time, which is sending, receiving and polling, and for a replica also writing.
+*Disk* is the share of samples in which a thread was in uninterruptible sleep. The figures cover whole phases, since at 45,000 requests/s the last process
+finishes at most 0.8 s after the 90% mark.
+
+## 0.4.0 at 45,000 requests/s
+
+A quiet virtual machine with 32 AMD EPYC vCPUs and JDK 25. The two runs go side by side, on 16 cores each, with 43 nodes and 2 generators each. Six
+commands took **129.3 to 132.6 s**, and all gave both verdicts. **The limit is 95 s:** the scenario's own clock, which is 20 s before the fault, 5 s of fault,
+the 60 s recovery window and 10 s to confirm the goodput. The CPU of everything outside that period is about 400 core seconds for both runs, or 13 s on 32 cores,
+but nearly all of it is class loading and compiling, which is no physical need. So the job takes 1.37 times its limit.
+
+Controls off, which ends last. Times are the range of three runs, and cores are their median.
+
+| phase | seconds | half finished | 90% | last | Java code | kernel | JIT | collector | other threads | waiting for a core | disk | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Launcher, scenario | 1.6–1.8 | | | | | | | | | | | One process |
+| Start, elections | 5.5–7.6 | 4.5–5.9 | 5.1–7.2 | 5.4–7.5 | 2.3 | 0.2 | 4.9 | 0.2 | 5.2 | 7.4 | 0 | More work: a gateway also runs its overload warm-up |
+| Warm-up | 15.0 | 12.4–12.8 | 12.7–12.8 | 13.4–13.5 | 3.3 | 1.0 | 3.2 | 0.05 | 0.07 | 3.5 | 0.2 | A replica, in all three. Not traced |
+| Preload | 0.3–0.5 | 0.1–0.3 | 0.1–0.4 | 0.1–0.4 | 0.9 | 0.2 | 0.3 | 0.8 | 0.8 | 0.8 | 0 | No tail |
+| Measured | 99.4–99.5 | 92.7–93.2 | 93.5–95.1 | 93.5–95.3 | 3.5 | 0.6 | 0.2 | 1.4 | 0.04 | 1.4 | 0.1 | No tail. The last riders' retries add 4 s to the 95 |
+| Drain | 2.0–2.3 | 0.8–1.1 | 1.7–2.2 | 1.9–2.2 | 2.0 | 1.0 | 0.4 | 0.4 | 0.06 | 1.4 | 0.2 | A cache node, in all three. Probably its feed traffic, which never ends |
+| Read-back | 1.7 | 0.8–1.3 | 1.7 | 1.7 | 1.1 | 0.9 | 2.0 | 0.2 | 1.7 | 0.8 | 0 | A gateway, in all three. The 2 cores of JIT are code that has not run before |
+| Check, report | 4.2–4.4 | | | | | | | | | | | One process |
+
+With controls on, the measured period takes 95.3 s, the drain 1.2 and the read-back 1.0 to 1.3.
+
+**Only the start is bound by CPU** (13 of 16 cores busy, and 7 threads waiting for one). The warm-up uses half of its cores and follows a fixed plan of
+steps. No phase has a long tail. So most of the 35 s above the limit are coordination: the warm-up's plan, the poll intervals of the drain, and a check that
+starts only when both runs have ended.
+
+Cores in the measured period, as the median of three runs:
+
+| tier | processes | on: Java code | kernel | collector | off: Java code | kernel | collector | a process's idle share, on and off |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Generators | 2 | 0.26 | 0.12 | 0.01 | 0.51 | 0.06 | 0.10 | 78%, 68% |
+| Gateways | 4 | 0.39 | 0.13 | 0.00 | 1.44 | 0.04 | 0.93 | 84%, 38% |
+| Booking | 8 | 0.57 | 0.10 | 0.00 | 0.62 | 0.11 | 0.30 | 89%, 83% |
+| Cache | 16 | 0.44 | 0.08 | 0.00 | 0.43 | 0.15 | 0.00 | 95%, 94% |
+| Store | 15 | 0.70 | 0.33 | 0.00 | 0.55 | 0.22 | 0.01 | 88%, 90% |
+
+Idle loops wait for their next poll period or for a service time to pass.
+
+| one request, before the trigger | typical | slowest 1% | limit |
+|---|--:|--:|--:|
+| Controls on | 2.9–3.1 ms | 20.2–21.0 ms | About 0.1 ms for a near-cache hit: four crossings of loopback |
+| Controls off | 6.2–6.5 ms | 20.5–21.4 ms | About 0.15 ms: six crossings |
+
+The limits are estimates at 25 µs a crossing. A typical request waits for the loops' poll periods, which trade latency for CPU ([event-loop-batching.md](event-loop-batching.md)).
+The slowest 1% are misses and bookings, which pay the store's service time and about 2 ms of its queue; the slowest 1% of hits take 8 to 10 ms.
+
+## 0.4.0 at its limit, 270,000 requests/s
+
+`--scale 6 --set recovery_window=15s`, one control set at a time on all 32 cores, three runs each. All six were valid. The measured period is
+90 s. The commands took 120.8 to 121.8 s with controls on, and 131.7 to 137.4 s with controls off, where the read-back takes 7.5 to 7.9 s.
+
+| tier | on: cores of Java code | kernel | µs per request | off: Java code | kernel | collector | µs per request |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Generators (6 on, 11 off) | 1.51 | 0.30 | 7.1 | 2.17 | 0.27 | 0.31 | 10.9 |
+| Gateways (4) | 0.77 | 0.50 | 4.8 | 1.79 | 0.14 | 1.44 | 12.7 |
+| Booking (8) | 1.29 | 0.35 | 6.5 | 1.23 | 0.21 | 0.92 | 9.4 |
+| Cache (16) | 0.37 | 0.04 | 2.1 | 0.50 | 0.08 | 0.01 | 2.5 |
+| Store (15) | 0.69 | 0.97 | 7.6 | 0.60 | 0.45 | 0.06 | 5.5 |
+
+Per request includes the JIT, the collector and the other threads. The off column averages 20 healthy seconds and 70 collapsed ones.
+
+- The host is at most 44% busy with controls on and 62% with controls off. **The limit is single threads, not the machine.** Over the whole period a collapsed
+  gateway's one loop is 84% busy, 43% of that in serial collection, so it is about saturated in the collapse. A generator lags by 36 to 48 ms.
+- At these costs, 1,000,000 requests/s would need 28 cores with controls on and 41 with controls off.
+- The store spends more time in the kernel than in Java, and a further 1.0 thread waits for the disk. It is the dearest tier with controls on, although it sees a tenth of the requests.
+- The collapse holds 29 to 31 GiB at its end, against 5.9 with controls on.
+
+## What to do, in order
+
+1. Make a waiting attempt small and flat in gateways, booking nodes and generators: the collector takes 2.7 of the collapse's 11 cores.
+2. Make the generator cheaper. It costs more than the gateway that it loads.
+3. Give a gateway several loops.
+4. Batch the store's writes and syncs at high rates.
+5. For the default job's wall time: end the warm-up when compiling ends, and check each run as soon as it has ended.
