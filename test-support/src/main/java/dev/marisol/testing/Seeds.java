@@ -13,9 +13,14 @@ public final class Seeds {
     return firstSeed == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(firstSeed));
   }
 
-  /** Returns consecutive seeds: {@code marisol.seedCount} of them, or else {@code defaultCount}. */
+  /** Returns the value of {@code marisol.seedCount}, or else {@code defaultCount}. */
+  public static long getSeedCount(long defaultCount) {
+    return Long.getLong("marisol.seedCount", defaultCount);
+  }
+
+  /** Returns {@link #getSeedCount} consecutive seeds, from the first seed or else from 0. */
   public static LongStream streamSeeds(long defaultCount) {
     long firstSeed = findFirstSeed().orElse(0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("marisol.seedCount", defaultCount));
+    return LongStream.range(firstSeed, firstSeed + getSeedCount(defaultCount));
   }
 }

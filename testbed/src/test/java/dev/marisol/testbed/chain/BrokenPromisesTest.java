@@ -6,6 +6,7 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseResult;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * Incidents in which controls on broke a promise. Those that still do are the README's known
  * issues.
  */
+@SlowSimulation
 class BrokenPromisesTest {
   private static final String BOOKINGS_ONLY =
       """

@@ -19,7 +19,7 @@ class ChainRandomFaultsTest {
   void keepsPromisesWithControlsOffAndOn() {
     assertThat(
             RandomFaultsMain.findFailures(
-                Seeds.findFirstSeed().orElse(0), SEED_COUNT, outputDirectory))
+                Seeds.findFirstSeed().orElse(0), Seeds.getSeedCount(SEED_COUNT), outputDirectory))
         .isEmpty();
   }
 }

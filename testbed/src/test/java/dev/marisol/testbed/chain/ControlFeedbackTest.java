@@ -6,11 +6,13 @@ import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Failures that an estimate or the extra traffic of a control could sustain. */
+@SlowSimulation
 class ControlFeedbackTest {
   private static final String CHAIN =
       """

@@ -7,6 +7,7 @@ import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * loss limits. A limit is about 10% above the worst loss of seeds 1 to 3, or more for a small loss,
  * which varies more.
  */
+@SlowSimulation
 class IncidentsTest {
   private static final double SCALE = 0.2;
 

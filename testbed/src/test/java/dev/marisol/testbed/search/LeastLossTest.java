@@ -16,6 +16,8 @@ import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.CpuCosts;
 import dev.marisol.testbed.simulation.SimulatedRunner;
 import dev.marisol.testbed.simulation.Work;
+import dev.marisol.testing.Seeds;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +33,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Run more incidents with {@code -DleastLoss.firstSeed=1000 -DleastLoss.incidents=500}. */
+/** Run more incidents with {@code -Dmarisol.firstSeed=1000 -Dmarisol.seedCount=500}. */
+@SlowSimulation
 class LeastLossTest {
   /** With deadlines alone the chain is nearest to the queue that the bound computes. */
   private static final List<String> CONTROL_SETS =
@@ -51,10 +54,9 @@ class LeastLossTest {
 
   /** Few incidents have a bound above zero. The default seeds are the first that do. */
   static LongStream streamSeeds() {
-    Long firstSeed = Long.getLong("leastLoss.firstSeed");
-    return firstSeed == null
+    return Seeds.findFirstSeed().isEmpty()
         ? LongStream.of(2, 21, 66, 84, 99, 144)
-        : LongStream.range(firstSeed, firstSeed + Long.getLong("leastLoss.incidents", 100));
+        : Seeds.streamSeeds(100);
   }
 
   @ParameterizedTest

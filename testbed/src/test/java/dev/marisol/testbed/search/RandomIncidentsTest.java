@@ -9,6 +9,7 @@ import dev.marisol.checker.result.Verdict;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulatedRunner;
+import dev.marisol.testing.SlowSimulation;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first incidents of a search, with controls on. */
+@SlowSimulation
 class RandomIncidentsTest {
   /** Drawn with every variation, fault type and pattern. */
   private static List<IncidentResult> results = List.of();
