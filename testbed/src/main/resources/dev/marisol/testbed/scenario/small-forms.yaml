@@ -120,11 +120,11 @@
         topology.store_shards: 1, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
         cache.max_entries: 24807}
 
-- scenarios: [incidents/gateway-cut-off, incidents/gateway-pause]
+- scenarios: [incidents/gateway-pause]
   set: {scale: 0.2, topology.booking_nodes: 2, topology.cache_nodes: 4, topology.store_shards: 2,
         booking.max_concurrency: 2048, cache.ttl: 31.3s, cache.max_entries: 400000}
 
-- scenarios: [incidents/gateway-cut-off, incidents/gateway-pause]
+- scenarios: [incidents/gateway-pause]
   set: {scale: 0.06, topology.booking_nodes: 2, topology.cache_nodes: 4, topology.store_shards: 1,
         booking.max_concurrency: 2048, cache.ttl: 32.5s, cache.max_entries: 400000}
 

@@ -188,6 +188,11 @@ record Table(
     return isBelowHeader ? index : firstDataIndex;
   }
 
+  /** A row without such a cell, such as a line of dashes, is as good as empty. */
+  private static boolean hasLetterOrDigit(Cell cell) {
+    return cell.text().codePoints().anyMatch(Character::isLetterOrDigit);
+  }
+
   private static long countFilledCells(List<Cell> row) {
     return row.stream().filter(cell -> !cell.text().isEmpty()).count();
   }
@@ -234,7 +239,7 @@ record Table(
         }
         if (COMMENT.matcher(row.get(0).text()).lookingAt()) {
           commentCells.addAll(row);
-        } else if (countFilledCells(row) > 0) {
+        } else if (row.stream().anyMatch(Table::hasLetterOrDigit)) {
           rows.add(row);
         }
       }

@@ -70,6 +70,7 @@ class RateCsvTest {
         "\"Time\",\"sum(rate(http_requests_total{code=\"\"200\"\"}[5m]))\"\n1799431200000,900.5\n1799431260000,45200\n",
         "Id,m1\nStatusCode,Complete\nMessages,\nFull label,us-east-1 AWS/ApplicationELB LoadBalancer:app/lb/50dc6c495c0c9188 RequestCount\nLabel,RequestCount\n2027/01/08 18:00:00,54030\n2027/01/08 18:01:00,2712000\n",
         "query,group,time,value\nsum:http.hits{env:prod}.as_rate(),host:web-1,2027-01-08T18:00:00.000Z,900.5\nsum:http.hits{env:prod}.as_rate(),host:web-1,2027-01-08T18:01:00.000Z,45200\n",
+        "Time,requests/s\n,-\n18:00:00,900.5\n18:01:00,45200\n",
         "at,requests per minute\n1m,54030\n120s,2712000\n",
         "Time,Rate\n\"Jan 8, 2027 6:00:00 PM\",900.5\n\"Jan 8, 2027 6:01:00 PM\",45200\n",
       })
