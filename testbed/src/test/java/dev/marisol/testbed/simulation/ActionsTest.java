@@ -104,7 +104,8 @@ class ActionsTest {
 
     assertThat(result.faults()).hasSize(1);
     assertThat(result.timeline().get(20).get(Figure.BOOKING_GOODPUT)).isZero();
-    assertThat(result.timeline()).hasSize(22 + 8 + 10);
+    // After an action, the run covers the TTL of 30 s and the final period.
+    assertThat(result.timeline()).hasSize(22 + 30 + 10);
     assertThat(result.verdict()).isEqualTo(Verdict.RECOVERED);
   }
 

@@ -6,6 +6,7 @@ import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SlowSimulation
 class RelapseTest {
   @Test
   void runLastsUntilEntriesThatWereRefilledAtALowerLoadExpire(@TempDir Path directory)
