@@ -533,6 +533,39 @@ class ExemptionTest extends RunTest {
     assertStatus(SHED_LATENCY, expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"14000, 19000, PASS", "14000, 18100, FAIL", "18100, 19000, FAIL"})
+  void bookingNodeIsNoAlternativeWhileItIsAbsentThroughoutTheAttempt(
+      long stopMillis, long startMillis, PromiseStatus expected) {
+    run.route = List.of();
+    run.addEvent(new Event.PresenceChanged(stopMillis * MILLISECOND, 8, false));
+    run.addEvent(new Event.PresenceChanged(startMillis * MILLISECOND, 8, true));
+    addFault(FaultType.DELAY, "booking-0", null, 15_000, 5000, 1, 100);
+    run.addFailedRead(18_000, 200, Outcome.SHED);
+
+    assertStatus(SHED_LATENCY, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gateway-0", "booking-0 booking-1", "cache-0"})
+  void drainExemptsNothing(String targets) {
+    addFault(FaultType.DRAIN, targets, null, 15_000, 5000, 1, 0);
+    run.addFailedRead(15_100, 1000, Outcome.TIMED_OUT);
+
+    assertCounts(0, 1);
+  }
+
+  @Test
+  void absentGatewayIsNotUntried() {
+    run.addEvent(new Event.PresenceChanged(14_000 * MILLISECOND, 1, false));
+    addFault(FaultType.PAUSE, "gateway-0", null, 15_000, 5000, 1, 0);
+    run.addRequest(17_000)
+        .addRead(17_000, 18_000, Outcome.TIMED_OUT, 0)
+        .addRead(18_000, 19_000, Outcome.TIMED_OUT, 0);
+
+    assertCounts(2, 0);
+  }
+
   @Test
   void addsSeparateDelaysThatCoverEveryBookingNode() {
     addFault(FaultType.DELAY, "booking-0", null, 15_000, 5000, 1, 100);

@@ -8,8 +8,11 @@ import dev.marisol.checker.result.Promise;
 import dev.marisol.checker.result.PromiseStatus;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.checker.result.Verdict;
+import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.simulation.SimulationHooks;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -20,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test changes a chain of 4 nodes a tier, at 2,250 requests/s and with a busy store. */
+@SlowSimulation
 class ScalingTest {
   private static final String CHAIN =
       """
@@ -36,7 +40,7 @@ class ScalingTest {
       cache: {capacity: 160000}
       """;
 
-  private static double unchangedLoad;
+  private static volatile double unchangedLoad;
 
   @TempDir private Path directory;
 
@@ -166,6 +170,25 @@ class ScalingTest {
     assertThat(counts.subList(10, 22)).containsOnly(6.0);
     assertThat(counts).endsWith(4.0);
     assertNoLoss(result);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "autoscaler-rescue, RECOVERED, COLLAPSED",
+    "autoscaler-collapse, COLLAPSED, RECOVERED"
+  })
+  void autoscalerDecidesTheVerdictOfItsShippedScenario(
+      String name, Verdict expected, Verdict expectedWithout) throws Exception {
+    ScenarioDocument with = ScenarioDocument.load(name).withAssignment("duration=1s");
+    List<Verdict> verdicts = new ArrayList<>();
+    for (ScenarioDocument document : List.of(with, with.withAssignment("autoscaler={}"))) {
+      verdicts.add(
+          CheckedSimulation.runAndCheck(
+                  document.resolve().yaml(), "off", SimulationHooks.NONE, directory)
+              .verdict());
+    }
+
+    assertThat(verdicts).containsExactly(expected, expectedWithout);
   }
 
   private RunResult simulate(String controls, String keys) throws Exception {
