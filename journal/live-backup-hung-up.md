@@ -1,5 +1,7 @@
 # `up` hung on a copy of a running chain
 
+`marisol backup` and the unsynced write of each booking, in `live-backup.md`, replace the advice to stop the chain and close the loss described here.
+
 Found by a model tester. A snapshot fell between the copies of each replica's two files. `up` on the copy stayed at "Starting", and printed no cause.
 
 **Cause.** Every replica discarded a log whose snapshot its ledger lacked, and then retried without reporting a conflict.

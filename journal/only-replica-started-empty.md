@@ -1,5 +1,7 @@
 # A single replica started empty, and its seats were sold twice
 
+`marisol restore`, in `high-water-marks.md`, replaces the creation of a directory as the way to accept an empty shard.
+
 Found by two model testers. A `restart` after the replica's directory had been moved started it empty, as did a host that returned with a new `--output`.
 In both cases 17 of 40 bookings were missing, without a message.
 

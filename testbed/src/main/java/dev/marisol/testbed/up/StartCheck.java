@@ -49,7 +49,7 @@ record StartCheck(
       }
       markFile.adoptMarks(report.marks());
     }
-    if (markFile.getMarks().hasPendingRestore() || data.getMarks().hasPendingRestore()) {
+    if (data.getMarks().hasPendingRestore()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     Optional<String> replacedShard = describeReplacedShard(reports);

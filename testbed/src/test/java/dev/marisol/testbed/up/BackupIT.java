@@ -44,7 +44,7 @@ class BackupIT {
         for (MarisolProcess host : List.of(first, second, third)) {
           host.waitForOutput("Serving");
         }
-        RiderClient riders = new RiderClient(root.resolve("0"));
+        BookingClient riders = new BookingClient(root.resolve("0"));
         riders.bookSeats(0, BOOKING_COUNT);
         third.close();
         LiveChain chain = new LiveChain(root.resolve("1"));
@@ -67,7 +67,7 @@ class BackupIT {
     Path output = copyBackup("restored");
     MarisolProcess up = startUp(output);
     up.waitForOutput("Serving");
-    RiderClient riders = new RiderClient(output);
+    BookingClient riders = new BookingClient(output);
     assertThat(riders.listMissingBookings(BOOKING_COUNT + 1)).containsExactly(BOOKING_COUNT);
     riders.bookSeats(BOOKING_COUNT, BOOKING_COUNT + 10);
 
@@ -79,7 +79,7 @@ class BackupIT {
     up.waitForExit();
 
     startUp(output).waitForOutput("Serving");
-    assertThat(new RiderClient(output).listMissingBookings(BOOKING_COUNT + 10)).isEmpty();
+    assertThat(new BookingClient(output).listMissingBookings(BOOKING_COUNT + 10)).isEmpty();
   }
 
   @Test
@@ -94,7 +94,7 @@ class BackupIT {
         host.waitForOutput("Serving");
       }
 
-      assertThat(new RiderClient(directory.resolve("0")).listMissingBookings(BOOKING_COUNT))
+      assertThat(new BookingClient(directory.resolve("0")).listMissingBookings(BOOKING_COUNT))
           .isEmpty();
     }
   }

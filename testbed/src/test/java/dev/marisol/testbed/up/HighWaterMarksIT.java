@@ -22,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 @EnabledOnOs(OS.LINUX)
 class HighWaterMarksIT {
+  private static final long MAX_STALENESS_MILLIS = 2000;
+
   @TempDir private Path root;
   private final List<MarisolProcess> processes = new ArrayList<>();
 
@@ -34,7 +36,7 @@ class HighWaterMarksIT {
   void oldDirectoryServesOnlyAfterARestore() throws Exception {
     MarisolProcess up = startServing("chain", 1);
     LiveChain chain = new LiveChain(root.resolve("chain"));
-    RiderClient riders = new RiderClient(chain.directory());
+    BookingClient riders = new BookingClient(chain.directory());
     riders.bookSeats(0, 5);
     replaceDirectory("chain/data", "old");
     riders.bookSeats(5, 8);
@@ -46,14 +48,15 @@ class HighWaterMarksIT {
     assertRefused(startUp("chain", 1), 3, "has 5 bookings, and the high-water mark is 8");
     assertThat(chain.runCommand(0, "restore")).contains("8 bookings");
     startServing("chain", 1);
-    assertThat(new RiderClient(chain.directory()).listMissingBookings(8)).containsExactly(5, 6, 7);
+    assertThat(new BookingClient(chain.directory()).listMissingBookings(8))
+        .containsExactly(5, 6, 7);
   }
 
   @Test
   void shardThatRestartsOnOldDirectoriesAnswersNothing() throws Exception {
     MarisolProcess up = startServing("chain", 3);
     LiveChain chain = new LiveChain(root.resolve("chain"));
-    RiderClient riders = new RiderClient(chain.directory());
+    BookingClient riders = new BookingClient(chain.directory());
     riders.bookSeats(0, 5);
     chain.injectFault(0, "kill store-0");
     replaceDirectory("chain/data", "old");
@@ -80,7 +83,7 @@ class HighWaterMarksIT {
   void majorityOfAnotherChainIsNotServed() throws Exception {
     stopProcess(startServing("chain", 3));
     MarisolProcess other = startServing("other", 3);
-    new RiderClient(root.resolve("other")).bookSeats(0, 3);
+    new BookingClient(root.resolve("other")).bookSeats(0, 3);
     stopProcess(other);
     replaceDirectory("other/data/store-0-0", "chain/data/store-0-0");
     replaceDirectory("other/data/store-0-1", "chain/data/store-0-1");
@@ -99,12 +102,13 @@ class HighWaterMarksIT {
       MarisolProcess second = startHost(1, basePort);
       first.waitForOutput("Serving");
       second.waitForOutput("Serving");
-      RiderClient riders = new RiderClient(root.resolve("0"));
+      BookingClient riders = new BookingClient(root.resolve("0"));
       riders.bookSeats(0, 5);
       waitForMark("1", 5);
       replaceDirectory("1", "image");
       riders.bookSeats(5, 8);
       waitForMark("0", 8);
+      assertThat(List.of(riders.countSoldSeats(7), riders.countSoldSeats(9))).containsExactly(1, 0);
       stopProcess(second);
       replaceDirectory("image", "1");
 
@@ -114,6 +118,11 @@ class HighWaterMarksIT {
       second.waitForOutput("Serving");
       assertThat(riders.listMissingBookings(8)).containsExactly(5, 6, 7);
       waitForMark("0", 5);
+
+      // The cache node of host 0 has run throughout, and has seen later versions of the shard.
+      riders.bookSeats(9, 10);
+      Thread.sleep(MAX_STALENESS_MILLIS);
+      assertThat(List.of(riders.countSoldSeats(7), riders.countSoldSeats(9))).containsExactly(0, 1);
 
       stopProcess(second);
       replaceDirectory("image", "1");

@@ -1,23 +1,26 @@
 package dev.marisol.testbed.up;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.run.JsonFiles;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Makes and reads numbered bookings at the first gateway of a chain that is up. */
-final class RiderClient {
+final class BookingClient {
   private final HttpClient client = GatewayClient.createHttpClient();
   private final String gatewayUrl;
 
-  RiderClient(Path directory) throws IOException {
+  BookingClient(Path directory) throws IOException {
     gatewayUrl =
         JsonFiles.readFile(directory.resolve(ClusterFile.FILE_NAME), ClusterFile.class)
             .gateways()
@@ -47,9 +50,7 @@ final class RiderClient {
 
   /** Sends one request for a booking, and returns the status. */
   int sendRequest(String method, int number) throws IOException, InterruptedException {
-    String url =
-        "%s/v1/trains/%d/days/%d/bookings/id-%d"
-            .formatted(gatewayUrl, number % 100, number / 100 % 10, number);
+    String url = getKeyUrl(number) + "/bookings/id-" + number;
     String body = method.equals("PUT") ? "{\"rider\":" + number + "}" : "";
     return client
         .send(
@@ -58,6 +59,23 @@ final class RiderClient {
                 .build(),
             BodyHandlers.discarding())
         .statusCode();
+  }
+
+  /** Returns how many seats are sold on the train and day of a booking, by an availability read. */
+  int countSoldSeats(int number) throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(getKeyUrl(number) + "/availability")).build();
+    HttpResponse<String> response = client.send(request, BodyHandlers.ofString());
+    while (response.statusCode() >= 503) {
+      Thread.sleep(50);
+      response = client.send(request, BodyHandlers.ofString());
+    }
+    return new BigInteger(new ObjectMapper().readTree(response.body()).get("sold").asText(), 16)
+        .bitCount();
+  }
+
+  private String getKeyUrl(int number) {
+    return "%s/v1/trains/%d/days/%d".formatted(gatewayUrl, number % 100, number / 100 % 10);
   }
 
   private int sendUntilDecided(String method, int number) throws IOException, InterruptedException {
