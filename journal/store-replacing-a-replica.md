@@ -37,6 +37,9 @@ The cost: from the entry until the new gate opens, the shard has one member less
 
 - **A new machine must know every earlier replacement.** The first design taught it only its own generation. A leader that lost its disk then took a long-retired machine and an empty new one as its two
   witnesses, and a committed entry was lost. Generations now travel only as whole vectors (`LEARN_ONE_GENERATION`).
+- **A witness in its own gate must save the generation.** A gate writes nothing, so such a witness forgot the new machine at its next restart. Once the leader had lost its disk, the two formed a shard with the old machine.
+  That takes three restarts, and the first bounds had two: a deeper search found it after the code was written. Such a replica now rewrites its log first, but only if that holds the entry, so a foreign directory stays unchanged (`SKIP_SAVE_IN_GATE`).
+  Having the new machine wait until its witnesses have opened their gates needs no write, but two new machines can then wait for each other.
 - The rule on votes looked optional, since no entry is lost without it. But a term gets two leaders once the first has lost its disk (`COUNT_RETIRING_VOTE`), and the gate takes two ids for one term as a foreign directory.
 - Two false alarms were the model's own. `hidden` variables are not restored when Spin backtracks, which let it damage two disks of three. And an acknowledgement outlived its process, which `RestartDetector` prevents.
 
@@ -67,6 +70,9 @@ with an old disk, after the other two have committed while it was cut off.
 **A crash of the leader**, in 3 of the first 2,600 seeds. MicroRaft keeps the last tenth of an interval before each snapshot in memory, and assumes that it has those entries. A learner's snapshot
 is at any index, so in one case of ten it lies inside that tenth. As a leader, the replica then read a missing entry for a follower that lagged. A restored backup has such a snapshot too.
 Aligning the learner's snapshot would have left that case, so `Followers` now sends the snapshot to a follower that needs such an entry.
+
+**A shard that never started again**, in 1 of 5,600 seeds. A replica whose disk was full told the learner of a commit that it had not saved, and restarted. The new machine then got an old disk, and waited to be told again.
+A replica now tells only what it has saved. The runner also gives each process the generations that it has seen admitted, which a shard needs anyway when all its disks are restored to before a repair.
 
 **Each rule was removed in turn**, to see which check notices.
 

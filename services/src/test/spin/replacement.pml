@@ -20,7 +20,7 @@
  * With DUPLICATE, one spare may be a duplicate. With EXCLUSION, two of three may exclude the third.
  * Each of these plants a bug: ACKNOWLEDGE_OWN_RETIREMENT, COUNT_RETIRING_VOTE, JOIN_UNCOMMITTED,
  * ACCEPT_RETIRED, FORGET_GENERATIONS, IGNORE_WITNESS_GENERATIONS, IGNORE_FOLLOWER_VIEWS,
- * LEARN_ONE_GENERATION, VOTE_UNRECOVERED.
+ * LEARN_ONE_GENERATION, SKIP_SAVE_IN_GATE, VOTE_UNRECOVERED.
  */
 #define MACHINES (REPLICAS + SPARES)
 #define MAJORITY (REPLICAS / 2 + 1)
@@ -134,6 +134,7 @@ byte quorum;
 byte cursor;
 byte total;
 byte learned;
+byte logged;
 byte isValid;
 
 inline updateRecovery(index) {
@@ -145,12 +146,23 @@ inline updateRecovery(index) {
   fi
 }
 
-/* A running replica saves the generations `learned` before it replies. One in its gate does not. */
+/*
+ * A running replica saves the generations `learned` before it replies. One in its gate does so only
+ * if its log holds the entry of one that it has not saved.
+ */
 inline learnGenerations(index) {
   machines[index].generations = machines[index].generations | learned;
 #ifndef FORGET_GENERATIONS
+  logged = 0;
+#ifndef SKIP_SAVE_IN_GATE
+  for (cursor : 0 .. MAX_ENTRIES - 1) {
+    logged = logged | (HAS(machines[index].log, cursor) -> entryGenerations[cursor] : 0)
+  }
+#endif
   machines[index].savedGenerations =
-    (IS_RUNNING(index) -> machines[index].generations : machines[index].savedGenerations)
+    (IS_RUNNING(index) || (logged & machines[index].generations & ~machines[index].savedGenerations) != 0 ->
+      machines[index].generations : machines[index].savedGenerations);
+  logged = 0
 #endif
 }
 

@@ -14,16 +14,7 @@ public record Environment(
     Transport transport,
     RandomGenerator random,
     @Nullable Replication replication) {
-  /**
-   * A second loop and port, so that heartbeats and syncs never share a queue with rider work.
-   *
-   * @param generation of this machine. It is 0 unless the machine replaces one with the same node
-   *     index
-   */
-  public record Replication(EventLoop loop, Transport transport, Storage storage, int generation) {
-    /** Creates the environment of an original machine. */
-    public Replication(EventLoop loop, Transport transport, Storage storage) {
-      this(loop, transport, storage, 0);
-    }
-  }
+  /** A second loop and port, so that heartbeats and syncs never share a queue with rider work. */
+  public record Replication(
+      EventLoop loop, Transport transport, Storage storage, LaunchGenerations generations) {}
 }

@@ -5,11 +5,13 @@ import dev.marisol.checker.events.Event.FaultStarted;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultType;
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.Repairs;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.samples.NodePresence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -50,15 +52,21 @@ final class FaultTimeline {
 
   private final List<Entry> entries = new ArrayList<>();
   private final RunDescription run;
+  private final Repairs repairs;
   private final long lagNanos;
   private final long startupNanos;
   private final NodePresence presence;
 
   FaultTimeline(
-      RunDescription run, List<FaultStarted> starts, ChainModel model, NodePresence presence) {
+      RunDescription run,
+      List<FaultStarted> starts,
+      Repairs repairs,
+      ChainModel model,
+      NodePresence presence) {
     this.presence = presence;
     startupNanos = model.startupNanos();
     this.run = run;
+    this.repairs = repairs;
     lagNanos = model.faultLagNanos();
     var startsByIndex =
         starts.stream()
@@ -237,7 +245,17 @@ final class FaultTimeline {
 
   private List<Interval> listPeriods(int node, FaultType... types) {
     return sortPeriods(
-        Stream.of(types).flatMap(type -> streamEntries(type, node)).map(Entry::period));
+        Stream.of(types)
+            .flatMap(type -> streamEntries(type, node))
+            .map(entry -> endAtRepair(entry, node)));
+  }
+
+  private Interval endAtRepair(Entry entry, int node) {
+    Interval period = entry.period();
+    OptionalLong repairNanos = repairs.findRepairNanos(node, entry.start().timeNanos());
+    return entry.start().type().stopsProcess() && repairNanos.isPresent()
+        ? new Interval(period.startNanos(), Math.min(period.endNanos(), repairNanos.getAsLong()))
+        : period;
   }
 
   private Stream<Entry> streamEntries(FaultType type) {

@@ -45,6 +45,7 @@ public final class LossBound {
         new FaultTimeline(
             run,
             events.findEvents(Event.FaultStarted.class),
+            events.findRepairs(),
             model,
             events.samples().getPresence());
     gatewayCaches = model.gatewayCaches();

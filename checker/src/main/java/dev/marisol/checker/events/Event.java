@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.FaultEnded.class, name = "fault_ended"),
   @JsonSubTypes.Type(value = Event.ActionStarted.class, name = "action_started"),
   @JsonSubTypes.Type(value = Event.ActionEnded.class, name = "action_ended"),
+  @JsonSubTypes.Type(value = Event.ReplicaMoved.class, name = "replica_moved"),
   @JsonSubTypes.Type(value = Event.PresenceChanged.class, name = "presence_changed"),
   @JsonSubTypes.Type(value = Event.NodeSample.class, name = "node_sample"),
   @JsonSubTypes.Type(value = Event.SampleCopied.class, name = "sample_copied"),
@@ -101,6 +102,13 @@ public sealed interface Event {
    * version 5 of the format.
    */
   record PresenceChanged(long timeNanos, int node, boolean present) implements Event {}
+
+  /**
+   * A repair has made {@code generation} the replica {@code node}, which ends the kills, restarts
+   * and pauses of its previous machine. Every host records it. Absent before version 5 of the
+   * format.
+   */
+  record ReplicaMoved(long timeNanos, int node, int generation) implements Event {}
 
   /**
    * A node's cumulative counters and its gauges. Record one shortly before time 0 as the baseline.

@@ -167,6 +167,8 @@ public record EventLog(
       RunDescription.checkRange("values length", sample.values().length, metricCount, metricCount);
     } else if (event instanceof Event.ProcessSample sample) {
       checkNode(sample.node());
+    } else if (event instanceof Event.ReplicaMoved move) {
+      checkNode(move.node());
     } else if (event instanceof Event.PresenceChanged change) {
       checkNode(change.node());
     } else if (event instanceof Event.FaultStarted fault) {

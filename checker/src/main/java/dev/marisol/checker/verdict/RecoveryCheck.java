@@ -306,7 +306,7 @@ public final class RecoveryCheck {
   private Optional<String> findRemovedCapacity(Interval afterTrigger) {
     RunDescription run = events.run();
     Set<Integer> killed =
-        events.faults().stream()
+        events.listFaultsAndRestarts().stream()
             .filter(fault -> fault.type() == FaultType.KILL)
             .flatMap(fault -> fault.nodes().stream())
             .collect(Collectors.toSet());

@@ -6,6 +6,7 @@ import dev.marisol.checker.events.EventLog;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.FaultLog;
 import dev.marisol.checker.events.Interval;
+import dev.marisol.checker.events.Repairs;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.HistoryFormatException;
 import dev.marisol.checker.history.Nanos;
@@ -146,10 +147,18 @@ public record RunEvents(
     return hosts.stream().flatMap(host -> host.findEvents(type).stream()).toList();
   }
 
-  /** Returns the faults and the restarts by an operator, ordered by their start. */
+  public Repairs findRepairs() {
+    return new Repairs(findEvents(Event.ReplicaMoved.class));
+  }
+
+  /**
+   * Returns the faults, as far as no repair has ended them, and the restarts by an operator,
+   * ordered by their start.
+   */
   public List<Fault> listFaultsAndRestarts() {
+    Repairs repairs = findRepairs();
     return Stream.concat(
-            faults.stream(),
+            faults.stream().flatMap(fault -> repairs.splitFault(fault).stream()),
             actions.stream()
                 .filter(action -> !action.restartedNodes().isEmpty())
                 .map(Action::toRestart))

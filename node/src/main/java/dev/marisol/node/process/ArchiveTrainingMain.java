@@ -1,6 +1,7 @@
 package dev.marisol.node.process;
 
 import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.runtime.LaunchGenerations;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import java.io.IOException;
@@ -29,6 +30,7 @@ final class ArchiveTrainingMain {
               anyPorts.host(),
               UUID.randomUUID().toString(),
               "data",
+              LaunchGenerations.ORIGINAL,
               true,
               List.of(command));
       NodeProcess.start(

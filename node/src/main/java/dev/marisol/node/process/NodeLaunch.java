@@ -1,5 +1,6 @@
 package dev.marisol.node.process;
 
+import dev.marisol.runtime.LaunchGenerations;
 import dev.marisol.services.settings.ChainSettings;
 import java.util.List;
 
@@ -10,6 +11,7 @@ import java.util.List;
  * @param bindHost the local address on which this node listens
  * @param token the secret that remote ends must present on the RPC and Raft ports
  * @param dataDirectory a store replica's directory; other tiers ignore it
+ * @param generations those of a store replica's shard; other tiers ignore them
  * @param selfWarmUp whether the node runs its request path in-process before it listens. A node
  *     that joins a loaded chain needs this; one that gets warm-up traffic does not
  * @param initialCommands applied before the node sends anything, and not confirmed
@@ -21,6 +23,7 @@ public record NodeLaunch(
     String bindHost,
     String token,
     String dataDirectory,
+    LaunchGenerations generations,
     boolean selfWarmUp,
     List<NodeCommand> initialCommands) {
 
@@ -32,16 +35,5 @@ public record NodeLaunch(
       throw new IllegalArgumentException(
           "addresses must have " + nodeCount + " entries, got " + addresses.size());
     }
-  }
-
-  /** Returns the generation of the initial command that moves this node, or 0 without one. */
-  int findGeneration() {
-    return initialCommands.stream()
-        .mapToInt(
-            command ->
-                command instanceof NodeCommand.SetAddress move && move.nodeIndex() == nodeIndex
-                    ? Math.toIntExact(move.generation())
-                    : 0)
-        .reduce(0, Math::max);
   }
 }

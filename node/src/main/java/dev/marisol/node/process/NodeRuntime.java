@@ -59,8 +59,7 @@ final class NodeRuntime {
               /* isFailStop= */ true);
       networkLoops.add(raft);
       replication =
-          new Environment.Replication(
-              raft.loop(), raft.transport(), storage, launch.findGeneration());
+          new Environment.Replication(raft.loop(), raft.transport(), storage, launch.generations());
     }
     environment =
         new Environment(requests.loop(), requests.transport(), createRandom(launch), replication);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.runtime.LaunchGenerations;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
@@ -209,6 +210,7 @@ class NodeMainIT {
             "127.0.0.1",
             "token",
             dataDirectory,
+            LaunchGenerations.ORIGINAL,
             true,
             List.of(new NodeCommand.SetWarmUp(false)));
     writeLine(process, NodeProtocol.LAUNCH.encode(launch));

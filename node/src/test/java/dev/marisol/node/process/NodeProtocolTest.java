@@ -3,6 +3,7 @@ package dev.marisol.node.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.runtime.LaunchGenerations;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.services.availability.WarmState;
 import dev.marisol.services.membership.ChainMembership;
@@ -34,7 +35,17 @@ class NodeProtocolTest {
                 new WarmState(List.of(7), List.of(Long.MAX_VALUE), List.of(7, 8), List.of(1, 2))));
     List<NodeAddress> addresses =
         Collections.nCopies(settings.topology().countNodes(), new NodeAddress("::1", 1, 2, 3));
-    NodeLaunch launch = new NodeLaunch(settings, 1, addresses, "::", "t", "a\nb", true, commands);
+    NodeLaunch launch =
+        new NodeLaunch(
+            settings,
+            1,
+            addresses,
+            "::",
+            "t",
+            "a\nb",
+            new LaunchGenerations(3, List.of(0, 2)),
+            true,
+            commands);
 
     String line = NodeProtocol.LAUNCH.encode(launch);
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.marisol.runtime.Environment;
+import dev.marisol.runtime.LaunchGenerations;
 import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.netty.PollSchedule;
 import java.util.Collection;
@@ -55,12 +56,17 @@ public final class SimulatedNode {
 
   /** Starts a process with one loop and port. Its clock has a new seeded origin. */
   public Environment start() {
-    return startProcess(false);
+    return startProcess(null);
   }
 
   /** Starts a process that also has a replication loop and port, and this node's disk. */
   public Environment startWithReplication() {
-    return startProcess(true);
+    return startWithReplication(List.of());
+  }
+
+  /** As {@link #startWithReplication()}. See {@link LaunchGenerations#admitted}. */
+  public Environment startWithReplication(List<Integer> admittedGenerations) {
+    return startProcess(new LaunchGenerations(generation, admittedGenerations));
   }
 
   /** Ends the process, if there is one. Its connections close and unsynced writes are lost. */
@@ -151,7 +157,7 @@ public final class SimulatedNode {
     return disk;
   }
 
-  /** See {@link Environment.Replication#generation}. */
+  /** See {@link LaunchGenerations#own}. */
   public int getGeneration() {
     return generation;
   }
@@ -168,7 +174,8 @@ public final class SimulatedNode {
     return machinesByIndex.getOrDefault(nodeIndex, world.getNode(nodeIndex));
   }
 
-  private Environment startProcess(boolean replicated) {
+  /** {@code generations} is null for a process without replication. */
+  private Environment startProcess(@Nullable LaunchGenerations generations) {
     if (isRunning()) {
       throw new IllegalStateException("node " + index + " is already running");
     }
@@ -178,7 +185,7 @@ public final class SimulatedNode {
     SimulatedTransport queries =
         openPort(clockOffsetNanos, schedule, remote -> getMachine(remote).queryPort);
     queryPort = queries;
-    if (!replicated) {
+    if (generations == null) {
       ports = List.of(queries);
       return new Environment(queries.loop, queries, random.split(), null);
     }
@@ -191,7 +198,7 @@ public final class SimulatedNode {
         queries.loop,
         queries,
         random.split(),
-        new Environment.Replication(replication.loop, replication, disk, generation));
+        new Environment.Replication(replication.loop, replication, disk, generations));
   }
 
   private SimulatedTransport openPort(

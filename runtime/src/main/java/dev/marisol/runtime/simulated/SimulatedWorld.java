@@ -48,6 +48,15 @@ public final class SimulatedWorld {
     return new SimulatedNode(this, scheduler, nodeIndex, generation, random.split());
   }
 
+  /**
+   * Makes {@code machine} the node of its index, and gives every node its address. The previous
+   * machine keeps running.
+   */
+  public void replaceNode(SimulatedNode machine) {
+    nodes.forEach(node -> node.setAddress(machine));
+    nodes.set(machine.getIndex(), machine);
+  }
+
   /** Returns a loop outside every node, on the world's clock, for scheduling faults. */
   public EventLoop getLoop() {
     return controlLoop;

@@ -160,7 +160,7 @@ public final class StoreService implements Service {
     metrics.bind(
         Metric.STORE_DIRECTORY_CONFLICT,
         () -> markGuard.findConflict().orElse(replica.getConflict()).getCode());
-    metrics.bind(Metric.STORE_GENERATION, replication::generation);
+    metrics.bind(Metric.STORE_GENERATION, () -> replication.generations().own());
     metrics.bind(Metric.STORE_PHASE, () -> replica.getPhase().getCode());
     metrics.bind(Metric.STORE_SILENT_REPLICA, () -> replica.getLongestSilence().replica());
     metrics.bind(Metric.STORE_SILENT_GENERATION, () -> replica.getLongestSilence().generation());

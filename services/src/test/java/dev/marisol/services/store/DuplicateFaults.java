@@ -286,7 +286,8 @@ final class DuplicateFaults {
                     process.loop(),
                     new EncodingTransport(
                         redirects.decorateTransport(process.transport()), new ReplicationCodec()),
-                    process.storage()),
+                    process.storage(),
+                    process.generations()),
                 random.split(),
                 SimulatedShard.SNAPSHOT_INTERVAL,
                 () -> new ReplicaTiming(0),

@@ -56,6 +56,7 @@ final class ReplacementFaults {
             2 * MAX_MACHINE_COUNT,
             index -> index < machines.size() ? machines.get(index).findRunningReplica() : null);
     shard.setEventCheck(invariants::verifyInvariants);
+    shard.tellGenerationsIf(() -> random.nextInt(4) == 0);
     pollLearners();
     applyFaults();
   }

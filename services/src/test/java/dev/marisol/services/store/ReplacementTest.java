@@ -176,6 +176,27 @@ class ReplacementTest {
     assertThat(IntStream.range(0, 3)).noneMatch(shard::hasOpenGate);
   }
 
+  /** Replica 1 witnesses the successor's gate from its own, and never opens that. */
+  @Test
+  void witnessInItsGateSavesGenerationOfSuccessor() {
+    SimulatedShard shard = createShard(3);
+    Machine retired = shard.getMember(2);
+    Machine successor = shard.startLearner(2);
+    long lastIndex = shard.invariants.getCommitIndex();
+    shard.waitUntil("the commit", 300, () -> shard.invariants.getCommitIndex() > lastIndex);
+    List.of(retired, shard.getMember(1)).forEach(machine -> machine.node.kill());
+    shard.getDisk(1).setCapacityBytes(0);
+    shard.start(1);
+    shard.waitUntil("admission", 3000, () -> successor.isInPhase(ReplicaPhase.MEMBER));
+    shard.setMember(successor);
+    shard.updateAddresses();
+    shard.runForMillis(3000);
+    assertThat(shard.hasOpenGate(2)).as("a gate whose witness has saved nothing").isFalse();
+
+    shard.getDisk(1).setCapacityBytes(Long.MAX_VALUE);
+    assertServesEveryBooking(shard);
+  }
+
   @Test
   void retiredLeaderConfirmsNoRead() {
     SimulatedShard shard = createShard(3);
@@ -200,6 +221,19 @@ class ReplacementTest {
     shard.restartAll(disks);
     assertServesEveryBooking(shard);
     shard.waitForBookingCount(2, BOOKING_COUNT + 1);
+  }
+
+  /** No disk knows that the shard has admitted the new machines. */
+  @Test
+  void successorsStartFromDisksThatAreOlderThanTheirAdmission() {
+    SimulatedShard shard = createShard(3);
+    List<Map<String, byte[]>> backups = shard.copyDisks();
+    IntStream.range(0, 3).forEach(replica -> shard.getNode(replica).kill());
+    IntStream.of(1, 2).mapToObj(shard::startLearner).forEach(shard::setMember);
+    shard.updateAddresses();
+    shard.tellGenerationsIf(() -> true);
+    shard.restartAll(backups);
+    assertServesEveryBooking(shard);
   }
 
   @Test

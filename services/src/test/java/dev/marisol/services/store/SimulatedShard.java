@@ -69,6 +69,7 @@ final class SimulatedShard {
   private final List<Set<Integer>> blockedNodes = new ArrayList<>();
   private final List<Redirects> redirects = new ArrayList<>();
   private Runnable eventCheck = () -> {};
+  private BooleanSupplier isToldGenerations = () -> false;
   private boolean hasControls;
   private long linkBytesPerSecond;
   private long replyBytesPerSecond;
@@ -149,6 +150,11 @@ final class SimulatedShard {
   void setMember(Machine machine) {
     members[machine.replica] = machine;
     machine.node.setBlockedDestinations(blockedNodes.get(machine.replica));
+  }
+
+  /** Tells each process that starts the members' generations if {@code condition} then holds. */
+  void tellGenerationsIf(BooleanSupplier condition) {
+    isToldGenerations = condition;
   }
 
   /** Gives the client and every machine the address of each member. */
@@ -498,7 +504,11 @@ final class SimulatedShard {
     }
 
     void start() {
-      Environment process = node.startWithReplication();
+      Environment process =
+          node.startWithReplication(
+              isToldGenerations.getAsBoolean()
+                  ? Arrays.stream(members).map(member -> member.node.getGeneration()).toList()
+                  : List.of());
       Environment.Replication replication = process.replication();
       Environment environment =
           new Environment(
@@ -519,7 +529,7 @@ final class SimulatedShard {
                               () -> replyBytesPerSecond)),
                       new ReplicationCodec()),
                   replication.storage(),
-                  replication.generation()));
+                  replication.generations()));
       metrics = new Metrics();
       service =
           new StoreService(

@@ -41,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       FaultCommand.class,
       ControlsCommand.class,
       StatusCommand.class,
+      RetireCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       CheckCommand.class,

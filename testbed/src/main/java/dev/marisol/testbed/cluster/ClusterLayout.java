@@ -6,32 +6,42 @@ import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.repair.ReplicaLocations;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
 /**
  * Where each node listens, and which processes this host runs. Generators go to their hosts in
- * turn.
+ * turn. A repair changes the lists in place, and any thread may read them.
  *
  * @param addresses by node index, spares included
  * @param hostsByNode the index of each node's host
+ * @param generationsByNode 0 unless a repair has built the node
  * @param initialNodeCount the node index of the first spare
  * @param token the secret of the inner ports
  */
 public record ClusterLayout(
     List<NodeAddress> addresses,
     List<Integer> hostsByNode,
+    List<Integer> generationsByNode,
     int initialNodeCount,
     String bindHost,
     String token,
     int hostIndex,
     int hostCount,
     int generatorHostCount) {
+
+  public ClusterLayout {
+    addresses = new CopyOnWriteArrayList<>(addresses);
+    hostsByNode = new CopyOnWriteArrayList<>(hostsByNode);
+    generationsByNode = new CopyOnWriteArrayList<>(generationsByNode);
+  }
 
   /** Puts every node on loopback, with ports from {@code ports}. */
   public static ClusterLayout createLocal(Topology topology, PortLease ports) throws IOException {
@@ -42,6 +52,7 @@ public record ClusterLayout(
     }
     return new ClusterLayout(
         addresses,
+        Collections.nCopies(addresses.size(), 0),
         Collections.nCopies(addresses.size(), 0),
         topology.countNodes(),
         host,
@@ -63,6 +74,7 @@ public record ClusterLayout(
     return new ClusterLayout(
         addresses,
         hostsByNode,
+        Collections.nCopies(addresses.size(), 0),
         topology.countNodes(),
         hosts.bindHost(),
         token,
@@ -93,6 +105,13 @@ public record ClusterLayout(
         .filter(node -> hostsByNode.get(node) == host)
         .boxed()
         .toList();
+  }
+
+  /** Records that {@code generation} of the replica {@code node} listens at {@code address}. */
+  void moveNode(int node, int generation, NodeAddress address) {
+    addresses.set(node, address);
+    hostsByNode.set(node, ReplicaLocations.getHost(generation));
+    generationsByNode.set(node, generation);
   }
 
   List<Integer> listLocalGenerators(int generatorCount) {

@@ -32,6 +32,7 @@ public final class NodeDisks implements Closeable {
   private record SavedFile(Path name, FileChannel channel, long length) {}
 
   private final Path rootDirectory;
+  private final Map<String, Path> directoriesByNode = new ConcurrentHashMap<>();
   private final Map<String, List<SavedFile>> savedFilesByNode = new ConcurrentHashMap<>();
   private final Map<String, Optional<String>> lockKeysByNode = new ConcurrentHashMap<>();
   private final Queue<FileChannel> openChannels = new ConcurrentLinkedQueue<>();
@@ -45,7 +46,41 @@ public final class NodeDisks implements Closeable {
   }
 
   Path getDataDirectory(String nodeName) {
-    return rootDirectory.resolve(nodeName);
+    return directoriesByNode.getOrDefault(nodeName, rootDirectory.resolve(nodeName));
+  }
+
+  void setDataDirectory(String nodeName, Path directory) {
+    directoriesByNode.put(nodeName, directory);
+  }
+
+  /**
+   * Returns the directory of a new {@code generation} that runs beside the replica's previous one.
+   */
+  Path getGenerationDirectory(String nodeName, int generation) {
+    return rootDirectory.resolve(nodeName + "." + generation);
+  }
+
+  /**
+   * Gives the directory of {@code generation}, if there is one, the name of its stopped replica.
+   */
+  void renameGeneration(String nodeName, int generation) throws IOException {
+    Path directory = getGenerationDirectory(nodeName, generation);
+    if (Files.exists(directory)) {
+      retireDirectory(getDataDirectory(nodeName), nodeName, generation);
+      Files.move(directory, getDataDirectory(nodeName));
+    }
+  }
+
+  /**
+   * Renames {@code directory}, if it exists, as that of a replica that {@code successorGeneration}
+   * has replaced. It is kept, since it may be a foreign one that the operator still needs.
+   */
+  static void retireDirectory(Path directory, String nodeName, int successorGeneration)
+      throws IOException {
+    Path target = directory.resolveSibling(nodeName + ".replaced-by-" + successorGeneration);
+    if (Files.exists(directory) && !Files.exists(target)) {
+      Files.move(directory, target);
+    }
   }
 
   /** Records which directory a replica that has just started holds. */

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.node.process.JvmCommand;
+import dev.marisol.node.process.NodeAddress;
 import dev.marisol.node.process.NodeCommand;
 import dev.marisol.node.process.NodeEvent;
 import dev.marisol.node.process.NodeLaunch;
 import dev.marisol.node.process.NodeProtocol;
+import dev.marisol.runtime.LaunchGenerations;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.membership.KeyRouter;
 import dev.marisol.services.settings.ChainSettings;
@@ -37,6 +39,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -65,6 +68,8 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   private final Set<Integer> verifiedNodes = new HashSet<>();
 
   private ChainSettings settings;
+  private boolean hasLaunchedNodes;
+  private volatile boolean hasClusterFile;
   private volatile @Nullable MarkRecorder markRecorder;
   private volatile KeyRouter router;
 
@@ -112,12 +117,15 @@ public final class ProcessCluster implements ClusterControl, Closeable {
       StartLimiter limiter, boolean selfWarmUp, boolean isChainWarmingUp) {
     List<Integer> nodes = new ArrayList<>(listLocalNodes());
     Collections.reverse(nodes);
+    hasLaunchedNodes = true;
     return Futures.runAll(
         nodes,
         node ->
             Futures.call(
                 onReady ->
-                    limiter.submitStart(
+                    submitLaunch(
+                        limiter,
+                        node,
                         onStarted ->
                             launchNode(
                                 node,
@@ -167,6 +175,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
                 .toList());
     group.getDirectory().requireAtPath();
     JsonFiles.replaceFile(directory.resolve(ClusterFile.FILE_NAME), contents);
+    hasClusterFile = true;
   }
 
   @Override
@@ -199,7 +208,9 @@ public final class ProcessCluster implements ClusterControl, Closeable {
       onReady.run();
       return;
     }
-    restarts.submitStart(
+    submitLaunch(
+        restarts,
+        node,
         onStarted -> {
           if (hasShardLostAllLogs(node)) {
             reportDeath(
@@ -325,6 +336,11 @@ public final class ProcessCluster implements ClusterControl, Closeable {
    * to.
    */
   private void publishClusterFile(int node, Runnable onDone) {
+    // The first file tells other programs that the chain serves.
+    if (!hasClusterFile) {
+      onDone.run();
+      return;
+    }
     runFileTask(
         this::writeClusterFile,
         error -> addFailure(node, "has an old pid in " + ClusterFile.FILE_NAME + ": " + error),
@@ -334,8 +350,7 @@ public final class ProcessCluster implements ClusterControl, Closeable {
   /**
    * Runs {@code task} on a worker. Its file error goes to {@code onError}, and ends no other node.
    */
-  private void runFileTask(
-      ProcessGroup.BlockingTask task, Consumer<IOException> onError, Runnable onDone) {
+  void runFileTask(ProcessGroup.BlockingTask task, Consumer<IOException> onError, Runnable onDone) {
     group.runBlocking(
         () -> {
           try {
@@ -370,6 +385,98 @@ public final class ProcessCluster implements ClusterControl, Closeable {
         (first, second) -> first + "; " + second);
   }
 
+  /**
+   * Starts {@code generation} of the replica {@code node} as a process that is not yet the node's.
+   * See {@link #replaceProcess}.
+   */
+  ChildProcess launchLearner(
+      int node,
+      int generation,
+      NodeAddress address,
+      Path dataDirectory,
+      Consumer<LatestSamples.Sample> onSample,
+      Runnable onDeath)
+      throws IOException {
+    ChildProcess process = startProcess(node);
+    List<NodeAddress> addresses = new ArrayList<>(layout.addresses());
+    addresses.set(node, address);
+    NodeLaunch launch =
+        new NodeLaunch(
+            settings,
+            node,
+            addresses,
+            layout.bindHost(),
+            layout.token(),
+            dataDirectory.toString(),
+            new LaunchGenerations(generation, listAdmittedGenerations(node)),
+            true,
+            listInitialCommands(node, false, NodeConditions.HEALTHY));
+    process.sendLine(NodeProtocol.LAUNCH.encode(launch), () -> {});
+    readEvents(node, process, onSample, onDeath);
+    return process;
+  }
+
+  /**
+   * Follows a move of the replica {@code node} in the layout: sends every other process {@code
+   * move}, and ends the node's process. Its next one is {@code learner}, or else a new one if the
+   * node is local.
+   *
+   * @param cleanUp runs once the previous process has ended
+   */
+  void replaceProcess(
+      int node,
+      @Nullable ChildProcess learner,
+      NodeCommand move,
+      ProcessGroup.BlockingTask cleanUp) {
+    ChildProcess previous = processesByNode.remove(node);
+    forgetProcess(node);
+    failuresByNode.remove(node);
+    processesByNode.values().forEach(process -> sendToProcess(process, move));
+    if (learner != null) {
+      addProcess(node, learner);
+      disks.recordLockFile(topology.getNodeName(node));
+      sendToProcess(learner, new NodeCommand.SetControls(settings));
+    }
+    Runnable onExited =
+        () -> {
+          runFileTask(
+              cleanUp,
+              error -> addFailure(node, "has kept the directory of its last generation: " + error),
+              () -> publishClusterFile(node, () -> {}));
+          if (learner == null && hasLaunchedNodes) {
+            start(node, NodeConditions.HEALTHY, () -> {});
+          }
+        };
+    if (previous == null) {
+      onExited.run();
+    } else {
+      previous.kill(onExited);
+    }
+  }
+
+  void sendToProcess(ChildProcess process, NodeCommand command) {
+    process.sendLine(NodeProtocol.COMMANDS.encode(command), () -> {});
+  }
+
+  NodeDisks getDisks() {
+    return disks;
+  }
+
+  /** Queues {@code launch} of {@code node}, and skips it if a repair moves the node meanwhile. */
+  private void submitLaunch(
+      StartLimiter limiter, int node, Consumer<Runnable> launch, Runnable onReady) {
+    int generation = layout.generationsByNode().get(node);
+    limiter.submitStart(
+        onStarted -> {
+          if (generation == layout.generationsByNode().get(node)) {
+            launch.accept(onStarted);
+          } else {
+            group.getLoop().execute(onStarted);
+          }
+        },
+        onReady);
+  }
+
   private void launchNode(
       int node,
       boolean selfWarmUp,
@@ -379,25 +486,13 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     String name = topology.getNodeName(node);
     ChildProcess process;
     try {
-      process =
-          group.startProcess(
-              name,
-              JvmCommand.buildNodeCommand(
-                  settings, topology.getTier(node), requestRate, localNodeCount, isRescued));
-    } catch (UncheckedIOException error) {
-      reportDeath(node, "cannot start: " + error.getCause());
+      process = startProcess(node);
+    } catch (IOException error) {
+      reportDeath(node, "cannot start: " + error);
       group.getLoop().execute(onReady);
       return;
     }
-    processesByNode.put(node, process);
-    List<NodeCommand> initialCommands = new ArrayList<>();
-    initialCommands.add(new NodeCommand.SetConditions(conditions));
-    initialCommands.add(new NodeCommand.SetMembership(router.getMembership()));
-    initialCommands.add(new NodeCommand.SetWarmUp(isChainWarmingUp));
-    if (markRecorder != null && topology.getTier(node) == Tier.STORE) {
-      initialCommands.add(
-          new NodeCommand.RequireMark(markRecorder.getMark(topology.getShard(node))));
-    }
+    addProcess(node, process);
     NodeLaunch launch =
         new NodeLaunch(
             settings,
@@ -406,10 +501,10 @@ public final class ProcessCluster implements ClusterControl, Closeable {
             layout.bindHost(),
             layout.token(),
             disks.getDataDirectory(name).toString(),
+            new LaunchGenerations(
+                layout.generationsByNode().get(node), listAdmittedGenerations(node)),
             selfWarmUp,
-            initialCommands);
-    limitersByNode.put(
-        node, new CpuLimiter(process.getPid(), group.getLimiterTimer(), localNodeCount));
+            listInitialCommands(node, isChainWarmingUp, conditions));
     process.sendLine(
         NodeProtocol.LAUNCH.encode(launch),
         () -> {
@@ -419,24 +514,81 @@ public final class ProcessCluster implements ClusterControl, Closeable {
           }
           onReady.run();
         });
+    readEvents(node, process, sample -> {}, () -> {});
+  }
+
+  private ChildProcess startProcess(int node) throws IOException {
+    try {
+      return group.startProcess(
+          topology.getNodeName(node),
+          JvmCommand.buildNodeCommand(
+              settings, topology.getTier(node), requestRate, localNodeCount, isRescued));
+    } catch (UncheckedIOException error) {
+      throw error.getCause();
+    }
+  }
+
+  private void addProcess(int node, ChildProcess process) {
+    processesByNode.put(node, process);
+    limitersByNode.put(
+        node, new CpuLimiter(process.getPid(), group.getLimiterTimer(), localNodeCount));
+  }
+
+  private void forgetProcess(int node) {
+    applyToLimiter(node, limiter -> limiter.setLimit(Double.POSITIVE_INFINITY));
+    limitersByNode.remove(node);
+    group.getRecorder().getLatestSamples().removeSample(node);
+  }
+
+  private List<NodeCommand> listInitialCommands(
+      int node, boolean isChainWarmingUp, NodeConditions conditions) {
+    List<NodeCommand> commands = new ArrayList<>();
+    commands.add(new NodeCommand.SetConditions(conditions));
+    commands.add(new NodeCommand.SetMembership(router.getMembership()));
+    commands.add(new NodeCommand.SetWarmUp(isChainWarmingUp));
+    if (markRecorder != null && topology.getTier(node) == Tier.STORE) {
+      commands.add(new NodeCommand.RequireMark(markRecorder.getMark(topology.getShard(node))));
+    }
+    return commands;
+  }
+
+  private List<Integer> listAdmittedGenerations(int node) {
+    if (topology.getTier(node) != Tier.STORE) {
+      return List.of();
+    }
+    int firstNode = topology.getStoreIndex(topology.getShard(node), 0);
+    return layout.generationsByNode().subList(firstNode, firstNode + topology.replicas());
+  }
+
+  /**
+   * The callbacks run only while {@code process} is not the node's: a learner, or a retired one.
+   */
+  private void readEvents(
+      int node, ChildProcess process, Consumer<LatestSamples.Sample> onSample, Runnable onDeath) {
+    BooleanSupplier isCurrent = () -> process.equals(processesByNode.get(node));
     process.readEvents(
         NodeProtocol::decodeEvent,
-        event -> handleEvent(node, process, event),
+        event ->
+            handleEvent(
+                node,
+                process,
+                event,
+                isCurrent.getAsBoolean() ? group.getRecorder()::recordSample : onSample),
         () -> {
-          applyToLimiter(node, limiter -> limiter.setLimit(Double.POSITIVE_INFINITY));
-          limitersByNode.remove(node);
-          process.findFailure().ifPresent(cause -> addFailure(node, "died: " + cause));
-          group.getRecorder().getLatestSamples().removeSample(node);
+          if (isCurrent.getAsBoolean()) {
+            forgetProcess(node);
+            process.findFailure().ifPresent(cause -> addFailure(node, "died: " + cause));
+          } else if (process.findFailure().isPresent()) {
+            onDeath.run();
+          }
         });
   }
 
-  private void handleEvent(int node, ChildProcess process, NodeEvent event) {
+  private void handleEvent(
+      int node, ChildProcess process, NodeEvent event, Consumer<LatestSamples.Sample> onSample) {
     if (event instanceof NodeEvent.MetricsRead sample) {
       long[] values = sample.values().stream().mapToLong(Long::longValue).toArray();
-      group
-          .getRecorder()
-          .recordSample(
-              new LatestSamples.Sample(node, process.getPid(), sample.nanoTime(), values));
+      onSample.accept(new LatestSamples.Sample(node, process.getPid(), sample.nanoTime(), values));
     } else if (event instanceof NodeEvent.MarkRead read) {
       requireNonNull(markRecorder).recordMark(topology.getShard(node), read.mark());
     } else if (event instanceof NodeEvent.FilesVerified) {

@@ -9,6 +9,7 @@ import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
+import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.hosts.HostSession;
 import dev.marisol.testbed.hosts.NetworkHostGroup;
 import dev.marisol.testbed.phase.ChainModels;
@@ -18,6 +19,7 @@ import dev.marisol.testbed.phase.RunDescriptions;
 import dev.marisol.testbed.phase.RunSequence;
 import dev.marisol.testbed.phase.SystemUnderTest;
 import dev.marisol.testbed.phase.WarmUpStep;
+import dev.marisol.testbed.repair.RepairCoordinator;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.ProgressListener;
@@ -31,6 +33,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,11 +92,11 @@ public final class ProcessRunner implements ChainRunner {
                   startNanos,
                   description);
           ProcessGroup group = new ProcessGroup(runDirectory, List.of(), log::writeEvent)) {
-        Run run = new Run(scenario, controls, runDirectory, listener, layout, group);
+        Run run = new Run(scenario, controls, runDirectory, listener, layout, group, ports);
         if (scenario.service() != null) {
           runService(run, log);
         } else if (session == null) {
-          run.runChain(HostGroup.SINGLE_HOST);
+          run.runChain(HostGroup.SINGLE_HOST, null, repairs -> {});
         } else {
           run.runWithHosts(session, log);
         }
@@ -118,7 +121,8 @@ public final class ProcessRunner implements ChainRunner {
       Path directory,
       ProgressListener listener,
       ClusterLayout layout,
-      ProcessGroup group) {
+      ProcessGroup group,
+      PortLease ports) {
 
     void runWithHosts(HostSession session, EventLogWriter log)
         throws IOException, InterruptedException {
@@ -140,7 +144,7 @@ public final class ProcessRunner implements ChainRunner {
         group
             .getLoop()
             .execute(() -> hosts.copySamples(scenario.topology().getFirstIndex(Tier.STORE)));
-        runChain(hosts);
+        runChain(hosts, session.getHosts(), hosts::shareRepairs);
       }
       session.finishRun();
     }
@@ -153,14 +157,21 @@ public final class ProcessRunner implements ChainRunner {
       }
     }
 
-    void runChain(HostGroup hosts) throws IOException, InterruptedException {
+    void runChain(
+        HostGroup hosts, @Nullable HostList hostList, Consumer<RepairCoordinator> repairSharer)
+        throws IOException, InterruptedException {
+      RestoredRepairs restored =
+          RestoredRepairs.restoreRepairs(directory, scenario, layout, hostList);
       try (ProcessCluster cluster =
           new ProcessCluster(group, scenario, controls, layout, directory)) {
-        runCluster(cluster, hosts);
+        RepairCoordinator repairs = restored.createCoordinator(group, cluster, ports);
+        repairSharer.accept(repairs);
+        group.getLoop().execute(repairs::resumeLearners);
+        runCluster(cluster, hosts, repairs);
       }
     }
 
-    private void runCluster(ProcessCluster cluster, HostGroup hosts)
+    private void runCluster(ProcessCluster cluster, HostGroup hosts, RepairCoordinator repairs)
         throws IOException, InterruptedException {
       ProcessLoad load = new ProcessLoad(group, scenario, layout);
       Duration startupTime = startProcesses(cluster, load, hosts.findOriginNanos().isPresent());
@@ -173,7 +184,7 @@ public final class ProcessRunner implements ChainRunner {
       List<WarmUpStep> warmUpSteps = new WarmUpPlan(group::sumCpuNanos).listSteps();
       runSequence(
           context,
-          new ChainUnderTest(scenario, controls, context, cluster, warmUpSteps),
+          new ChainUnderTest(scenario, controls, context, cluster, repairs, warmUpSteps),
           cluster::getPids);
       JsonFiles.replaceFile(
           directory.resolve("footprint-" + layout.hostIndex() + ".json"),

@@ -202,6 +202,13 @@ public final class FaultInjector {
         node -> killedNodes.remove(node) ? nodes.get(node).startNode() : Futures.getCompleted());
   }
 
+  /** Records that a repair has made {@code generation} the replica {@code node}, which now runs. */
+  public void replaceMachine(int node, int generation) {
+    killedNodes.remove(node);
+    eventSink.accept(timeNanos -> new Event.ReplicaMoved(timeNanos, node, generation));
+    var unused = nodes.get(node).replaceMachine();
+  }
+
   /** Returns whether no fault keeps {@code node} down or paused. */
   public boolean isRunning(int node) {
     return nodes.get(node).isRunning();
@@ -289,7 +296,10 @@ public final class FaultInjector {
       case RESTART -> createRestart(targets, getDiskImage(((Fault.Restart) fault).disk()));
       case DRAIN -> createDrain(faultIndex, targets);
       case PAUSE ->
-          new Effect(targets, node -> nodes.get(node).pauseNode(), NodeFaultState::resumeNode);
+          new Effect(
+              targets,
+              node -> nodes.get(node).pauseNode(),
+              limitToPresentMachines(NodeFaultState::resumeNode));
       case PARTITION -> {
         Map<Integer, Set<Integer>> blocked =
             listBlockedDestinations((Fault.Partition) fault, targets, fromNodes);
@@ -332,7 +342,20 @@ public final class FaultInjector {
   }
 
   private Effect createRestart(Set<Integer> targets, DiskImage disk) {
-    return new Effect(targets, node -> nodes.get(node).killNode(disk), NodeFaultState::startNode);
+    return new Effect(
+        targets,
+        node -> nodes.get(node).killNode(disk),
+        limitToPresentMachines(NodeFaultState::startNode));
+  }
+
+  /** Returns {@code removal}, except for the nodes whose machines a repair replaces from now on. */
+  private Function<NodeFaultState, CompletableFuture<?>> limitToPresentMachines(
+      Function<NodeFaultState, CompletableFuture<?>> removal) {
+    List<Integer> machineCounts = nodes.stream().map(NodeFaultState::getMachineCount).toList();
+    return state ->
+        state.getMachineCount() == machineCounts.get(state.getNode())
+            ? removal.apply(state)
+            : Futures.getCompleted();
   }
 
   private Effect createDrain(int faultIndex, Set<Integer> targets) {

@@ -30,6 +30,7 @@ final class NodeFaultState {
   private int unconfirmedCommandCount;
   private int downCount;
   private int pauseCount;
+  private int machineCount;
 
   /** A spare starts as if it had been killed once. */
   NodeFaultState(int node, boolean isSpare, EventLoop loop, ClusterControl cluster) {
@@ -88,6 +89,23 @@ final class NodeFaultState {
           return Futures.call(onDone -> cluster.start(node, combineImpairments(), onDone))
               .thenCompose(ready -> callIf(pauseCount > 0, onDone -> cluster.pause(node, onDone)));
         });
+  }
+
+  /** Returns how often a repair has replaced the node's machine. */
+  int getMachineCount() {
+    return machineCount;
+  }
+
+  /** Forgets the kills and pauses of the previous machine. The next one gets the impairments. */
+  CompletableFuture<Void> replaceMachine() {
+    machineCount++;
+    lastOperation =
+        lastOperation.thenRun(
+            () -> {
+              downCount = 0;
+              pauseCount = 0;
+            });
+    return sendConditions();
   }
 
   CompletableFuture<Void> pauseNode() {

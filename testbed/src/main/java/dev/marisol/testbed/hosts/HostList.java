@@ -2,18 +2,25 @@ package dev.marisol.testbed.hosts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.marisol.node.process.NodeAddress;
 import dev.marisol.services.settings.ControlSet;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.repair.RepairSettings;
+import dev.marisol.testbed.repair.ReplicaLocations;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The machines of a run. Ports count up from {@code basePort}: one for each host's runner, then
- * three for each node.
+ * three for each node, then three more for each store replica, which a repair uses.
  *
  * @param names the name or address by which the others reach each host, in the same order on all
  * @param zones the zone of each host, or empty without zones
@@ -90,6 +97,18 @@ public record HostList(
         : new ZonePlacement(topology, zones).assignNodes();
   }
 
+  /** Returns the settings of repairs after {@code delay}, or if that is null, after the default. */
+  public RepairSettings createRepairSettings(Topology topology, @Nullable Duration delay) {
+    return new RepairSettings(
+        topology,
+        Objects.requireNonNullElse(delay, RepairSettings.DEFAULT_DELAY),
+        zones.isEmpty()
+            ? IntStream.range(0, names.size()).mapToObj(Integer::toString).toList()
+            : zones,
+        assignNodes(topology),
+        localIndex);
+  }
+
   /** Returns a description such as {@code host 2 (c)}. */
   public String describeHost(int hostIndex) {
     return "host " + hostIndex + " (" + names.get(hostIndex) + ")";
@@ -102,7 +121,10 @@ public record HostList(
           "--hosts must have a host for each of topology.replicas = %d, got %d"
               .formatted(topology.replicas(), names.size()));
     }
-    int maxBasePort = PORT_COUNT - (getFirstNodePort(topology.countSlots()) - basePort);
+    int maxBasePort =
+        PORT_COUNT
+            - (getFirstNodePort(topology.countSlots() + topology.countNodes(Tier.STORE))
+                - basePort);
     if (basePort < MIN_PORT || basePort > maxBasePort) {
       throw new IllegalArgumentException(
           "--base-port must be from %d to %d for %d nodes, got %d"
@@ -117,6 +139,17 @@ public record HostList(
           "host must be from 0 to %d and not %d, got %d"
               .formatted(names.size() - 1, localIndex, hostIndex));
     }
+  }
+
+  /** Returns the address of the replica {@code node} once a repair has built {@code generation}. */
+  public NodeAddress getRebuiltAddress(Topology topology, int node, int generation) {
+    int port =
+        getFirstNodePort(
+            ReplicaLocations.usesSecondPorts(generation)
+                ? topology.countSlots() + topology.getTierIndex(node)
+                : node);
+    return new NodeAddress(
+        names.get(ReplicaLocations.getHost(generation)), port, port + 1, port + 2);
   }
 
   public int getFirstNodePort(int node) {

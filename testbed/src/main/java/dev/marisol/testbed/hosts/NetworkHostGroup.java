@@ -4,6 +4,8 @@ import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.phase.RunRecorder;
+import dev.marisol.testbed.repair.RepairCoordinator;
+import dev.marisol.testbed.repair.RepairReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The hosts of one run of a {@link HostSession}. Confined to the runner's event loop. */
 public final class NetworkHostGroup implements HostGroup, AutoCloseable {
@@ -23,6 +26,7 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
   private final RunRecorder recorder;
   private final List<Integer> hostsByNode;
   private final OptionalLong originNanos;
+  private @Nullable RepairCoordinator repairs;
   private boolean isClosed;
 
   /** Creates a group that records lost and returning hosts in {@code recorder}. */
@@ -51,6 +55,12 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
           session.updateProtocol(protocol -> protocol.startMeasuring(timeZeroNanos));
         });
     return outages.earlyLoss;
+  }
+
+  /** Exchanges the reports of {@code coordinator} with the other hosts from now on. Thread-safe. */
+  public void shareRepairs(RepairCoordinator coordinator) {
+    executeOnLoop(() -> repairs = coordinator);
+    session.updateProtocol(protocol -> protocol.shareRepairs(coordinator::getReport));
   }
 
   /** Sends host 0 enough samples of the nodes from {@code firstNode} on to count their queries. */
@@ -140,6 +150,16 @@ public final class NetworkHostGroup implements HostGroup, AutoCloseable {
         executeOnLoop(
             () -> recorder.recordEvent(time -> new Event.SampleCopied(time, host, sample)));
       }
+    }
+
+    @Override
+    public void onRepairReport(int host, RepairReport report) {
+      executeOnLoop(
+          () -> {
+            if (repairs != null) {
+              repairs.receiveReport(host, report);
+            }
+          });
     }
 
     @Override

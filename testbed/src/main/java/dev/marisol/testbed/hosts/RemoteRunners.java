@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.testbed.hosts.RunnerState.Phase;
+import dev.marisol.testbed.repair.RepairReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ final class RemoteRunners {
     void onHostReturned(int host, long nowNanos, boolean restarted, boolean emptyDisks);
 
     void onSample(int host, Event.NodeSample sample);
+
+    void onRepairReport(int host, RepairReport report);
   }
 
   private static final class Remote {
@@ -85,6 +88,9 @@ final class RemoteRunners {
     }
     remote.state = state;
     remote.lastMessageNanos = nowNanos;
+    if (state.runIndex() == runIndex) {
+      listener.ifPresent(target -> target.onRepairReport(state.host(), state.repairs()));
+    }
     if (remote.isLost && state.runIndex() == runIndex && state.phase() == Phase.MEASURING) {
       listener
           .orElseThrow()

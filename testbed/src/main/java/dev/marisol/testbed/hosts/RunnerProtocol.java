@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.marisol.checker.events.Event;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.testbed.hosts.RunnerState.Phase;
+import dev.marisol.testbed.repair.RepairReport;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +44,7 @@ final class RunnerProtocol {
   private final Map<String, Long> decisionsByKey = new HashMap<>();
   private final CompletableFuture<Integer> firstRunIndex = new CompletableFuture<>();
   private final List<Event.NodeSample> unsentSamples = new ArrayList<>();
+  private Supplier<RepairReport> repairReports = () -> RepairReport.NONE;
   private Phase phase = Phase.STARTING;
   private int runIndex;
   private long originNanos;
@@ -111,12 +114,18 @@ final class RunnerProtocol {
     scheduleBroadcast();
   }
 
+  /** Sends the latest of {@code reports} with each state of the current run. */
+  void shareRepairs(Supplier<RepairReport> reports) {
+    repairReports = reports;
+  }
+
   void copySample(Event.NodeSample sample) {
     unsentSamples.add(sample);
   }
 
   void finishRun(boolean isLast) {
     unsentSamples.clear();
+    repairReports = () -> RepairReport.NONE;
     remotes.stopMonitoring();
     runIndex++;
     phase = isLast ? Phase.FINISHED : Phase.JOINING;
@@ -191,7 +200,8 @@ final class RunnerProtocol {
         emptyDisks,
         proposals,
         decisions,
-        samples);
+        samples,
+        repairReports.get());
   }
 
   private void receiveState(RunnerState state) {

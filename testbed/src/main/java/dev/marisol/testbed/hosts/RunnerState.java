@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.services.tier.Metric;
+import dev.marisol.testbed.repair.RepairReport;
 import java.util.List;
 import java.util.Map;
 
@@ -31,9 +32,11 @@ record RunnerState(
     boolean emptyDisks,
     Map<String, Long> proposals,
     Map<String, Long> decisions,
-    List<Event.NodeSample> samples) {
+    List<Event.NodeSample> samples,
+    RepairReport repairs) {
   RunnerState {
     requireNonNull(phase, "phase");
+    requireNonNull(repairs, "repairs");
     proposals = Map.copyOf(proposals);
     decisions = Map.copyOf(decisions);
     samples = List.copyOf(samples);

@@ -9,6 +9,7 @@ import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.DiskGuard;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
+import dev.marisol.testbed.repair.RepairCoordinator;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Fault;
 import dev.marisol.testbed.scenario.Scenario;
@@ -46,6 +47,7 @@ public final class ChainUnderTest implements SystemUnderTest {
       ControlSet controls,
       RunContext context,
       ClusterControl cluster,
+      RepairCoordinator repairs,
       List<WarmUpStep> warmUpSteps) {
     this.scenario = scenario;
     this.cluster = cluster;
@@ -59,6 +61,8 @@ public final class ChainUnderTest implements SystemUnderTest {
             context.hosts(),
             context.recorder().getLatestSamples(),
             context.recorder()::recordEvent);
+    repairs.addListener(injector::replaceMachine);
+    context.recorder().runAtStart(repairs::startPlanning);
     actions = new ActionExecutor(scenario, controls, injector, context.recorder()::recordEvent);
     diskGuard = new DiskGuard(scenario, context.loop(), context.hosts(), injector::hasIntactDisk);
     drain = new QueueDrain(context, injector::isRunning);

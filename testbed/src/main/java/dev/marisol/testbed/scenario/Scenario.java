@@ -116,7 +116,11 @@ public record Scenario(
 
   /** {@code capacity} is the queries/s of all shards together. */
   public record Store(
-      double capacity, Duration serviceTime, Duration queueTimeout, CostModel costs) {}
+      double capacity,
+      Duration serviceTime,
+      Duration queueTimeout,
+      CostModel costs,
+      @Nullable Duration repairDelay) {}
 
   /** Returns the text of a self-contained scenario file that loads to an equal scenario. */
   public String yaml() {

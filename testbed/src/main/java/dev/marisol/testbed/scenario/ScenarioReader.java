@@ -30,6 +30,10 @@ final class ScenarioReader {
   private static final int MAX_RETRIES = 15;
   private static final double MIN_CORES = 0.001;
   private static final double MAX_CORES = 1_000;
+
+  /** A restart of a replica's process takes about this long, and needs no repair. */
+  private static final Duration MIN_REPAIR_DELAY = Duration.ofSeconds(1);
+
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(1);
 
   private final Field root;
@@ -219,7 +223,12 @@ final class ScenarioReader {
         readCapacity(section),
         section.get("service_time").readDuration(Duration.ofNanos(1000)),
         section.get("queue_timeout").readDuration(MIN_TIMEOUT),
-        CostModelReader.readCosts(section));
+        CostModelReader.readCosts(section),
+        readRepairDelay(section.get("repair_delay")));
+  }
+
+  private static @Nullable Duration readRepairDelay(Field delay) {
+    return delay.isAbsent() ? null : delay.readDuration(MIN_REPAIR_DELAY);
   }
 
   private Map<Tier, Double> readCpuLimits() {

@@ -48,7 +48,8 @@ final class MeteredEnvironment {
             : new Environment.Replication(
                 replication.loop(),
                 new MeteredTransport(replication.transport(), chargeReplication, chargeReplication),
-                new MeteredStorage(replication.storage(), meter)));
+                new MeteredStorage(replication.storage(), meter),
+                replication.generations()));
   }
 
   private void chargeClient(Frame frame) {

@@ -13,10 +13,14 @@ import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
 import dev.marisol.testbed.fault.ClusterControl;
 import dev.marisol.testbed.fault.DiskImage;
+import dev.marisol.testbed.fault.LatestSamples.Sample;
 import dev.marisol.testbed.load.CachePreload;
 import dev.marisol.testbed.phase.RunRecorder;
+import dev.marisol.testbed.repair.RepairReport;
+import dev.marisol.testbed.repair.ReplicaControl;
 import dev.marisol.testbed.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,11 +32,25 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of the chain in a simulated world, under the operations of the fault injector. */
-final class SimulatedCluster implements ClusterControl {
+final class SimulatedCluster implements ClusterControl, ReplicaControl {
   /** Stands for the time that a restarted JVM needs to start and warm up before it listens. */
   static final long RESTART_NANOS = SECONDS.toNanos(1);
 
+  /** A machine that a repair has added, and that is not yet its node. */
+  private static final class Learner {
+    final SimulatedNode machine;
+    final CpuMeter meter;
+    @Nullable SimulatedProcess process;
+
+    Learner(SimulatedNode machine, CpuMeter meter) {
+      this.machine = machine;
+      this.meter = meter;
+    }
+  }
+
   private final SimulatedWorld world;
+  private final Scenario scenario;
+  private final Map<Integer, Learner> learnersByNode = new HashMap<>();
 
   private final CachePreload preload;
   private final SimulationHooks hooks;
@@ -55,15 +73,14 @@ final class SimulatedCluster implements ClusterControl {
       SimulationHooks hooks,
       RunRecorder recorder) {
     this.world = world;
+    this.scenario = scenario;
     this.hooks = hooks;
     this.recorder = recorder;
     settings = scenario.toChainSettings(controls);
     this.preload = preload;
     requestWeight = scenario.requestWeight();
-    CpuCosts costs = hooks.getCpuCosts();
     for (int node = 0; node < settings.topology().countSlots(); node++) {
-      TierCosts tierCosts = TierCosts.create(scenario, settings.topology().getTier(node), costs);
-      meters.add(new CpuMeter(world.getNode(node), node, tierCosts, hooks));
+      meters.add(createMeter(node, world.getNode(node)));
     }
     recorder.runAtStart(
         () -> {
@@ -109,11 +126,16 @@ final class SimulatedCluster implements ClusterControl {
 
   @Override
   public void start(int node, NodeConditions conditions, Runnable onReady) {
+    SimulatedNode machine = world.getNode(node);
     world
         .getLoop()
         .schedule(
             RESTART_NANOS,
             () -> {
+              if (!machine.equals(world.getNode(node))) {
+                onReady.run();
+                return;
+              }
               startProcess(node);
               meters.get(node).beginCompilation(CpuMeter.Compilation.RESTART);
               sendMembership(node);
@@ -185,11 +207,83 @@ final class SimulatedCluster implements ClusterControl {
     onSaved.run();
   }
 
+  @Override
+  public void startLearner(int node, int generation, Consumer<Sample> onSample, Runnable onDeath) {
+    SimulatedNode machine = world.createMachine(node, generation);
+    Learner learner = new Learner(machine, createMeter(node, machine));
+    learnersByNode.put(node, learner);
+    world.getLoop().schedule(RESTART_NANOS, () -> startLearnerProcess(node, learner, onSample));
+  }
+
+  @Override
+  public void stopLearner(int node) {
+    Learner learner = learnersByNode.remove(node);
+    if (learner != null) {
+      learner.machine.kill();
+    }
+  }
+
+  /** A simulation has one host, so {@code generation} is that of its learner. */
+  @Override
+  public void moveReplica(int node, int generation) {
+    Learner learner = Objects.requireNonNull(learnersByNode.remove(node));
+    kill(node, () -> {});
+    world.replaceNode(learner.machine);
+    learnersByNode.values().forEach(other -> other.machine.setAddress(learner.machine));
+    meters.set(node, learner.meter);
+    processes.put(node, Objects.requireNonNull(learner.process));
+    setControls(node, settings, () -> {});
+  }
+
+  /** A simulated host never restarts. */
+  @Override
+  public void saveRepairs(RepairReport report, Consumer<Boolean> onDone) {
+    onDone.accept(true);
+  }
+
+  private void startLearnerProcess(int node, Learner learner, Consumer<Sample> onSample) {
+    if (!learner.equals(learnersByNode.get(node))) {
+      return;
+    }
+    Environment environment = learner.machine.startWithReplication(listAdmittedGenerations(node));
+    learner.process =
+        new SimulatedProcess(
+            settings,
+            node,
+            hooks.decorateEnvironment(node, environment),
+            learner.meter,
+            null,
+            world.getLoop(),
+            sample -> {
+              if (learner.machine.equals(world.getNode(node))) {
+                recorder.recordSample(sample);
+              } else {
+                onSample.accept(sample);
+              }
+            });
+    learner.meter.beginCompilation(CpuMeter.Compilation.RESTART);
+  }
+
+  private List<Integer> listAdmittedGenerations(int node) {
+    Topology topology = settings.topology();
+    return IntStream.range(0, topology.replicas())
+        .mapToObj(
+            replica -> world.getNode(topology.getStoreIndex(topology.getShard(node), replica)))
+        .map(SimulatedNode::getGeneration)
+        .toList();
+  }
+
+  private CpuMeter createMeter(int node, SimulatedNode machine) {
+    Tier tier = settings.topology().getTier(node);
+    return new CpuMeter(
+        machine, node, TierCosts.create(scenario, tier, hooks.getCpuCosts()), hooks);
+  }
+
   private void startProcess(int node) {
     SimulatedNode host = world.getNode(node);
     Environment environment =
         settings.topology().getTier(node) == Tier.STORE
-            ? host.startWithReplication()
+            ? host.startWithReplication(listAdmittedGenerations(node))
             : host.start();
     SimulatedAcceptQueue acceptQueue = null;
     if (settings.topology().getTier(node) == Tier.GATEWAY) {

@@ -16,6 +16,9 @@ import dev.marisol.testbed.phase.RunDescriptions;
 import dev.marisol.testbed.phase.RunRecorder;
 import dev.marisol.testbed.phase.RunSequence;
 import dev.marisol.testbed.phase.WarmUpStep;
+import dev.marisol.testbed.repair.RepairCoordinator;
+import dev.marisol.testbed.repair.RepairReport;
+import dev.marisol.testbed.repair.RepairSettings;
 import dev.marisol.testbed.run.ChainRunner;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Fault;
@@ -105,6 +108,13 @@ public final class SimulatedRunner implements ChainRunner {
     SimulatedCluster cluster =
         new SimulatedCluster(world, scenario, controls, preload, hooks, recorder);
     cluster.startAllNodes();
+    RepairCoordinator repairs =
+        new RepairCoordinator(
+            RepairSettings.createLocal(scenario.topology(), scenario.store().repairDelay()),
+            RepairReport.NONE,
+            world.getLoop(),
+            cluster,
+            recorder.getLatestSamples());
     SimulatedLoad load = new SimulatedLoad(world, cluster, scenario, controls, history, hooks);
     RunContext context = new RunContext(world.getLoop(), load, HostGroup.SINGLE_HOST, recorder);
     RunSequence sequence = new RunSequence(scenario, controls, context, listener);
@@ -112,7 +122,7 @@ public final class SimulatedRunner implements ChainRunner {
         world,
         sequence.run(
             new ChainUnderTest(
-                scenario, controls, context, cluster, List.of(planWarmUp(scenario)))),
+                scenario, controls, context, cluster, repairs, List.of(planWarmUp(scenario)))),
         listener);
     return cluster.getCpuPeak();
   }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.up;
 
+import dev.marisol.checker.events.Fault;
 import dev.marisol.peers.PeerPresets;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Topology;
@@ -8,6 +9,7 @@ import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.fault.ActionExecutor;
 import dev.marisol.testbed.fault.FaultInjector;
+import dev.marisol.testbed.repair.RepairCoordinator;
 import dev.marisol.testbed.run.PinnedDirectory;
 import dev.marisol.testbed.scenario.Action;
 import dev.marisol.testbed.scenario.Scenario;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Carries out control requests, and answers in text for a terminal. Confined to the event loop. */
 final class ClusterConsole {
@@ -27,6 +30,7 @@ final class ClusterConsole {
   private final LiveFaults faults;
   private final ActionExecutor actions;
   private final ConflictMonitor conflicts;
+  private final RepairCoordinator repairs;
   private final OtherHosts otherHosts;
   private HostMessage.Controls latestControls;
   private CompletableFuture<String> latestSwitch = CompletableFuture.completedFuture("");
@@ -40,7 +44,9 @@ final class ClusterConsole {
       ProcessCluster cluster,
       FaultInjector injector,
       ConflictMonitor conflicts,
+      RepairCoordinator repairs,
       OtherHosts otherHosts) {
+    this.repairs = repairs;
     this.conflicts = conflicts;
     this.otherHosts = otherHosts;
     latestControls = new HostMessage.Controls(0, controls.name());
@@ -88,6 +94,9 @@ final class ClusterConsole {
                 return setControls(change.controls(), reports);
               });
     }
+    if (request instanceof ControlRequest.SetRetired change) {
+      return otherHosts.refreshReports().thenApply(reports -> setRetired(change));
+    }
     if (request instanceof ControlRequest.InjectFault injection) {
       requireUnexpired(injection.expiryNanos());
       if (!directory.isAtPath()) {
@@ -109,7 +118,10 @@ final class ClusterConsole {
                     .formatStatus(
                         actions.getControls(),
                         conflicts.describeConflicts(),
-                        otherHosts.describeHosts()));
+                        Stream.concat(
+                                otherHosts.describeHosts().stream(),
+                                repairs.describeRepairs().stream())
+                            .toList()));
   }
 
   private StoreDescription describeStore() {
@@ -122,6 +134,28 @@ final class ClusterConsole {
         IntStream.range(0, topology.storeShards())
             .mapToObj(shard -> Target.parse("store-" + shard, topology).nodeIndexes())
             .toList());
+  }
+
+  private String setRetired(ControlRequest.SetRetired change) {
+    requireUnexpired(change.expiryNanos());
+    int host =
+        IntStream.range(0, layout.hostCount())
+            .filter(index -> Fault.formatHost(index).equals(change.host()))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new BadRequestException(
+                        "HOST must be from host-0 to %s, got %s"
+                            .formatted(Fault.formatHost(layout.hostCount() - 1), change.host())));
+    try {
+      repairs.setRetired(host, change.isRetired());
+    } catch (IllegalArgumentException refusal) {
+      throw new BadRequestException(String.valueOf(refusal.getMessage()), refusal);
+    }
+    return change.isRetired()
+        ? "%s is retired; stop it once marisol status shows that it has 0 replicas left%n"
+            .formatted(change.host())
+        : "%s takes replicas again%n".formatted(change.host());
   }
 
   private void requireUnexpired(long expiryNanos) {

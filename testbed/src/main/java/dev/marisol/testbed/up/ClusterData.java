@@ -4,6 +4,7 @@ import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.testbed.cluster.NodeDisks;
+import dev.marisol.testbed.repair.RepairFile;
 import dev.marisol.testbed.run.JsonFiles;
 import dev.marisol.testbed.run.LockedDirectory;
 import dev.marisol.testbed.scenario.Scenario;
@@ -146,7 +147,10 @@ public final class ClusterData {
           "move it out of " + dataDirectory);
     }
     List<String> share = listReplicaNames(scenario.topology(), localNodes);
-    checkShare(scenario.topology(), share);
+    // That file has been checked in place of the share, which its repairs have changed.
+    if (!Files.exists(path.resolve(RepairFile.FILE_NAME))) {
+      checkShare(scenario.topology(), share);
+    }
     for (int shard = 0; shard < layout.storeShards(); shard++) {
       checkShard(scenario.topology(), "store-" + shard, share);
     }

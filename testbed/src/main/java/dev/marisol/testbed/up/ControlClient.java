@@ -69,6 +69,12 @@ public final class ControlClient {
     return sendRequest(expiryNanos -> new ControlRequest.SetControls(controls, expiryNanos));
   }
 
+  /** Starts to move the replicas off {@code host}, or with {@code isRetired} false, ends that. */
+  public String setRetired(String host, boolean isRetired)
+      throws IOException, InterruptedException {
+    return sendRequest(expiryNanos -> new ControlRequest.SetRetired(host, isRetired, expiryNanos));
+  }
+
   StoreDescription describeStore() throws IOException, InterruptedException {
     return StoreDescription.CODEC.decode(
         sendRequest(expiryNanos -> new ControlRequest.DescribeStore()));

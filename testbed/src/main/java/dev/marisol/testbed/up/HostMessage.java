@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.repair.RepairReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +17,7 @@ sealed interface HostMessage {
   /**
    * Throws {@link IllegalArgumentException} unless another of {@code hosts} may have sent this.
    *
-   * @param hostsByNode the index of each node's host
+   * @param hostsByNode the index of each node's host before any repair
    */
   default void checkBounds(HostList hosts, List<Integer> hostsByNode) {}
 
@@ -41,13 +42,15 @@ sealed interface HostMessage {
       Set<Integer> nodesWithFiles,
       ChainMarks marks,
       ChainMarks observedMarks,
-      Set<Long> awaitedFaultIds)
+      Set<Long> awaitedFaultIds,
+      RepairReport repairs)
       implements HostMessage {
     public Report {
       nodes = List.copyOf(nodes);
       nodesWithFiles = Set.copyOf(nodesWithFiles);
       awaitedFaultIds = Set.copyOf(awaitedFaultIds);
       requireNonNull(states, "states");
+      requireNonNull(repairs, "repairs");
       requireNonNull(marks, "marks");
       requireNonNull(observedMarks, "observedMarks");
       requireNonNull(controls, "controls");
@@ -66,7 +69,8 @@ sealed interface HostMessage {
               .flatMap(stream -> stream)
               .toList()) {
         checkRange("node", node, 0, hostsByNode.size() - 1);
-        checkRange("host of node " + node, hostsByNode.get(node), host, host);
+        int nodeHost = repairs.locations().getHost(node, hostsByNode);
+        checkRange("host of node " + node, nodeHost, host, host);
       }
       for (NodeReport report : nodes) {
         checkRange("values length", report.values().size(), metricCount, metricCount);

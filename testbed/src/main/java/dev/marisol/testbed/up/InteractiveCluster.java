@@ -15,11 +15,14 @@ import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
+import dev.marisol.testbed.cluster.RestoredRepairs;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.phase.RunDescriptions;
+import dev.marisol.testbed.repair.RepairCoordinator;
+import dev.marisol.testbed.repair.ReplicaLocations;
 import dev.marisol.testbed.report.LivePage;
 import dev.marisol.testbed.scenario.Scenario;
 import java.io.IOException;
@@ -80,17 +83,19 @@ public final class InteractiveCluster {
               ? ClusterLayout.createLocal(topology, ports)
               : ClusterLayout.createDistributed(
                   topology, hosts, hosts.deriveRunToken(controls, "up\0" + scenario.yaml()));
+      RestoredRepairs restored = RestoredRepairs.restoreRepairs(path, scenario, layout, hosts);
       ClusterData data = ClusterData.openForStart(path, scenario, layout.listLocalNodes(), out);
       try (ProcessGroup group =
               new ProcessGroup(path, ClusterDirectory.ADDRESS_FILES, this::handleEvent);
           ProcessCluster cluster = new ProcessCluster(group, scenario, controls, layout, path)) {
         MarkFile markFile = new MarkFile(data.getMarks(), group, out);
         cluster.setMarkRecorder(markFile);
+        RepairCoordinator repairs = restored.createCoordinator(group, cluster, ports);
         Thread shutdownHook =
             new Thread(() -> stopOnSignal(group, directory, markFile), "stop-cluster");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try {
-          startCluster(directory, data, markFile, layout, ports, group, cluster);
+          startCluster(directory, data, markFile, layout, ports, group, cluster, repairs);
           group.runOnLoop(CompletableFuture::new);
         } finally {
           removeShutdownHook(shutdownHook);
@@ -107,7 +112,8 @@ public final class InteractiveCluster {
       ClusterLayout layout,
       PortLease ports,
       ProcessGroup group,
-      ProcessCluster cluster)
+      ProcessCluster cluster,
+      RepairCoordinator repairs)
       throws IOException, InterruptedException {
     Topology topology = scenario.topology();
     OtherHosts otherHosts =
@@ -119,7 +125,8 @@ public final class InteractiveCluster {
                 layout,
                 group,
                 data.listNodesWithFiles(topology, layout.listLocalNodes()),
-                markFile);
+                markFile,
+                repairs);
     FaultInjector injector =
         new FaultInjector(
             scenario.toChainSettings(controls),
@@ -128,6 +135,7 @@ public final class InteractiveCluster {
             HostGroup.SINGLE_HOST,
             group.getRecorder().getLatestSamples(),
             group.getRecorder()::recordEvent);
+    repairs.addListener(injector::replaceMachine);
     ConflictMonitor conflicts =
         new ConflictMonitor(
             scenario.topology(),
@@ -136,7 +144,7 @@ public final class InteractiveCluster {
             markFile::getMarks);
     ClusterConsole console =
         new ClusterConsole(
-            scenario, controls, layout, group, cluster, injector, conflicts, otherHosts);
+            scenario, controls, layout, group, cluster, injector, conflicts, repairs, otherHosts);
     group.getLoop().execute(() -> otherHosts.startReports(console));
     if (hosts != null) {
       out.println("Waiting for the other hosts; each needs the same command, scenario and token.");
@@ -145,6 +153,7 @@ public final class InteractiveCluster {
         .requireOwnData(STARTUP_TIMEOUT);
     data.prepareStart(topology, layout.listLocalNodes());
     group.getLoop().execute(markFile::startSaving);
+    group.getLoop().execute(repairs::resumeLearners);
     out.printf("Starting %d nodes with controls %s.%n", layout.listLocalNodes().size(), controls);
     group.runOnLoop(
         () ->
@@ -179,6 +188,7 @@ public final class InteractiveCluster {
         () -> {
           conflicts.printConflicts(out, List.of());
           otherHosts.acceptRequests();
+          repairs.startPlanning();
           group.getRecorder().startRecording(group.getLoop().nanoTime());
           return new HttpServer(group.getLoop(), new NetworkFaults(group.getLoop()), handler)
               .listen(address);
@@ -229,6 +239,13 @@ public final class InteractiveCluster {
     page.addEvent(event);
     if (event instanceof Event.ProcessDied death) {
       out.printf("%s died: %s%n", death.name(), death.reason());
+    } else if (event instanceof Event.ReplicaMoved move) {
+      out.printf(
+          "%s has been rebuilt%s.%n",
+          scenario.topology().getNodeName(move.node()),
+          hosts == null
+              ? ""
+              : " on " + hosts.describeHost(ReplicaLocations.getHost(move.generation())));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.LatestSamples.Sample;
 import dev.marisol.testbed.hosts.HostLinks;
 import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.repair.RepairCoordinator;
 import dev.marisol.testbed.up.HostMessage.FileVerification;
 import dev.marisol.testbed.up.HostMessage.NodeReport;
 import dev.marisol.testbed.up.HostMessage.Report;
@@ -51,6 +52,7 @@ final class NetworkedHosts implements OtherHosts {
   private final ProcessGroup group;
   private final Set<Integer> nodesWithFiles;
   private final MarkFile markFile;
+  private final RepairCoordinator repairs;
   private final HostLinks<HostMessage> links;
   private final Map<Long, Long> expiryNanosByFaultId = new HashMap<>();
   private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
@@ -64,20 +66,23 @@ final class NetworkedHosts implements OtherHosts {
       ClusterLayout layout,
       ProcessGroup group,
       Set<Integer> nodesWithFiles,
-      MarkFile markFile) {
+      MarkFile markFile,
+      RepairCoordinator repairs) {
+    this.repairs = repairs;
     this.markFile = markFile;
     this.nodesWithFiles = nodesWithFiles;
     this.hosts = hosts;
     this.topology = topology;
     this.layout = layout;
     this.group = group;
+    List<Integer> originalHosts = hosts.assignNodes(topology);
     links =
         new HostLinks<>(
             group.getLoop(),
             hosts,
             layout.token(),
             HostMessage.class,
-            message -> message.checkBounds(hosts, layout.hostsByNode()));
+            message -> message.checkBounds(hosts, originalHosts));
   }
 
   @Override
@@ -354,10 +359,11 @@ final class NetworkedHosts implements OtherHosts {
         nodes,
         console.getFaults().getLocalStates(),
         console.getLatestControls(),
-        nodesWithFiles,
+        nodesWithFiles.stream().filter(layout::isLocal).collect(Collectors.toSet()),
         markFile.getMarks(),
         markFile.getObservedMarks(),
-        awaitedFaultIds);
+        awaitedFaultIds,
+        repairs.getReport());
   }
 
   private void pollHosts(ClusterConsole console) {
@@ -427,13 +433,20 @@ final class NetworkedHosts implements OtherHosts {
 
   private void receiveReport(Report report, long requestNanos) {
     reportsByHost.put(report.host(), new ReceivedReport(report, requestNanos));
+    // The repairs in a directory of another chain must not move the replicas of this one.
+    if (markFile.getMarks().findContradiction(report.marks()).isEmpty()) {
+      repairs.receiveReport(report.host(), report.repairs());
+    }
     markFile.receiveReport(report);
     if (report.isServing()) {
       isChainServing = true;
     }
     removeSamples(report.host(), report.nodes().stream().map(NodeReport::node).toList());
     for (NodeReport node : report.nodes()) {
-      if (!Objects.equals(sampleTimesByNode.put(node.node(), node.nanoTime()), node.nanoTime())) {
+      // The host may not have heard yet that a repair has moved the node.
+      if (layout.hostsByNode().get(node.node()) == report.host()
+          && !Objects.equals(
+              sampleTimesByNode.put(node.node(), node.nanoTime()), node.nanoTime())) {
         long[] values = node.values().stream().mapToLong(Long::longValue).toArray();
         group
             .getRecorder()

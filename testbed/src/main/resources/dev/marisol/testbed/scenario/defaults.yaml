@@ -28,7 +28,8 @@ booking: {timeout: 250ms, retries: 3, backoff: 0ms, max_concurrency: 512, queue_
 # The TTL is set to reproduce a 92% hit ratio with the default key space and rate.
 cache:   {ttl: 30s, max_staleness: 2s, change_feed: true, max_entries: 100000, eviction: lru, placement: independent, queue_timeout: 10s, capacity: null, cpu: null}
 store:   {capacity: 5000, service_time: 5ms, queue_timeout: 10s, cpu: null,
-          distribution: uniform, booking_cost: 1, refusal_cost: 0, poll_cost: 0}
+          distribution: uniform, booking_cost: 1, refusal_cost: 0, poll_cost: 0,
+          repair_delay: null}   # 60s with --hosts, and no repair on one machine
 
 trigger: {at: null, duration: null}   # the faults, and the ramps and spikes of the rate profile
 faults: []

@@ -192,6 +192,7 @@ final class PlantedBugs {
         node.loop(),
         node.transport(),
         node.random(),
-        new Environment.Replication(node.replication().loop(), transport, storage));
+        new Environment.Replication(
+            node.replication().loop(), transport, storage, node.replication().generations()));
   }
 }

@@ -6,15 +6,18 @@ import dev.marisol.node.assembly.NodeConditions;
 import dev.marisol.runtime.EventLoop;
 import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ChainSettings;
+import dev.marisol.testbed.repair.RepairReport;
+import dev.marisol.testbed.repair.ReplicaControl;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** A cluster whose operations take time, and which asserts that its callers keep their contract. */
-public final class FakeCluster implements ClusterControl {
+public final class FakeCluster implements ClusterControl, ReplicaControl {
   public static final long START_NANOS = 700_000_000L;
   private static final long OPERATION_NANOS = 1_000_000L;
 
@@ -142,5 +145,22 @@ public final class FakeCluster implements ClusterControl {
     heldConfirmations.getOrDefault(node, List.of()).forEach(loop::execute);
     heldConfirmations.remove(node);
     loop.schedule(OPERATION_NANOS, onDone);
+  }
+
+  @Override
+  public void startLearner(
+      int node, int generation, Consumer<LatestSamples.Sample> onSample, Runnable onDeath) {
+    throw new AssertionError("a chain without store.repair_delay starts a learner");
+  }
+
+  @Override
+  public void stopLearner(int node) {}
+
+  @Override
+  public void moveReplica(int node, int generation) {}
+
+  @Override
+  public void saveRepairs(RepairReport report, Consumer<Boolean> onDone) {
+    onDone.accept(true);
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.checker.events.Event;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.hosts.RunnerState.Phase;
+import dev.marisol.testbed.repair.RepairReport;
+import dev.marisol.testbed.repair.ReplicaLocations;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,12 @@ class RunnerStateTest {
             false,
             Map.of("1/a", 1L),
             Map.of("1/b", 2L),
-            List.of(sample)),
+            List.of(sample),
+            new RepairReport(
+                new ReplicaLocations(Map.of(3, 257), Map.of(0, 1)),
+                true,
+                Map.of(4, 513),
+                List.of(new RepairReport.MemberSilence(5, 0, 9)))),
         state -> state.checkBounds(MessageFuzzer.HOSTS, RUN_COUNT),
         RunnerStateTest::assertUsable);
   }

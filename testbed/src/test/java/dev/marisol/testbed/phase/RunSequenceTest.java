@@ -14,6 +14,9 @@ import dev.marisol.testbed.fault.FakeCluster;
 import dev.marisol.testbed.fault.HostGroup;
 import dev.marisol.testbed.fault.ReplicaSamples;
 import dev.marisol.testbed.load.LoadCounts;
+import dev.marisol.testbed.repair.RepairCoordinator;
+import dev.marisol.testbed.repair.RepairReport;
+import dev.marisol.testbed.repair.RepairSettings;
 import dev.marisol.testbed.run.ProgressListener;
 import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
@@ -126,6 +129,12 @@ class RunSequenceTest {
                 ControlSet.ON,
                 context,
                 cluster,
+                new RepairCoordinator(
+                    RepairSettings.createLocal(scenario.topology(), null),
+                    RepairReport.NONE,
+                    loop,
+                    cluster,
+                    recorder.getLatestSamples()),
                 List.of(new WarmUpStep(0.1, 1, Duration.ofSeconds(1)))));
     assertThat(world.runUntil(run::isDone, SECONDS.toNanos(1000))).isTrue();
     return run;

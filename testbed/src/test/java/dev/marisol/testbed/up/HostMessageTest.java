@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.hosts.MessageFuzzer;
+import dev.marisol.testbed.repair.RepairReport;
 import dev.marisol.testbed.up.HostMessage.Controls;
 import dev.marisol.testbed.up.HostMessage.FaultKeys;
 import dev.marisol.testbed.up.HostMessage.NodeReport;
@@ -43,7 +44,8 @@ class HostMessageTest {
             Set.of(node.node()),
             marks,
             marks,
-            Set.of(7L)),
+            Set.of(7L),
+            RepairReport.NONE),
         controls,
         new FaultKeys(7, "kill cache", Map.of("type", "kill"), false));
   }

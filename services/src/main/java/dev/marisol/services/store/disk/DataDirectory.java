@@ -179,6 +179,14 @@ public final class DataDirectory {
     return result;
   }
 
+  /**
+   * Makes {@code committed} durable by writing the log anew. It may precede {@link #rewriteFiles}.
+   */
+  public void saveGenerations(Generations committed) throws IOException {
+    log.addGenerations(committed);
+    log.compact();
+  }
+
   public int countUnsavedBookings() {
     return ledgerFile.countUnsavedBookings();
   }

@@ -55,7 +55,9 @@ final class Members {
       Consumer<Member> onDisconnected) {
     membership =
         new Membership(
-            new Member(identity.replica()), environment.generation(), identity.replicaCount());
+            new Member(identity.replica()),
+            environment.generations().own(),
+            identity.replicaCount());
     nanoClock = environment.loop()::nanoTime;
     for (int offset = 1; offset < identity.replicaCount(); offset++) {
       Member member = new Member((identity.replica() + offset) % identity.replicaCount());

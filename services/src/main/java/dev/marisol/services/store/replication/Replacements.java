@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  *       holds it. So a majority of the other members commits the entry, and they then hold all that
  *       the old machine has promised.
  *   <li>The new machine enters its start-up gate only once the entry is committed.
- *   <li>The witnesses of that gate learn and save its generation, and all earlier ones. From then
- *       on they refuse the old machine, and every later gate inherits that (see {@link
- *       Membership}).
+ *   <li>The witnesses of that gate learn and save its generation, and all earlier ones, even if
+ *       they are in their own gates. From then on they refuse the old machine, and every later gate
+ *       inherits that (see {@link Membership}).
  * </ol>
  */
 final class Replacements {

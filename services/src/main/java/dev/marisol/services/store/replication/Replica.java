@@ -19,6 +19,7 @@ import dev.marisol.services.store.replication.ReplicationMessage.CopyReply;
 import dev.marisol.services.store.replication.ReplicationMessage.CopyRequest;
 import dev.marisol.services.store.replication.ReplicationMessage.LogSuffix;
 import dev.marisol.services.store.replication.ReplicationMessage.Probe;
+import dev.marisol.services.store.replication.ReplicationMessage.ProbeReply;
 import dev.marisol.services.store.replication.ReplicationMessage.Request;
 import dev.marisol.services.store.replication.ReplicationMessage.SnapshotOffer;
 import dev.marisol.services.store.replication.ReplicationMessage.Superseded;
@@ -28,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,8 +96,9 @@ public final class Replica {
                   + " most %d. To move a repaired chain to other hosts, use marisol backup")
               .formatted(
                   directory.getLog().getGenerations().getGeneration(identity.replica()),
-                  environment.generation()));
+                  environment.generations().own()));
     }
+    members.getMembership().learnGenerations(new Generations(environment.generations().admitted()));
     this.context =
         new ReplicaContext(
             identity,
@@ -298,7 +301,7 @@ public final class Replica {
   private void answerCopyRequest(CopyRequest request, Responder responder) {
     if (session != null) {
       session.answerCopyRequest(request, responder);
-    } else {
+    } else if (trySaveLoggedGenerations()) {
       responder.reply(new CopyReply(context.members().getMembership().getGenerations(), null));
     }
   }
@@ -329,7 +332,41 @@ public final class Replica {
     if (session != null) {
       session.answerProbe(probe, responder);
     } else {
-      responder.reply(gate.readDiskState(probe.checkpoints()));
+      ProbeReply reply = gate.readDiskState(probe.checkpoints());
+      if (trySaveLoggedGenerations()) {
+        responder.reply(reply);
+      }
+    }
+  }
+
+  /**
+   * A replica in its gate writes nothing, since its directory may be foreign. But one whose log
+   * holds a replacement must not tell the new machine of its commit, or be its witness, and then
+   * forget that. Returns false if it has such an entry and cannot write.
+   */
+  private boolean trySaveLoggedGenerations() {
+    Generations known = context.members().getMembership().getGenerations();
+    Generations saved = directory.getLog().getGenerations();
+    if (!known.isAheadOf(saved)) {
+      return true;
+    }
+    Generations logged = Replacements.findGenerations(directory.getLog().getEntries());
+    if (IntStream.range(0, context.identity().replicaCount())
+        .allMatch(
+            replica ->
+                Math.min(known.getGeneration(replica), logged.getGeneration(replica))
+                    <= saved.getGeneration(replica))) {
+      return true;
+    }
+    if (retryDelayTicks > 0 || gate == null) {
+      return false;
+    }
+    try {
+      directory.saveGenerations(known);
+      return true;
+    } catch (IOException failure) {
+      handleWriteFailure(failure);
+      return false;
     }
   }
 
@@ -344,12 +381,12 @@ public final class Replica {
       learner = null;
       gate = new StartupGate(context, directory, initialDirectory);
     } else {
-      learner = new Learner(context, directory, this::handleCopyFailure);
+      learner = new Learner(context, directory, this::handleWriteFailure);
     }
   }
 
-  private void handleCopyFailure(IOException failure) {
-    LOGGER.error("cannot copy the shard to {}: {}", context.identity(), failure.toString());
+  private void handleWriteFailure(IOException failure) {
+    LOGGER.error("cannot write {}: {}", context.identity(), failure.toString());
     reportConflict(DirectoryConflict.UNWRITABLE);
     reloadDirectory();
   }

@@ -1,0 +1,36 @@
+# Who decides on a repair, and where the replica goes
+
+## Problem
+
+A shard can [replace a machine](store-replacing-a-replica.md), but something must notice the loss, choose a host, start a process and give every node the new address. No single host's loss may stop that.
+
+## Detection
+
+| option | result |
+|---|---|
+| Runners watch each other | Rejected on paper. The minority side of a partition would start learners, which replace healthy replicas once it heals. It also misses a replica that runs but cannot write |
+| **The leader reports its longest silent follower** | Chosen. Only a side with a quorum reports, and that is the side that can commit the change |
+
+A silence outlasts the leader's terms, since `failover` can move leadership more often than the delay.
+
+## Decision
+
+| option | result |
+|---|---|
+| One host coordinates | Rejected. It needs an election of its own |
+| The leader's host asks another host to start a learner | Rejected. Requests need retries, and a new leader repeats them elsewhere |
+| **Every host plans all moves from the same reports, and starts those that fall to itself** | Chosen. The reports ride on the messages that runners already exchange |
+
+A generation is `sequence * 256 + host`. So two hosts never build the same one, the shard's log says where a replica runs, and merging two hosts' tables is a maximum.
+The replica keeps its node index, so clients, faults, metrics and the checker needed no notion of new nodes. Only its address changes, once its learner reports that it is admitted.
+
+## What failed
+
+- **15 learners for 5 replicas**, in the first test of a lost zone. Each host saw the shards become due in another order, so each found itself least loaded. Moves are now planned from half a second of silence on, and only started when due. That gives 5.
+- One learner per shard at a time could deadlock, on paper: the move of a running replica needs the member that has just died, whose repair waited for that move. Only optional moves wait now.
+- A new replica first took its predecessor's ports. Hosts that share an address, as in tests, could then not move a running one. Generations now alternate between two sets of ports.
+
+## Limits
+
+A host saves a learner's generation before it starts it, since the shard may need that learner after a restart of the whole chain. If the host is lost between the commit and its next report, the shard repairs that
+member again after the delay. If a second replica of three restarts within that delay, the shard waits for the lost host, and a new machine under that host's name does not help without its `repairs.json`.

@@ -1,0 +1,72 @@
+package dev.marisol.testbed.cluster;
+
+import dev.marisol.node.process.NodeAddress;
+import dev.marisol.node.process.PortLease;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.hosts.HostList;
+import dev.marisol.testbed.repair.RepairCoordinator;
+import dev.marisol.testbed.repair.RepairFile;
+import dev.marisol.testbed.repair.RepairReport;
+import dev.marisol.testbed.repair.RepairSettings;
+import dev.marisol.testbed.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The repairs that this host knew of when it last ran in its directory.
+ *
+ * @param hosts null on one machine
+ */
+public record RestoredRepairs(
+    RepairSettings settings, RepairReport saved, ClusterLayout layout, @Nullable HostList hosts) {
+  /**
+   * Reads {@code directory}, and brings {@code layout} and the replicas' directories up to date
+   * with it. Blocks, and precedes the start of any process.
+   */
+  public static RestoredRepairs restoreRepairs(
+      Path directory, Scenario scenario, ClusterLayout layout, @Nullable HostList hosts)
+      throws IOException {
+    Topology topology = scenario.topology();
+    Duration delay = scenario.store().repairDelay();
+    RepairSettings settings =
+        hosts == null
+            ? RepairSettings.createLocal(topology, delay)
+            : hosts.createRepairSettings(topology, delay);
+    RepairReport saved = RepairFile.readState(directory, settings);
+    RestoredRepairs repairs = new RestoredRepairs(settings, saved, layout, hosts);
+    NodeDisks disks = new NodeDisks(directory);
+    for (Map.Entry<Integer, Integer> entry : saved.locations().generationsByNode().entrySet()) {
+      int node = entry.getKey();
+      int generation = entry.getValue();
+      String name = topology.getNodeName(node);
+      layout.moveNode(node, generation, repairs.findAddress(node, generation));
+      if (layout.hostCount() == 1) {
+        disks.renameGeneration(name, generation);
+      } else if (!layout.isLocal(node) && !saved.learnerGenerationsByNode().containsKey(node)) {
+        NodeDisks.retireDirectory(disks.getDataDirectory(name), name, generation);
+      }
+    }
+    return repairs;
+  }
+
+  /** Returns the coordinator of the further repairs of {@code cluster}. */
+  public RepairCoordinator createCoordinator(
+      ProcessGroup group, ProcessCluster cluster, PortLease ports) {
+    return new RepairCoordinator(
+        settings,
+        saved,
+        group.getLoop(),
+        new ReplicaProcesses(group, cluster, this, ports),
+        group.getRecorder().getLatestSamples());
+  }
+
+  /** On one machine, the present ports of {@code node} serve any generation that runs alone. */
+  NodeAddress findAddress(int node, int generation) {
+    return hosts == null
+        ? layout.addresses().get(node)
+        : hosts.getRebuiltAddress(settings.topology(), node, generation);
+  }
+}

@@ -1,0 +1,414 @@
+package dev.marisol.testbed.repair;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.marisol.runtime.EventLoop;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.services.store.replication.ReplicaPhase;
+import dev.marisol.services.tier.Metric;
+import dev.marisol.testbed.fault.LatestSamples;
+import dev.marisol.testbed.fault.LatestSamples.Sample;
+import dev.marisol.testbed.repair.RepairPlanner.Move;
+import dev.marisol.testbed.repair.RepairReport.MemberSilence;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.Validate;
+
+/**
+ * One host's part in rebuilding replicas. Confined to the runner's event loop.
+ *
+ * <p>No host is in charge. Each reads the {@link RepairReport}s of all, plans the same moves, and
+ * starts the learners that fall to itself. Hosts that disagree start two learners or, for a moment,
+ * none. That is safe, since only the shard's log makes a learner a member. The host of an admitted
+ * learner then reports the new location, and every host gives its nodes that address.
+ */
+public final class RepairCoordinator {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A host without a report for this long takes no replica, and its silences no longer count. */
+  private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** A running replica is moved only while no member of its shard is silent for longer. */
+  private static final long MAX_HEALTHY_SILENCE_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long LEARNER_RESTART_DELAY_NANOS = SECONDS.toNanos(10);
+
+  /** Receives each replica whose location has changed, after its process and address have. */
+  @FunctionalInterface
+  public interface MoveListener {
+    void onReplicaMoved(int node, int generation);
+  }
+
+  private record ReceivedReport(RepairReport report, long arrivalNanos) {}
+
+  private final RepairSettings settings;
+  private final Topology topology;
+  private final EventLoop loop;
+  private final ReplicaControl cluster;
+  private final LatestSamples samples;
+  private final List<MoveListener> listeners = new ArrayList<>();
+  private final Map<Integer, ReceivedReport> reportsByHost = new TreeMap<>();
+  private final Map<Integer, Integer> learnerGenerationsByNode;
+
+  /** The learners that have died, cannot write or have found a foreign directory. */
+  private final Set<Integer> failingLearners = new TreeSet<>();
+
+  /** The replicas that are due for a repair, and for which no host has room. */
+  private final Set<Integer> unplacedNodes = new TreeSet<>();
+
+  /** By shard, since when this host has heard from a leader of it without a gap. */
+  private final Map<Integer, Long> reachableSinceNanos = new TreeMap<>();
+
+  private ReplicaLocations locations;
+  private volatile RepairReport ownReport;
+  private boolean isPlanning;
+
+  /** {@code saved} has the locations and learners that this host last saved. */
+  public RepairCoordinator(
+      RepairSettings settings,
+      RepairReport saved,
+      EventLoop loop,
+      ReplicaControl cluster,
+      LatestSamples samples) {
+    this.settings = settings;
+    this.topology = settings.topology();
+    this.loop = loop;
+    this.cluster = cluster;
+    this.samples = samples;
+    locations = saved.locations();
+    learnerGenerationsByNode = new TreeMap<>(saved.learnerGenerationsByNode());
+    ownReport = saved;
+  }
+
+  public void addListener(MoveListener listener) {
+    listeners.add(listener);
+  }
+
+  /**
+   * Starts the learners of this host's previous start. The shard may have admitted one, and would
+   * then need it to start.
+   */
+  public void resumeLearners() {
+    Map.copyOf(learnerGenerationsByNode).forEach(this::launchLearner);
+  }
+
+  /** Begins to plan repairs, and to offer this host for them. Called once its nodes run. */
+  public void startPlanning() {
+    if (settings.delay() != null && topology.replicas() > 1) {
+      isPlanning = true;
+      planRepairs(settings.delay());
+    }
+  }
+
+  /** Thread-safe. */
+  public RepairReport getReport() {
+    return ownReport;
+  }
+
+  /** Adopts the locations in the report of {@code host}, unless it names unknown nodes or hosts. */
+  public void receiveReport(int host, RepairReport report) {
+    try {
+      report.checkBounds(topology, settings.countHosts());
+    } catch (IllegalArgumentException outOfBounds) {
+      return;
+    }
+    recordReport(host, report);
+    adoptLocations(locations.mergeWith(report.locations()));
+  }
+
+  /**
+   * Moves every replica off {@code host} and builds none there, or with {@code isRetired} false,
+   * ends that.
+   *
+   * @throws IllegalArgumentException if no host has room for one of its replicas
+   */
+  public void setRetired(int host, boolean isRetired) {
+    Validate.isTrue(
+        topology.replicas() > 1 && settings.countHosts() > 1,
+        "retiring a host takes --hosts, and topology.replicas of 3 or 5");
+    ReplicaLocations changed = locations.withRetirement(host, isRetired);
+    RepairPlanner planner = new RepairPlanner(settings, changed);
+    for (int node : isRetired ? listReplicas(host) : List.<Integer>of()) {
+      if (planner.planRebuild(node, listHostsWithRoom()).isEmpty()) {
+        throw new IllegalArgumentException(describeLackOfRoom(node) + "; nothing was changed");
+      }
+    }
+    adoptLocations(changed);
+  }
+
+  /** Returns a line for each learner, each replica that cannot be rebuilt and each retired host. */
+  public List<String> describeRepairs() {
+    List<String> lines = new ArrayList<>();
+    listRecentReports()
+        .forEach(
+            (host, report) ->
+                new TreeSet<>(report.learnerGenerationsByNode().keySet())
+                    .forEach(
+                        node ->
+                            lines.add(
+                                "%s is being rebuilt on host %d%s"
+                                    .formatted(
+                                        topology.getNodeName(node),
+                                        host,
+                                        report.hasRoom() ? "" : ", where a learner fails"))));
+    unplacedNodes.forEach(node -> lines.add(describeLackOfRoom(node)));
+    IntStream.range(0, settings.countHosts())
+        .filter(locations::isRetired)
+        .forEach(
+            host ->
+                lines.add(
+                    "host %d is retired, and has %d replicas left"
+                        .formatted(host, listReplicas(host).size())));
+    return lines;
+  }
+
+  private String describeLackOfRoom(int node) {
+    return ("%s cannot be rebuilt: no host has room. That takes one that replies, is not retired and"
+            + " has no replica of store-%d")
+        .formatted(topology.getNodeName(node), topology.getShard(node));
+  }
+
+  private void planRepairs(Duration delay) {
+    loop.schedule(POLL_INTERVAL_NANOS, () -> planRepairs(delay));
+    publishReport();
+    RepairPlanner planner = new RepairPlanner(settings, locations);
+    Map<Integer, MemberSilence> silencesByShard = new TreeMap<>();
+    Set<Integer> learnerNodes = new TreeSet<>();
+    listRecentReports()
+        .forEach(
+            (host, report) -> {
+              report
+                  .silences()
+                  .forEach(
+                      silence -> silencesByShard.put(topology.getShard(silence.node()), silence));
+              for (int node : report.learnerGenerationsByNode().keySet()) {
+                planner.addLearner(host);
+                // A learner that fails keeps trying, but another host may overtake it.
+                if (report.hasRoom()) {
+                  learnerNodes.add(node);
+                }
+              }
+            });
+    reachableSinceNanos.keySet().retainAll(silencesByShard.keySet());
+    silencesByShard
+        .keySet()
+        .forEach(shard -> reachableSinceNanos.putIfAbsent(shard, loop.nanoTime()));
+    unplacedNodes.clear();
+    for (MemberSilence silence : silencesByShard.values()) {
+      // A silent replica must not wait for another's learner, whose admission needs it.
+      int shard = topology.getShard(silence.node());
+      if (isHealthy(silence)
+          ? learnerNodes.stream().noneMatch(node -> topology.getShard(node) == shard)
+          : !learnerNodes.contains(silence.node())) {
+        planShard(planner, silence, delay.toNanos());
+      }
+    }
+  }
+
+  /**
+   * Plans a move as soon as it is foreseeable, and starts it only when it is due. Each host finds
+   * the moves due in another order, which must not change the hosts that it chooses for them.
+   */
+  private void planShard(RepairPlanner planner, MemberSilence silence, long delayNanos) {
+    int shard = topology.getShard(silence.node());
+    List<Integer> hosts = new ArrayList<>(listHostsWithRoom());
+    if (settings.countHosts() > 1) {
+      hosts.removeIf(host -> hasLearnerOfShard(host, shard));
+    }
+    Optional<Move> move;
+    boolean isDue;
+    if (!isHealthy(silence)) {
+      // A leader that has yet to hear of the node's last move reports the silence before it.
+      if (silence.generation() < locations.getGeneration(silence.node())) {
+        return;
+      }
+      move = planner.planRebuild(silence.node(), hosts);
+      isDue = silence.durationNanos() >= delayNanos;
+      if (isDue && move.isEmpty()) {
+        unplacedNodes.add(silence.node());
+      }
+    } else {
+      move = planner.planEvacuation(shard, hosts);
+      // A zone that comes and goes gets no replica until it has stayed for the delay.
+      isDue =
+          move.isPresent()
+              || loop.nanoTime() - requireNonNull(reachableSinceNanos.get(shard)) >= delayNanos;
+      move = move.or(() -> planner.planSpread(shard, hosts));
+    }
+    move.ifPresent(planned -> planner.addLearner(planned.host()));
+    if (isDue && move.isPresent() && move.get().host() == settings.localHost()) {
+      startLearner(move.get().node(), silence);
+    }
+  }
+
+  private static boolean isHealthy(MemberSilence silence) {
+    return silence.durationNanos() <= MAX_HEALTHY_SILENCE_NANOS;
+  }
+
+  private void startLearner(int node, MemberSilence silence) {
+    int minGeneration =
+        listRecentReports().values().stream()
+            .mapToInt(report -> report.learnerGenerationsByNode().getOrDefault(node, 0))
+            .reduce(silence.node() == node ? silence.generation() : 0, Math::max);
+    int generation =
+        ReplicaLocations.createNextGeneration(
+            locations.getGeneration(node), minGeneration, settings.localHost());
+    learnerGenerationsByNode.put(node, generation);
+    launchLearner(node, generation);
+  }
+
+  /** The generation is saved first: once the shard has admitted it, it must outlast a crash. */
+  private void launchLearner(int node, int generation) {
+    if (!hasLearner(node, generation)) {
+      return;
+    }
+    Runnable onFailure =
+        () -> {
+          if (hasLearner(node, generation)) {
+            failingLearners.add(node);
+            loop.schedule(LEARNER_RESTART_DELAY_NANOS, () -> launchLearner(node, generation));
+          }
+        };
+    publishReport();
+    cluster.saveRepairs(
+        ownReport,
+        isSaved -> {
+          if (!isSaved) {
+            onFailure.run();
+          } else if (hasLearner(node, generation)) {
+            cluster.startLearner(
+                node,
+                generation,
+                sample -> handleLearnerSample(node, generation, sample),
+                onFailure);
+          }
+        });
+  }
+
+  private void handleLearnerSample(int node, int generation, Sample sample) {
+    if (!hasLearner(node, generation)) {
+      return;
+    }
+    long phaseCode = sample.getValue(Metric.STORE_PHASE);
+    if (phaseCode == ReplicaPhase.MEMBER.getCode()) {
+      adoptLocations(locations.withGeneration(node, generation));
+    } else if (phaseCode == ReplicaPhase.RETIRED.getCode()) {
+      cluster.stopLearner(node);
+      removeLearner(node);
+      saveRepairs();
+    } else if (sample.getValue(Metric.STORE_DIRECTORY_CONFLICT) != 0) {
+      failingLearners.add(node);
+    } else {
+      failingLearners.remove(node);
+    }
+  }
+
+  private void adoptLocations(ReplicaLocations merged) {
+    if (merged.equals(locations)) {
+      return;
+    }
+    ReplicaLocations previous = locations;
+    locations = merged;
+    for (int node : new TreeSet<>(merged.generationsByNode().keySet())) {
+      int generation = merged.getGeneration(node);
+      if (generation == previous.getGeneration(node)) {
+        continue;
+      }
+      int learnerGeneration = learnerGenerationsByNode.getOrDefault(node, Integer.MAX_VALUE);
+      if (learnerGeneration < generation) {
+        cluster.stopLearner(node);
+      }
+      if (learnerGeneration <= generation) {
+        removeLearner(node);
+      }
+      cluster.moveReplica(node, generation);
+      listeners.forEach(listener -> listener.onReplicaMoved(node, generation));
+    }
+    saveRepairs();
+  }
+
+  private boolean hasLearnerOfShard(int host, int shard) {
+    return requireNonNull(reportsByHost.get(host))
+        .report()
+        .learnerGenerationsByNode()
+        .keySet()
+        .stream()
+        .anyMatch(node -> topology.getShard(node) == shard);
+  }
+
+  private boolean hasLearner(int node, int generation) {
+    return learnerGenerationsByNode.getOrDefault(node, 0) == generation;
+  }
+
+  private void removeLearner(int node) {
+    learnerGenerationsByNode.remove(node);
+    failingLearners.remove(node);
+  }
+
+  /** After a failure, the next start has the previous state, and catches up from there. */
+  private void saveRepairs() {
+    publishReport();
+    cluster.saveRepairs(ownReport, isSaved -> {});
+  }
+
+  private void publishReport() {
+    List<MemberSilence> silences = new ArrayList<>();
+    for (int node : listReplicas(settings.localHost())) {
+      samples
+          .findRecentSample(node)
+          .filter(sample -> sample.getValue(Metric.STORE_SILENT_REPLICA) >= 0)
+          .map(
+              sample ->
+                  new MemberSilence(
+                      topology.getStoreIndex(
+                          topology.getShard(node),
+                          (int) sample.getValue(Metric.STORE_SILENT_REPLICA)),
+                      (int) sample.getValue(Metric.STORE_SILENT_GENERATION),
+                      sample.getValue(Metric.STORE_SILENT_NANOS)))
+          .ifPresent(silences::add);
+    }
+    ownReport =
+        new RepairReport(
+            locations, isPlanning && failingLearners.isEmpty(), learnerGenerationsByNode, silences);
+    recordReport(settings.localHost(), ownReport);
+  }
+
+  private void recordReport(int host, RepairReport report) {
+    reportsByHost.put(host, new ReceivedReport(report, loop.nanoTime()));
+  }
+
+  private Map<Integer, RepairReport> listRecentReports() {
+    Map<Integer, RepairReport> reports = new TreeMap<>();
+    reportsByHost.forEach(
+        (host, received) -> {
+          if (isRecent(received)) {
+            reports.put(host, received.report());
+          }
+        });
+    return reports;
+  }
+
+  private List<Integer> listHostsWithRoom() {
+    return listRecentReports().entrySet().stream()
+        .filter(entry -> entry.getValue().hasRoom())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private boolean isRecent(ReceivedReport received) {
+    return loop.nanoTime() - received.arrivalNanos() < REPORT_TIMEOUT_NANOS;
+  }
+
+  private List<Integer> listReplicas(int host) {
+    return settings.listReplicas(host, locations);
+  }
+}
