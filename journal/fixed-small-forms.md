@@ -22,3 +22,25 @@ so that exits 2. A directory that an earlier release made with such an option an
 
 **Wrong guess.** The first comparison simulated every collapse to its end, six at a time. It filled 12 GiB, spent most of its time collecting garbage, and finished no scenario in 7 minutes.
 A collapse with controls off now ends by the sweep's `EarlyStop`.
+
+## What the comparison found
+
+Three shipped scenarios had a false pass on 2 and on 4 cores, in the sizes that 0.4.0 had accepted as equivalent (TTLs rounded to 0.1 s). Their forms were removed. The causes were not investigated.
+
+| scenario, controls off | full | both forms |
+|---|---|---|
+| `gateway-cut-off`, `uniform-latency` | collapsed | recovered |
+| `runbook`, its release in steps | collapsed, by its `expect` | recovered |
+
+The 72 forms that remain, of 33 scenarios, have the full verdicts with seed 1. That was simulated before every simulation charged CPU; the four forms of `SmallFormsTest` also passed afterwards.
+For `surge`, `surge-eviction`, `retry-storm` and `thousand-nodes` the reference was the file's `expect`, since three such full collapses at once filled a heap of 12 GiB.
+The comparison did not finish for these files of `varied/`, so their forms were removed too: `old-apps`, `release-ramp`, `rolling-restart`, `slow-remote-store`, `small-cache`.
+
+On real processes on 2 cores, one run each:
+
+| scenario | controls off | with controls |
+|---|---|---|
+| `cache-restart` | collapsed, 133,067 lost | `on`: recovered, none lost |
+| The tutorial | collapsed, 101,548 lost | `admission` and `retry-budget`: recovered in 2.3 s, 2,154 lost of a limit of 3,750 |
+
+An earlier run of `cache-restart` was invalid with controls off, while other programs used the same cores.

@@ -26,24 +26,24 @@
         topology.store_shards: 1, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
         cache.ttl: 31.8s, cache.max_entries: 500000, faults.0.target: cache-0}
 
-- scenarios: [cache-restart, varied/old-apps]
+- scenarios: [cache-restart]
   set: {scale: 0.12, topology.gateways: 2, topology.booking_nodes: 2, topology.store_shards: 2,
         gateway.max_concurrency: 262144, booking.max_concurrency: 2048, cache.ttl: 31.8s}
 
-- scenarios: [cache-restart, varied/old-apps]
+- scenarios: [cache-restart]
   set: {scale: 0.04, topology.gateways: 2, topology.booking_nodes: 2, topology.store_shards: 1,
         gateway.max_concurrency: 262144, booking.max_concurrency: 2048, cache.ttl: 33s}
 
 - scenarios: [cold-cache, cold-start, steady, store-slowdown, surge, incidents/brief-partition,
               incidents/feed-partition, incidents/long-timeout, incidents/store-latency,
-              incidents/two-overloaded-tiers, incidents/uniform-latency]
+              incidents/two-overloaded-tiers]
   set: {scale: 0.25, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
         topology.store_shards: 2, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
         cache.ttl: 31.1s, cache.max_entries: 400000}
 
 - scenarios: [cold-cache, cold-start, steady, store-slowdown, surge, incidents/brief-partition,
               incidents/feed-partition, incidents/long-timeout, incidents/store-latency,
-              incidents/two-overloaded-tiers, incidents/uniform-latency]
+              incidents/two-overloaded-tiers]
   set: {scale: 0.06, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
         topology.store_shards: 1, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
         cache.ttl: 32.5s, cache.max_entries: 400000}
@@ -96,16 +96,6 @@
 - scenarios: [retry-storm]
   set: {scale: 0.04, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
         topology.store_shards: 1, cache.ttl: 33s, cache.max_entries: 400000}
-
-- scenarios: [runbook]
-  set: {scale: 0.12, topology.gateways: 2, topology.booking_nodes: 5, topology.cache_nodes: 10,
-        topology.store_shards: 3, gateway.max_concurrency: 262144, booking.max_concurrency: 819,
-        cache.ttl: 30.5s, cache.max_entries: 160000}
-
-- scenarios: [runbook]
-  set: {scale: 0.06, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 5,
-        topology.store_shards: 1, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
-        cache.ttl: 31.3s, cache.max_entries: 320000}
 
 - scenarios: [store-slowdown-eviction, surge-eviction]
   set: {scale: 0.25, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
@@ -183,39 +173,3 @@
   set: {scale: 0.06, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
         gateway.max_concurrency: 262144, booking.max_concurrency: 2048, cache.ttl: 32.5s,
         cache.max_entries: 400000}
-
-- scenarios: [varied/release-ramp]
-  set: {scale: 0.06, topology.gateways: 2, topology.booking_nodes: 2, topology.store_shards: 1,
-        gateway.max_concurrency: 262144, booking.max_concurrency: 2048, cache.ttl: 31.7s}
-
-- scenarios: [varied/release-ramp]
-  set: {scale: 0.04, topology.gateways: 2, topology.booking_nodes: 2, topology.store_shards: 1,
-        gateway.max_concurrency: 262144, booking.max_concurrency: 2048, cache.ttl: 32s}
-
-- scenarios: [varied/rolling-restart]
-  set: {scale: 0.1, topology.gateways: 2, topology.store_shards: 2, gateway.max_concurrency: 262144,
-        cache.ttl: 32s}
-
-- scenarios: [varied/rolling-restart]
-  set: {scale: 0.04, topology.gateways: 2, topology.store_shards: 1,
-        gateway.max_concurrency: 262144, cache.ttl: 33s}
-
-- scenarios: [varied/slow-remote-store]
-  set: {scale: 0.3, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 5,
-        topology.store_shards: 2, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
-        cache.ttl: 31.1s, cache.max_entries: 320000}
-
-- scenarios: [varied/slow-remote-store]
-  set: {scale: 0.06, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
-        topology.store_shards: 1, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
-        cache.ttl: 33s, cache.max_entries: 400000}
-
-- scenarios: [varied/small-cache]
-  set: {scale: 0.25, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
-        topology.store_shards: 2, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
-        cache.max_entries: 23010}
-
-- scenarios: [varied/small-cache]
-  set: {scale: 0.06, topology.gateways: 2, topology.booking_nodes: 2, topology.cache_nodes: 4,
-        topology.store_shards: 1, gateway.max_concurrency: 262144, booking.max_concurrency: 2048,
-        cache.max_entries: 24427}
