@@ -74,6 +74,9 @@ Aligning the learner's snapshot would have left that case, so `Followers` now se
 **A shard that never started again**, in 1 of 5,600 seeds. A replica whose disk was full told the learner of a commit that it had not saved, and restarted. The new machine then got an old disk, and waited to be told again.
 A replica now tells only what it has saved. The runner also gives each process the generations that it has seen admitted, which a shard needs anyway when all its disks are restored to before a repair.
 
+**Another**, in 1 of 2,000 later seeds. A running replica was being moved when the leader restarted and the third replica lost its `raft.log`. A replica whose ledger is ahead of its log waits until a witness has applied as much, and the
+leader could commit nothing without it. While a replacement is uncommitted, a witness now also reports the hash that its unapplied entries would give.
+
 **Each rule was removed in turn**, to see which check notices.
 
 | without | `ReplacementTest` | random seeds with 3 replicas |

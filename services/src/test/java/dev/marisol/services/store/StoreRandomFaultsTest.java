@@ -46,6 +46,12 @@ class StoreRandomFaultsTest {
     schedule.runSeed(seed, 5);
   }
 
+  /** The leader has lost its commit index, and the other holder of the entry its raft.log. */
+  @Test
+  void replicaWithOnlyItsLedgerHelpsToCommitReplacement() {
+    FaultSchedule.REPLACEMENT.runSeed(400_476, 3);
+  }
+
   @Test
   void replaysSeedExactly() {
     long eventCount = FaultSchedule.MIXED.runSeed(7, 5);

@@ -1,5 +1,7 @@
 package dev.marisol.services.store.disk;
 
+import dev.marisol.services.store.disk.LogEntryFormat.Replacement;
+import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,17 @@ public record Generations(List<Integer> values) {
           "generation must be in [0, %d], got %d".formatted(MAX_VALUE, generation));
     }
     return generation;
+  }
+
+  /** Returns the generations that {@code entries} name, whether or not they are committed. */
+  public static Generations findIn(List<LogEntry> entries) {
+    Generations generations = ORIGINAL;
+    for (LogEntry entry : entries) {
+      if (entry.getOperation() instanceof Replacement replacement) {
+        generations = generations.withGeneration(replacement.replica(), replacement.generation());
+      }
+    }
+    return generations;
   }
 
   public static Generations readFrom(ByteBuf input) {

@@ -85,6 +85,23 @@ public record History(
     return isUnlisted(other.position.term()) && other.position.index() > other.appliedIndex;
   }
 
+  /**
+   * Returns whether this history has applied as much as the ledger of {@code other}, so that {@link
+   * #contradicts} has compared the two, or has entries that make the same bookings.
+   *
+   * <p>Beyond the terms without an id, it has hashes of such entries only while its log holds an
+   * uncommitted replacement. That may commit only with the help of {@code other}, which therefore
+   * cannot wait for it.
+   */
+  public boolean confirmsLedgerOf(History other) {
+    long index = other.appliedIndex;
+    Long hash = ledgerHashes.get(index);
+    return appliedIndex >= index
+        || (hash != null
+            && hash.equals(other.ledgerHashes.get(index))
+            && termStarts.stream().anyMatch(start -> start.hasId() && start.index() <= index));
+  }
+
   /** Returns the last index of the latest term that {@code other} has too, or 0. */
   public long findEndOfSharedTerms(History other) {
     return findEndIndex(findLastSharedTerm(other));

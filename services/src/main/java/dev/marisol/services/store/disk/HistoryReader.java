@@ -15,7 +15,7 @@ final class HistoryReader {
   private final RaftLogFile log;
   private final BookingLedger ledger;
 
-  // The entries without an id are replayed once, and again only if a leader replaces them.
+  // The previewed entries are replayed once, and again only if a leader replaces them.
   private LogPosition previewEnd = LogPosition.EMPTY;
   private NavigableMap<Long, Long> previewHashes = Collections.emptyNavigableMap();
 
@@ -37,17 +37,24 @@ final class HistoryReader {
             appliedIndex,
             appliedIndex > commitIndex && !hasEntryOfLastBooking(),
             hashes);
-    LogPosition endWithoutId = history.isLedgerAhead() ? LogPosition.EMPTY : log.findEndWithoutId();
+    LogPosition end = history.isLedgerAhead() ? LogPosition.EMPTY : findPreviewEnd();
     List<Long> indexes =
         Stream.concat(logIndexes.stream(), history.listCheckpoints().stream()).toList();
     for (long index : indexes) {
       if (index <= appliedIndex) {
         hashes.put(index, ledger.getHash(index));
-      } else if (index <= endWithoutId.index()) {
-        hashes.put(index, previewHash(index, appliedIndex, endWithoutId));
+      } else if (index <= end.index()) {
+        hashes.put(index, previewHash(index, appliedIndex, end));
       }
     }
     return history;
+  }
+
+  /** See {@link History#confirmsLedgerOf} for the entries that follow a replacement. */
+  private LogPosition findPreviewEnd() {
+    return log.findLoggedGenerations().isAheadOf(log.getGenerations())
+        ? log.getLastPosition()
+        : log.findEndWithoutId();
   }
 
   private boolean hasEntryOfLastBooking() {

@@ -63,6 +63,11 @@ public final class RaftLogFile {
     return generations;
   }
 
+  /** Returns the generations that the entries name, whether or not they are committed. */
+  public Generations findLoggedGenerations() {
+    return Generations.findIn(entries);
+  }
+
   /** Merges {@code committed} into the generations, and buffers them if that raises any. */
   public void addGenerations(Generations committed) {
     if (committed.isAheadOf(generations)) {

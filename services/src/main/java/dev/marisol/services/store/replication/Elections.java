@@ -180,7 +180,7 @@ final class Elections {
 
   /** Returns whether the log replaces the machine of {@code voter}. See {@link Replacements}. */
   private boolean isRetiring(IncarnationVector voter) {
-    return Replacements.findGenerations(log.getEntries()).getGeneration(voter.replica())
+    return log.findLoggedGenerations().getGeneration(voter.replica())
         > new Incarnation(new Member(voter.replica()), voter.getOwnId()).getGeneration();
   }
 

@@ -11,7 +11,6 @@ import dev.marisol.services.store.ledger.BookingLedger;
 import dev.marisol.services.store.replication.ReplicationMessage.AdmitLearner;
 import dev.marisol.services.store.replication.ReplicationMessage.CopyBatch;
 import dev.marisol.services.store.replication.ReplicationMessage.CopyRequest;
-import io.microraft.model.log.LogEntry;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,17 +52,6 @@ final class Replacements {
     this.followers = followers;
     this.transfer = transfer;
     this.proposals = proposals;
-  }
-
-  /** Returns the generations that {@code entries} name, whether or not they are committed. */
-  static Generations findGenerations(List<LogEntry> entries) {
-    Generations generations = Generations.ORIGINAL;
-    for (LogEntry entry : entries) {
-      if (entry.getOperation() instanceof Replacement replacement) {
-        generations = generations.withGeneration(replacement.replica(), replacement.generation());
-      }
-    }
-    return generations;
   }
 
   /**
@@ -118,7 +106,7 @@ final class Replacements {
         || replica >= context.identity().replicaCount()
         || replacement.generation() <= committed.getGeneration(replica)
         || helpers.size() + (isOwnMember ? 0 : 1) < context.identity().getMajority()
-        || findGenerations(directory.getLog().getEntries()).isAheadOf(committed)) {
+        || directory.getLog().findLoggedGenerations().isAheadOf(committed)) {
       return;
     }
     if (isOwnMember) {

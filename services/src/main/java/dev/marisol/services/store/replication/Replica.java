@@ -288,9 +288,9 @@ public final class Replica {
     Membership membership = context.members().getMembership();
     Generations generations = Generations.ORIGINAL;
     if (request instanceof Append append) {
-      generations = Replacements.findGenerations(append.request().getLogEntries());
+      generations = Generations.findIn(append.request().getLogEntries());
     } else if (request instanceof LogSuffix suffix) {
-      generations = Replacements.findGenerations(suffix.entries());
+      generations = Generations.findIn(suffix.entries());
     } else if (request instanceof SnapshotOffer offer) {
       generations = offer.generations();
       membership.learnGenerations(generations);
@@ -350,7 +350,7 @@ public final class Replica {
     if (!known.isAheadOf(saved)) {
       return true;
     }
-    Generations logged = Replacements.findGenerations(directory.getLog().getEntries());
+    Generations logged = directory.getLog().findLoggedGenerations();
     if (IntStream.range(0, context.identity().replicaCount())
         .allMatch(
             replica ->

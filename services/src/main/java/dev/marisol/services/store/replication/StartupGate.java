@@ -219,8 +219,7 @@ final class StartupGate {
     if (hasRecoveredMajority(comparison)) {
       // No term id covers the bookings that are ahead of the log, so their hash must be compared.
       if (history.isLedgerAhead()
-          && witnesses.stream()
-              .allMatch(witness -> witness.history().appliedIndex() < history.appliedIndex())) {
+          && witnesses.stream().noneMatch(witness -> witness.history().confirmsLedgerOf(history))) {
         return null;
       }
       keptIndex =
