@@ -1,5 +1,7 @@
 package dev.marisol.node.assembly;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.marisol.controls.RequestContext;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
@@ -11,6 +13,11 @@ public interface RiderHandler extends RequestHandler {
   /** Returns the wait in the accept queue past which the server refuses new connections. */
   default long getMaxAcceptWaitNanos() {
     return Long.MAX_VALUE;
+  }
+
+  /** Returns the age past which the server must not write an availability to its client. */
+  default long getMaxStalenessNanos() {
+    return SECONDS.toNanos(2);
   }
 
   /** Counts a request that the server has shed at one of its own limits. */

@@ -89,6 +89,11 @@ public final class RunningNode implements RiderHandler {
   }
 
   @Override
+  public long getMaxStalenessNanos() {
+    return settings.cache().maxStalenessNanos();
+  }
+
+  @Override
   public void countShed() {
     LoopAdmission.countShed(metrics, /* isGateway= */ true);
   }

@@ -14,7 +14,7 @@ final class ArrivalEstimator {
   static final long MAX_NORMAL_LAG_NANOS = MILLISECONDS.toNanos(50);
 
   /** A backlog of this size may have filled the socket, and then continues in the client. */
-  static final int MIN_OVERFLOW_BYTES = 32 << 10;
+  private static final int MIN_OVERFLOW_BYTES = 32 << 10;
 
   /** For how long after an overflow a send time may still date a request within it. */
   private static final long OVERFLOW_RETENTION_NANOS = SECONDS.toNanos(1);

@@ -12,11 +12,13 @@ import java.util.Map;
  * A header of an HTTP/2 request. Of its name, only the length and the meaning are kept.
  *
  * @param isHuffmanCoded whether {@code value} has yet to be decoded, which only a path may be
+ * @param hasValidValue false if {@code value} is decoded and fails {@link #isValidValue}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record HeaderField(Name name, int nameLength, byte[] value, boolean isHuffmanCoded) {
+record HeaderField(
+    Name name, int nameLength, byte[] value, boolean isHuffmanCoded, boolean hasValidValue) {
   HeaderField(Name name, int nameLength, byte[] value) {
-    this(name, nameLength, value, false);
+    this(name, nameLength, value, false, isValidValue(value, value.length));
   }
 
   /** The names that the server tells apart. */
@@ -85,6 +87,23 @@ record HeaderField(Name name, int nameLength, byte[] value, boolean isHuffmanCod
             && text.toLowerCase().equals(text)
             && !HttpHeaderValidationUtil.isConnectionHeader(text, true);
     return isValid ? Name.OTHER : Name.INVALID;
+  }
+
+  /**
+   * Returns whether the first {@code length} bytes of {@code value} have no NUL, CR or LF, and no
+   * space or tab at either end (RFC 9113, section 8.2.1).
+   */
+  static boolean isValidValue(byte[] value, int length) {
+    for (int index = 0; index < length; index++) {
+      if (value[index] == 0 || value[index] == '\r' || value[index] == '\n') {
+        return false;
+      }
+    }
+    return length == 0 || !(isWhitespace(value[0]) || isWhitespace(value[length - 1]));
+  }
+
+  private static boolean isWhitespace(byte character) {
+    return character == ' ' || character == '\t';
   }
 
   /** Returns the size that the field has in a table or a header list. */

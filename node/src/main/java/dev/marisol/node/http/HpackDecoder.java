@@ -84,7 +84,12 @@ final class HpackDecoder {
   private HeaderField readCodedPath() throws Http2Exception {
     int length = skipString();
     byte[] code = Arrays.copyOfRange(block, position - length, position);
-    return new HeaderField(HeaderField.Name.PATH, ":path".length(), code, true);
+    return new HeaderField(
+        HeaderField.Name.PATH,
+        ":path".length(),
+        code,
+        /* isHuffmanCoded= */ true,
+        /* hasValidValue= */ true);
   }
 
   /** Advances to the end of a string, and returns its encoded length. */

@@ -66,6 +66,12 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
   /** The age of the latest request when its execution began. */
   private long previousAgeNanos = -1;
 
+  /** The earliest expiry of the responses in the current output batch. */
+  private long batchExpiryNanos = Response.NO_EXPIRY;
+
+  /** The length of that batch before its first response with an expiry. */
+  private int unexpiringByteCount;
+
   /** A queued request, whose {@code task} ends by calling {@link #sendResponse}. */
   private record Exchange(Runnable task, int byteCount) {}
 
@@ -88,6 +94,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     this.batcher = batcher;
     this.writer = writer;
     this.http2Factory = http2Factory;
+    batcher.setOutputCheck(this::dropExpiredResponses);
     idleSinceNanos = loop.nanoTime();
     timer = loop.schedule(requestTimeoutNanos, this::checkTimeout);
   }
@@ -198,6 +205,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
   private boolean tryUpgrade(
       ChannelHandlerContext context, HttpRequest requestHead, Request request) {
     if (!exchanges.isEmpty()
+        || batchExpiryNanos != Response.NO_EXPIRY
         || request.body().length > 0
         || !Http2Upgrade.isRequested(requestHead.headers())) {
       return false;
@@ -207,6 +215,8 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
       return false;
     }
     ByteBufUtil.writeAscii(batcher.getBuffer(), Http2Upgrade.RESPONSE);
+    // The HTTP/2 session parses its output batches as frames.
+    batcher.writeBuffer();
     addHttp2Session(context, http2);
     http2.dispatchUpgradeRequest(request, !decoder.hasUndecodedInput());
     context.pipeline().remove(Http1RequestDecoder.class);
@@ -259,6 +269,10 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
 
   private void sendResponse(Response response, boolean isHead, boolean keepAlive) {
     ByteBuf output = batcher.getBuffer();
+    if (batchExpiryNanos == Response.NO_EXPIRY) {
+      unexpiringByteCount = output.writerIndex();
+    }
+    batchExpiryNanos = Math.min(batchExpiryNanos, response.expiryNanos());
     writer.writeHead(output, response, keepAlive);
     output.writeBytes(isHead ? Request.NO_BODY : response.body());
     if (keepAlive && channel.isOpen()) {
@@ -268,6 +282,19 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<Object>
     } else {
       Sockets.close(channel);
     }
+  }
+
+  /** HTTP/1.1 cannot skip a response, so nothing follows an expired one but the close. */
+  private void dropExpiredResponses(ByteBuf batch) {
+    if (batchExpiryNanos == Response.NO_EXPIRY || loop.nanoTime() <= batchExpiryNanos) {
+      batchExpiryNanos = Response.NO_EXPIRY;
+      return;
+    }
+    batch.writerIndex(unexpiringByteCount);
+    // The expiry stays in the past, so any later batch is dropped whole.
+    unexpiringByteCount = 0;
+    inputRejected = true;
+    loop.execute(this::close);
   }
 
   /** Closing with unread input sends a reset, and a client that still writes loses the response. */

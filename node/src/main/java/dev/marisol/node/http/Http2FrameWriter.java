@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
 import dev.marisol.runtime.netty.WriteBatcher;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +118,29 @@ final class Http2FrameWriter {
     beginFrame(length, Http2FrameTypes.DATA, flags, streamId).writeBytes(body, offset, length);
   }
 
+  /**
+   * Removes the DATA frames of {@code streamIds} from {@code batch}, which must hold only whole
+   * frames.
+   *
+   * @return the length of the removed payloads
+   */
+  static int removeDataFrames(ByteBuf batch, IntSet streamIds) {
+    ByteBuf frames = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(batch));
+    batch.clear();
+    int removedByteCount = 0;
+    while (frames.isReadable()) {
+      int length = frames.getUnsignedMedium(frames.readerIndex());
+      ByteBuf frame = frames.readSlice(FRAME_HEADER_LENGTH + length);
+      if ((byte) frame.getInt(0) == Http2FrameTypes.DATA
+          && streamIds.contains(frame.getInt(FRAME_HEADER_LENGTH - Integer.BYTES))) {
+        removedByteCount += length;
+      } else {
+        batch.writeBytes(frame);
+      }
+    }
+    return removedByteCount;
+  }
+
   void writeReset(int streamId, Http2Error error) {
     beginFrame(Integer.BYTES, Http2FrameTypes.RST_STREAM, 0, streamId).writeInt((int) error.code());
   }
@@ -134,8 +159,8 @@ final class Http2FrameWriter {
     beginFrame(0, Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0);
   }
 
-  void writePing(long payload) {
-    beginFrame(Long.BYTES, Http2FrameTypes.PING, 0, 0).writeLong(payload);
+  void writePing() {
+    beginFrame(Long.BYTES, Http2FrameTypes.PING, 0, 0).writeLong(0);
   }
 
   void writePingAck(long payload) {

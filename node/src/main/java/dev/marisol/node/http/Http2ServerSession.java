@@ -49,7 +49,6 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private final NettyEventLoop loop;
   private final ServerConnection connection;
   private final RequestDispatcher dispatcher;
-  private final BacklogHold hold;
   private final long requestTimeoutNanos;
   private final HpackDecoder hpack;
   private final RequestHeaders headers;
@@ -97,6 +96,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       if (!isReset && channel.isOpen()) {
         byte[] body = isHead ? Request.NO_BODY : response.body();
         writer.writeResponseHeaders(id, response, body.length == 0);
+        expiryNanos = response.expiryNanos();
         streams.finishMessage(this, body);
       }
     }
@@ -116,7 +116,6 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     this.loop = loop;
     this.connection = connection;
     this.dispatcher = dispatcher;
-    hold = new BacklogHold(loop, connection, writer);
     this.requestTimeoutNanos = requestTimeoutNanos;
   }
 
@@ -124,6 +123,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     connection.setSession(this);
+    batcher.setOutputCheck(batch -> streams.resetExpiredStreams(batch, loop));
     writeInitialFrames(new Http2Settings().maxConcurrentStreams(HttpLimits.MAX_CONCURRENT_STREAMS));
     lastRequestNanos = loop.nanoTime();
     incompleteSinceNanos = lastRequestNanos;
@@ -144,7 +144,6 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     return partialRequestBytes
         + streams.countBlockedBytes()
         + headerBlockBytes
-        + hold.countHeldBytes()
         + PartialInput.countHeldBytes(internalBuffer());
   }
 
@@ -155,14 +154,13 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   @Override
   public void onOverflowDrained(long ageNanos) {
     if (ageNanos > PING_TIMEOUT_NANOS && pingTimer == null && channel.isOpen()) {
-      writer.writePing(/* payload= */ 0);
+      writer.writePing();
       schedulePingCheck();
     }
   }
 
   @Override
-  void onPingAck(long payload) {
-    hold.recordPingAck(payload);
+  void onPingAck() {
     cancelPingTimer();
   }
 
@@ -180,7 +178,6 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     hasCompletedInput = !hasIncompleteInput();
     hasInputSincePingCheck = true;
-    hold.recordRead();
     super.channelRead(context, message);
     PartialInput.trimBuffer(internalBuffer());
     headers.releaseValues();
@@ -220,11 +217,15 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       }
       byte type = (byte) lengthAndType;
       int flags = input.getByte(start + Integer.BYTES);
+      if (!hasRemoteSettings()
+          && (type != Http2FrameTypes.SETTINGS || (flags & Http2Flags.ACK) != 0)) {
+        throw Http2Exception.connectionError(
+            PROTOCOL_ERROR, "the first frame must be SETTINGS, got type %d", type);
+      }
       isLastFrame = input.readableBytes() == FRAME_HEADER_LENGTH + length;
       if (type == Http2FrameTypes.HEADERS
           && flags == (Http2Flags.END_HEADERS | Http2Flags.END_STREAM)
-          && !expectsContinuation
-          && hasRemoteSettings()) {
+          && !expectsContinuation) {
         hasCompletedInput = true;
         input.skipBytes(FRAME_HEADER_LENGTH + length);
         hpack.decodeBlock(input, start + FRAME_HEADER_LENGTH, length, headers);
@@ -285,7 +286,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
       throw Http2Exception.streamError(streamId, PROTOCOL_ERROR, "the headers are malformed");
     }
     long declaredLength = headers.parseContentLength(streamId, UNDECLARED_LENGTH);
-    Request request = headers.createRequest();
+    Request request = headers.createRequest(streamId);
     if (endOfStream) {
       checkContentLength(streamId, declaredLength, 0);
       dispatch(exchange, request);
@@ -350,7 +351,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
   private boolean tryShedRead(int streamId) throws Http2Exception {
     Response refusal = ReplyProblem.LOCAL_SHED_RESPONSE;
     if (!headers.isValidRequest()
-        || !headers.isAvailabilityRead()
+        || !headers.isAvailabilityRead(streamId)
         || !streams.canSendAtOnce(refusal.body().length)
         || !dispatcher.tryShedRead(headers.isRetry())) {
       return false;
@@ -431,32 +432,17 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     hasRecentRequest = true;
     exchange.isHead = request.isHead();
     long startNanos = connection.estimateStartNanos(request, isLastFrame);
-    boolean mayBeFromLongPause = hold.recordRequest(request, startNanos) && !request.isRead();
-    if (mayBeFromLongPause && !hold.canWaitForLaterRequest(request, startNanos)) {
-      dispatcher.refuseRequest(ReplyProblem.PAUSE_BACKLOG_RESPONSE, exchange);
-      return;
-    }
-    boolean isHeld = mayBeFromLongPause || (hold.isActive() && !request.isRead());
-    if (!isHeld && connection.getInputDelayNanos() == 0) {
+    if (!connection.isInputDelayed()) {
       dispatcher.dispatch(request, startNanos, /* isHttp1= */ false, exchange);
       return;
     }
-    // The rest of the backlog may hold the reset of a client that has timed out.
-    Runnable dispatch =
+    // The rest of this read may hold the reset of a client that has timed out.
+    loop.execute(
         () -> {
           if (!exchange.isReset) {
             dispatcher.dispatch(request, startNanos, /* isHttp1= */ false, exchange);
           }
-        };
-    if (isHeld) {
-      hold.addRequest(
-          request,
-          mayBeFromLongPause,
-          dispatch,
-          refusal -> dispatcher.refuseRequest(refusal, exchange));
-    } else {
-      loop.execute(dispatch);
-    }
+        });
   }
 
   private boolean hasIncompleteInput() {

@@ -68,7 +68,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   /** Called after either end has reset {@code stream}. */
   abstract void onReset(S stream, long errorCode);
 
-  void onPingAck(long payload) {}
+  void onPingAck() {}
 
   /** Writes the frames with which each end begins. */
   final void writeInitialFrames(Http2Settings settings) {
@@ -218,8 +218,8 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
     public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings)
         throws Http2Exception {
       hasRemoteSettings = true;
-      writer.writeSettingsAck();
       applySettings(settings);
+      writer.writeSettingsAck();
     }
 
     @Override
@@ -229,7 +229,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
 
     @Override
     public void onPingAckRead(ChannelHandlerContext context, long payload) {
-      onPingAck(payload);
+      onPingAck();
     }
 
     @Override

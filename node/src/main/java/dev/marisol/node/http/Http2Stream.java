@@ -10,6 +10,9 @@ class Http2Stream {
   byte[] outgoingBody = Request.NO_BODY;
   int sentByteCount;
 
+  /** The time after which no part of {@link #outgoingBody} may be written to the socket. */
+  long expiryNanos = Response.NO_EXPIRY;
+
   Http2Stream(int id) {
     this.id = id;
   }

@@ -5,10 +5,17 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2Error.FLOW_CONTROL_ERROR;
 
+import dev.marisol.controls.NanoClock;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The open streams of one HTTP/2 connection, and the flow control of what is sent on them. */
@@ -20,6 +27,15 @@ final class Http2Streams<S extends Http2Stream> {
   private final boolean closesAfterSending;
   private final Int2ObjectOpenHashMap<S> streamsById = new Int2ObjectOpenHashMap<>();
   private final ObjectLinkedOpenHashSet<S> blockedStreams = new ObjectLinkedOpenHashSet<>();
+
+  /** The streams that have data with an expiry in the current output batch. */
+  private final List<S> expiringStreams = new ArrayList<>(0);
+
+  private long earliestExpiryNanos = Response.NO_EXPIRY;
+
+  /** At least the greatest {@link Http2Stream#windowDelta} of any open stream. */
+  private long maxWindowDelta;
+
   private long connectionWindow = DEFAULT_WINDOW_SIZE;
   private int initialStreamWindow = DEFAULT_WINDOW_SIZE;
   private boolean hasWindowChanged;
@@ -103,7 +119,20 @@ final class Http2Streams<S extends Http2Stream> {
     sentMessageCount++;
   }
 
-  void setInitialWindow(int byteCount) {
+  /** Applies {@code SETTINGS_INITIAL_WINDOW_SIZE} to every stream (RFC 9113, section 6.9.2). */
+  void setInitialWindow(int byteCount) throws Http2Exception {
+    if (byteCount + maxWindowDelta > Integer.MAX_VALUE) {
+      maxWindowDelta =
+          streamsById.values().stream()
+              .mapToLong(stream -> stream.windowDelta)
+              .reduce(0, Math::max);
+      if (byteCount + maxWindowDelta > Integer.MAX_VALUE) {
+        throw Http2Exception.connectionError(
+            FLOW_CONTROL_ERROR,
+            "every window must be below 2^31, got %d",
+            byteCount + maxWindowDelta);
+      }
+    }
     initialStreamWindow = byteCount;
     hasWindowChanged = true;
   }
@@ -118,6 +147,7 @@ final class Http2Streams<S extends Http2Stream> {
       S stream = find(streamId);
       if (stream != null) {
         stream.windowDelta += increment;
+        maxWindowDelta = Math.max(maxWindowDelta, stream.windowDelta);
         window = initialStreamWindow + stream.windowDelta;
       }
     }
@@ -148,6 +178,37 @@ final class Http2Streams<S extends Http2Stream> {
     }
   }
 
+  /**
+   * Replaces the data of each stream that is past its expiry with a reset. The stream's HEADERS
+   * frame stays in {@code batch}, because later header blocks may refer to its table entries.
+   */
+  void resetExpiredStreams(ByteBuf batch, NanoClock clock) {
+    // The process can be paused during a removal too, so the clock is read again after it.
+    while (!expiringStreams.isEmpty() && clock.nanoTime() > earliestExpiryNanos) {
+      long nowNanos = clock.nanoTime();
+      IntSet expiredIds = new IntLinkedOpenHashSet();
+      earliestExpiryNanos = Response.NO_EXPIRY;
+      for (S stream : expiringStreams) {
+        if (nowNanos > stream.expiryNanos) {
+          expiredIds.add(stream.id);
+        } else {
+          earliestExpiryNanos = Math.min(earliestExpiryNanos, stream.expiryNanos);
+        }
+      }
+      expiringStreams.removeIf(stream -> expiredIds.contains(stream.id));
+      connectionWindow += Http2FrameWriter.removeDataFrames(batch, expiredIds);
+      hasWindowChanged = true;
+      for (int streamId : expiredIds.toIntArray()) {
+        close(streamId);
+        writer.writeReset(streamId, Http2Error.CANCEL);
+      }
+      // The client sends no WINDOW_UPDATE for the removed data, which it never receives.
+      resumeBlockedStreams();
+    }
+    expiringStreams.clear();
+    earliestExpiryNanos = Response.NO_EXPIRY;
+  }
+
   /** Returns whether the whole body has been sent. */
   private boolean sendBody(S stream) {
     while (stream.sentByteCount < stream.outgoingBody.length) {
@@ -158,6 +219,10 @@ final class Http2Streams<S extends Http2Stream> {
       int unsentCount = stream.outgoingBody.length - stream.sentByteCount;
       int length = (int) Math.min(window, Math.min(unsentCount, DEFAULT_MAX_FRAME_SIZE));
       writer.writeData(stream.id, stream.outgoingBody, stream.sentByteCount, length);
+      if (stream.expiryNanos != Response.NO_EXPIRY) {
+        expiringStreams.add(stream);
+        earliestExpiryNanos = Math.min(earliestExpiryNanos, stream.expiryNanos);
+      }
       stream.sentByteCount += length;
       stream.windowDelta -= length;
       connectionWindow -= length;

@@ -28,9 +28,6 @@ public interface HttpHandler {
     return Long.MAX_VALUE;
   }
 
-  /** Counts a request that the server has refused without calling {@link #handle}. */
-  default void countShed() {}
-
   /** Returns true if the server must refuse the next availability read as shed, undecoded. */
   default boolean tryShedRead(boolean isRetry) {
     return false;

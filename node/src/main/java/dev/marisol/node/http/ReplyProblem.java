@@ -12,17 +12,6 @@ record ReplyProblem(Message reply, Response response) {
   static final Response LOCAL_SHED_RESPONSE =
       Problem.SHED.createResponse("overloaded", json -> json.writeBooleanField("local", true));
 
-  static final Response UNACKNOWLEDGED_PING_RESPONSE =
-      Problem.UNAVAILABLE.createResponse(
-          "the client has not acknowledged the PING that follows its backlog",
-          json -> json.writeBooleanField("forwarded", false));
-
-  static final Response PAUSE_BACKLOG_RESPONSE =
-      Problem.UNAVAILABLE.createResponse(
-          "the request may have been reset while the gateway was paused",
-          json -> json.writeBooleanField("forwarded", false));
-
-  /** A reply is encoded as its first entry. */
   static final List<ReplyProblem> ALL =
       List.of(
           create(Refusal.SHED, Problem.SHED, "overloaded, or too late"),
@@ -34,8 +23,6 @@ record ReplyProblem(Message reply, Response response) {
               Problem.UNAVAILABLE.createResponse(
                   "a required node is unreachable",
                   json -> json.writeBooleanField("forwarded", false))),
-          new ReplyProblem(Refusal.NOT_FORWARDED, UNACKNOWLEDGED_PING_RESPONSE),
-          new ReplyProblem(Refusal.NOT_FORWARDED, PAUSE_BACKLOG_RESPONSE),
           create(
               Refusal.OUTCOME_UNKNOWN,
               Problem.OUTCOME_UNKNOWN,

@@ -32,15 +32,6 @@ final class RequestDispatcher {
     return !faults.affects(NetworkFaults.EXTERNAL_CLIENT) && handler.tryShedRead(isRetry);
   }
 
-  void refuseRequest(Response refusal, Consumer<Response> responder) {
-    handler.countShed();
-    if (faults.affects(NetworkFaults.EXTERNAL_CLIENT)) {
-      faults.send(NetworkFaults.EXTERNAL_CLIENT, () -> responder.accept(refusal));
-    } else {
-      responder.accept(refusal);
-    }
-  }
-
   void dispatch(Request request, long startNanos, boolean isHttp1, Consumer<Response> responder) {
     loop.recordInput();
     connection.recordRequest();
@@ -81,7 +72,12 @@ final class RequestDispatcher {
 
   private void sendResponse(Response response, Consumer<Response> responder) {
     if (faults.affects(NetworkFaults.EXTERNAL_CLIENT)) {
-      faults.send(NetworkFaults.EXTERNAL_CLIENT, () -> writeResponse(response, responder));
+      // The injected delay stands for the network, which a response enters after its expiry check.
+      Response delayed =
+          loop.nanoTime() > response.expiryNanos()
+              ? response
+              : response.withExpiry(Response.NO_EXPIRY);
+      faults.send(NetworkFaults.EXTERNAL_CLIENT, () -> writeResponse(delayed, responder));
     } else {
       writeResponse(response, responder);
     }

@@ -44,6 +44,7 @@ final class RequestHeaders {
     Name name = field.name();
     boolean isRepeated = hasHeader(name);
     byteCount += field.countBytes();
+    isMalformed |= !field.hasValidValue();
     if (name.isPseudoHeader) {
       isMalformed |=
           isRepeated || (presentNames & ~PSEUDO_HEADER_NAMES) != 0 || field.value().length == 0;
@@ -74,7 +75,7 @@ final class RequestHeaders {
   }
 
   /** Returns whether this valid request is a GET whose path ends as that of an availability. */
-  boolean isAvailabilityRead() throws Http2Exception {
+  boolean isAvailabilityRead(int streamId) throws Http2Exception {
     if (!Arrays.equals(values[Name.METHOD.ordinal()], GET)) {
       return false;
     }
@@ -82,7 +83,7 @@ final class RequestHeaders {
     return (isPathCoded
             ? HuffmanDecoder.endsWith(path, CODED_READ_SUFFIX)
             : endsWithReadSuffix(path))
-        || decodePath().contains(RequestCodec.AVAILABILITY_SUFFIX + "?");
+        || decodePath(streamId).contains(RequestCodec.AVAILABILITY_SUFFIX + "?");
   }
 
   /** Returns whether {@code Retry-Attempt} is present and does not begin with 0. */
@@ -110,24 +111,28 @@ final class RequestHeaders {
   }
 
   /** Returns this valid request, without its body. */
-  Request createRequest() throws Http2Exception {
+  Request createRequest(int streamId) throws Http2Exception {
     byte[] method = values[Name.METHOD.ordinal()];
     return new Request(
         Arrays.equals(method, GET) ? "GET" : new String(method, ISO_8859_1),
-        decodePath(),
+        decodePath(streamId),
         findValue(Name.TIMEOUT),
         findValue(Name.SENT),
         findValue(Name.RETRY),
         Request.NO_BODY);
   }
 
-  private String decodePath() throws Http2Exception {
+  private String decodePath(int streamId) throws Http2Exception {
     byte[] path = values[Name.PATH.ordinal()];
     if (!isPathCoded) {
       return new String(path, ISO_8859_1);
     }
     byte[] text = new byte[HuffmanDecoder.getMaxDecodedLength(path.length)];
-    return new String(text, 0, HuffmanDecoder.decodeString(path, 0, path.length, text), ISO_8859_1);
+    int length = HuffmanDecoder.decodeString(path, 0, path.length, text);
+    if (!HeaderField.isValidValue(text, length)) {
+      throw Http2Exception.streamError(streamId, PROTOCOL_ERROR, ":path has an invalid character");
+    }
+    return new String(text, 0, length, ISO_8859_1);
   }
 
   private @Nullable CharSequence findValue(Name name) {

@@ -10,10 +10,16 @@ import java.util.Map;
  * A complete response of either HTTP version.
  *
  * @param headers all but {@code Content-Length}, with lower-case names
+ * @param expiryNanos the time on the server's loop after which the body must not be written
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and not copied on the request path.
 public record Response(
-    HttpResponseStatus status, Map<AsciiString, CharSequence> headers, byte[] body) {
+    HttpResponseStatus status,
+    Map<AsciiString, CharSequence> headers,
+    byte[] body,
+    long expiryNanos) {
+
+  static final long NO_EXPIRY = Long.MAX_VALUE;
 
   /** A cache on the way would break the bound on staleness. */
   private static final Map<AsciiString, CharSequence> JSON_HEADERS =
@@ -22,6 +28,15 @@ public record Response(
           HttpHeaderValues.APPLICATION_JSON,
           HttpHeaderNames.CACHE_CONTROL,
           HttpHeaderValues.NO_STORE);
+
+  /** Creates a response that may be written at any time. */
+  public Response(HttpResponseStatus status, Map<AsciiString, CharSequence> headers, byte[] body) {
+    this(status, headers, body, NO_EXPIRY);
+  }
+
+  Response withExpiry(long newExpiryNanos) {
+    return new Response(status, headers, body, newExpiryNanos);
+  }
 
   static Response createJson(HttpResponseStatus status, byte[] body) {
     return new Response(status, JSON_HEADERS, body);

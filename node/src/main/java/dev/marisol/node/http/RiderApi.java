@@ -5,6 +5,7 @@ import dev.marisol.node.assembly.RiderHandler;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.settings.Inventory;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -61,11 +62,6 @@ public final class RiderApi implements HttpHandler {
   }
 
   @Override
-  public void countShed() {
-    gateway.countShed();
-  }
-
-  @Override
   public boolean tryShedRead(boolean isRetry) {
     return gateway.tryShedRead(isRetry);
   }
@@ -112,7 +108,21 @@ public final class RiderApi implements HttpHandler {
         context,
         reply -> {
           unansweredCount--;
-          responder.accept(responseCodec.encode(request, reply));
+          Response response = responseCodec.encode(request, reply);
+          responder.accept(
+              reply instanceof Availability availability
+                  ? response.withExpiry(computeExpiryNanos(availability, context))
+                  : response);
         });
+  }
+
+  /**
+   * Returns the earliest time at which {@code availability} may exceed the staleness bound. Its age
+   * was measured after the request's start, so a pause since then cannot move this time.
+   */
+  private long computeExpiryNanos(Availability availability, RequestContext context) {
+    return context.deadline().getStartNanos()
+        - availability.ageNanos()
+        + gateway.getMaxStalenessNanos();
   }
 }

@@ -37,7 +37,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private long resumedNanos = Long.MIN_VALUE;
 
   private long inputLagNanos;
-  private boolean mayBacklogContinue;
   private int executingCount;
   private long bufferedBytes;
 
@@ -88,16 +87,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /**
-   * Returns the lag of the current read if a client may have timed out within it, and otherwise 0.
-   */
-  long getInputDelayNanos() {
-    return inputLagNanos > ArrivalEstimator.MAX_NORMAL_LAG_NANOS ? inputLagNanos : 0;
-  }
-
-  /** Returns whether the socket or the client's buffers may hold the rest of the current read. */
-  boolean mayBacklogContinue() {
-    return mayBacklogContinue;
+  /** Returns whether the current read has waited so long that a client may have timed out. */
+  boolean isInputDelayed() {
+    return inputLagNanos > ArrivalEstimator.MAX_NORMAL_LAG_NANOS;
   }
 
   /** Sets whether the session has room for more input. */
@@ -181,8 +173,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
       lagNanos = Math.max(lagNanos, acceptLagNanos);
     }
     inputLagNanos = wasSuspended ? loop.getLagNanos() : lagNanos;
-    mayBacklogContinue =
-        !input.isWritable() || input.readableBytes() >= ArrivalEstimator.MIN_OVERFLOW_BYTES;
     InputState state =
         arrivals.mayInputBeOld(nowNanos, lagNanos, previousPollNanos)
             ? InputState.readFrom(channel)

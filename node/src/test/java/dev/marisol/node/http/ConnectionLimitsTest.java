@@ -2,11 +2,9 @@ package dev.marisol.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.marisol.runtime.fault.LinkConditions;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.services.protocol.Refusal;
 import io.netty.buffer.ByteBuf;
@@ -32,7 +30,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -43,8 +40,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many, idle, abandoned and stalled connections. */
@@ -63,11 +60,8 @@ class ConnectionLimitsTest {
           + PING_PAYLOAD;
 
   @AutoClose private final TestGateway gateway = new TestGateway();
-  private final AtomicLong shedCount = new AtomicLong();
-  private final long originNanos = System.nanoTime();
   private final List<Socket> sockets = new ArrayList<>();
   private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
-  private int pauseStartMillis;
 
   @AfterEach
   void closeSockets() throws IOException {
@@ -150,421 +144,42 @@ class ConnectionLimitsTest {
     assertThat(requestCount).hasValue(2);
   }
 
+  /** The client never acknowledges a PING, and sends neither optional header. */
   @ParameterizedTest
-  @CsvSource({"0, 300", "5, 300", "0, 700", "5, 700"})
-  void dropsBookingThatWasResetLaterInALargeBacklog(int leadingFrameCount, long pauseMillis)
-      throws Exception {
-    assertThat(sendResetInLargeBacklog(leadingFrameCount, pauseMillis).take()).isEqualTo("POST");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "After a pause of over 1 s, a booking without a send time is refused",
-      withExceptions = AssertionError.class)
-  void executesBookingThatWasNotResetInTheLargeBacklogOfALongPause() throws Exception {
-    assertThat(sendResetInLargeBacklog(0, 1100).poll(1, SECONDS)).isEqualTo("POST");
-  }
-
-  /** One read takes 64 KiB, so each booking and its reset are in different reads. */
-  private BlockingQueue<String> sendResetInLargeBacklog(int leadingFrameCount, long pauseMillis)
-      throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
+  @ValueSource(longs = {200, 1100})
+  @EnabledOnOs(OS.LINUX)
+  void passesABookingOfALargeBacklogToTheHandlerWithItsAge(long pauseMillis) throws Exception {
+    BlockingQueue<Long> startTimes = new LinkedBlockingQueue<>();
     InetSocketAddress address =
         gateway.listen(
-            (request, startNanos, responder) -> methods.add(request.method()),
+            (request, startNanos, responder) -> startTimes.add(startNanos),
             HttpLimits.REQUEST_TIMEOUT_NANOS);
     Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
     socket.setSendBufferSize(1 << 20);
-    methods.take();
+    startTimes.take();
     pauseLoop();
     String unknownFrame = decodeHex("004000ff0000000000") + "a".repeat(16_384);
-    String put = decodeHex("000007010500000003" + "0203505554" + "8684");
-    String post = decodeHex("000003010500000005" + "838684");
-    String resetOfPut = decodeHex("00000403000000000300000008");
-    write(
-        socket,
-        unknownFrame.repeat(leadingFrameCount) + put + post + unknownFrame.repeat(4) + resetOfPut);
+    write(socket, unknownFrame.repeat(5) + decodeHex("000003010500000003838684") + unknownFrame);
+    long sentNanos = System.nanoTime();
     Thread.sleep(pauseMillis);
     resumed.complete(true);
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    write(socket, createPing(1, /* isAck= */ true));
-    return methods;
+
+    assertThat(startTimes.poll(3, SECONDS)).isLessThan(sentNanos + MILLISECONDS.toNanos(100));
   }
 
-  /** The late write stands for the part of a backlog that did not fit the server's socket. */
+  /** The sleep stands for a pause of the process between composing and writing the response. */
   @Test
-  void dropsBookingWhoseResetWasStillInTheClientsBuffer() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendBookingsInLargeBacklog(methods, 200);
-    Thread.sleep(300);
-    write(socket, decodeHex("00000403000000000300000008") + createPing(1, /* isAck= */ true));
-
-    assertThat(methods.take()).isEqualTo("POST");
-  }
-
-  @Test
-  void refusesBookingsOfABacklogUntilItsPingIsAcknowledged() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendBookingsInLargeBacklog(methods, 200);
-    write(socket, createPing(1000, /* isAck= */ true));
-    readUntil(socket, "has not acknowledged the PING");
-    write(socket, createPing(1, /* isAck= */ true));
-    write(socket, decodeHex("00000a010500000007" + "020644454c455445" + "8684"));
-
-    assertThat(methods.take()).isEqualTo("DELETE");
-  }
-
-  /** RFC 9113 lets a client send the acknowledgement ahead of the frames that it has queued. */
-  @Test
-  void refusesBookingsOfALongPauseThatTheAcknowledgementMayHaveOvertaken() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendBookingsInLargeBacklog(methods, 1100);
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    write(socket, createPing(1, /* isAck= */ true));
-    Thread.sleep(100);
-    write(socket, decodeHex("000007010500000007" + "0203505554" + "8684"));
-    Thread.sleep(1500);
-    write(socket, decodeHex("00000a010500000009" + "020644454c455445" + "8684"));
-
-    assertThat(methods.take()).isEqualTo("DELETE");
-    readUntil(socket, "may have been reset");
-    assertThat(shedCount).hasValue(3);
-  }
-
-  /** Each full read takes 100 ms, so the lag grows past 1 s as on a gateway that is out of CPU. */
-  @Test
-  void executesBookingAfterALongLagThatHadNoLongPause() throws Exception {
-    BlockingQueue<String> bookingMethods = new LinkedBlockingQueue<>();
-    InetSocketAddress address =
-        gateway.listen(
-            (request, startNanos, responder) -> {
-              if (request.isRead()) {
-                LockSupport.parkNanos(MILLISECONDS.toNanos(100));
-              } else {
-                bookingMethods.add(request.method());
-              }
-            },
-            HttpLimits.REQUEST_TIMEOUT_NANOS);
-    Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
-    socket.setSendBufferSize(1 << 20);
-    readUntil(socket, PING_PAYLOAD);
-    StringBuilder backlog = new StringBuilder();
-    for (int streamId = 3; streamId < 43; streamId += 2) {
-      backlog.append(decodeHex("0000030105%08x828684".formatted(streamId)));
-      backlog.append((decodeHex("004000ff0000000000") + "a".repeat(16_384)).repeat(4));
-    }
-    String post = decodeHex("00000301050000002b838684");
-    write(socket, backlog + post + decodeHex("000008060000000000") + PING_PAYLOAD);
-    readUntil(socket, PING_PAYLOAD);
-    for (int pingNumber = 1; pingNumber < 100; pingNumber++) {
-      write(socket, createPing(pingNumber, /* isAck= */ true));
-    }
-
-    assertThat(bookingMethods.poll(3, SECONDS)).isEqualTo("POST");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "After a pause of up to 1 s, the acknowledgement is taken as the end of the backlog",
-      withExceptions = AssertionError.class)
-  void dropsBookingOfAShortPauseWhoseResetFollowsTheAcknowledgement() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendBookingsInLargeBacklog(methods, 200);
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    write(socket, createPing(1, /* isAck= */ true));
-    String methodBeforeReset = methods.poll(1, SECONDS);
-    write(socket, decodeHex("00000403000000000300000008"));
-
-    assertThat(methodBeforeReset).isNotEqualTo("PUT");
-  }
-
-  @Test
-  void refusesBookingOfALongPauseThatArrivesLateWithItsSendTime() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    InetSocketAddress address =
-        gateway.listen(
-            (request, startNanos, responder) -> methods.add(request.method()),
-            HttpLimits.REQUEST_TIMEOUT_NANOS);
-    Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
-    socket.setTcpNoDelay(true);
-    methods.take();
-    pauseLoop();
-    String unknownFrame = decodeHex("004000ff0000000000") + "a".repeat(16_384);
-    write(socket, createTimedRequest(3, "PUT", 10_000) + unknownFrame.repeat(2));
-    Thread.sleep(1100);
-    resumed.complete(true);
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    for (int count = 0; count < 12; count++) {
-      write(socket, decodeHex("000000ff0000000000"));
-      Thread.sleep(100);
-    }
-    write(
-        socket,
-        createTimedRequest(5, "PUT", 10_500) + createTimedRequest(7, "POST", getLaterSentMillis()));
-    write(socket, createPing(1, /* isAck= */ true));
-
-    assertThat(methods.take()).isEqualTo("POST");
-  }
-
-  /** Refusing them would make all their riders retry at once. */
-  @Test
-  void holdsUnexpiredBookingsOfALongPauseUntilALaterRequestShowsItsEnd() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    write(socket, createPing(1, /* isAck= */ true) + createTimedRequest(9, "GET", 10_500));
-    assertThat(methods.take()).isEqualTo("GET");
-    assertThat(methods.poll(100, MILLISECONDS)).isNull();
-    write(
-        socket,
-        decodeHex("00000403000000000300000008")
-            + createTimedRequest(11, "GET", getLaterSentMillis()));
-
-    assertThat(List.of(methods.take(), methods.take())).containsOnly("GET", "POST");
-    assertThat(methods.poll(100, MILLISECONDS)).isNull();
-    assertThat(shedCount).hasValue(1);
-  }
-
-  @Test
-  void refusesUnexpiredBookingsOfALongPauseThatNoLaterRequestFollows() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    write(socket, createPing(1, /* isAck= */ true));
-
-    assertThat(methods.poll(1200, MILLISECONDS)).isNull();
-    readUntil(socket, "may have been reset");
-    gateway.loop.runAndWait(() -> {});
-    assertThat(shedCount).hasValue(3);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A booking with over 2 s left waits 1 s for a later request",
-      withExceptions = AssertionError.class)
-  void repliesPromptlyToBookingsOfALongPauseThatNoLaterRequestFollows() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    write(socket, createPing(1, /* isAck= */ true));
-    Thread.sleep(50);
-
-    assertThat(shedCount.get() + methods.size()).isEqualTo(3);
-  }
-
-  @Test
-  void delayFaultAppliesToTheRefusalsOfALongPause() throws Exception {
-    gateway.loop.runAndWait(
-        () -> gateway.faults.setConditions(LinkConditions.ofDelay(Long.MAX_VALUE)));
-    Socket socket = sendBookingsInLargeBacklog(new LinkedBlockingQueue<>(), 1100);
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    write(socket, createPing(1, /* isAck= */ true));
-    Thread.sleep(100);
-    byte[] received = socket.getInputStream().readNBytes(socket.getInputStream().available());
-
-    assertThat(new String(received, ISO_8859_1)).doesNotContain("may have been reset");
-    gateway.loop.runAndWait(() -> gateway.faults.setConditions(LinkConditions.HEALTHY));
-    readUntil(socket, "may have been reset");
-  }
-
-  /** A client that waits for its replies sends no later request. */
-  @Test
-  void refusesAtOnceABookingOfALongPauseWhoseTimeoutTheHoldWouldUse() throws Exception {
-    Socket socket =
-        sendLargeBacklog(
-            new LinkedBlockingQueue<>(),
-            1100,
-            createTimedRequest(3, "PUT", 10_000, encodeHeader("request-timeout-ms", 2000)));
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    gateway.loop.runAndWait(() -> {});
-
-    assertThat(shedCount).hasValue(1);
-  }
-
-  @Test
-  void dropsHeldBookingThatWasResetInTheBacklogOfASecondPause() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    write(socket, createPing(1, /* isAck= */ true));
+  void closesAnHttp1ConnectionWhoseAvailabilityBecomesStaleBeforeTheWrite() throws Exception {
+    Socket socket = connect(gateway.address, READ);
+    socket.setSoTimeout(5000);
+    TestGateway.Call call = gateway.calls.take();
     gateway.loop.runAndWait(
         () -> {
-          try {
-            Thread.sleep(50);
-            writeLargeBacklog(socket, createTimedRequest(9, "GET", getLaterSentMillis()));
-            Thread.sleep(100);
-          } catch (IOException | InterruptedException exception) {
-            throw new IllegalStateException(exception);
-          }
+          call.responder().reply(TestGateway.NEARLY_STALE_AVAILABILITY);
+          TestGateway.sleepUntilStale();
         });
-    assertThat(methods.take()).isEqualTo("GET");
-    // The reset stands for the part of the second backlog that a later read returns.
-    assertThat(methods.poll(100, MILLISECONDS)).isNull();
-    write(socket, decodeHex("00000403000000000300000008"));
-    for (int pingNumber = 2; pingNumber < 10; pingNumber++) {
-      write(socket, createPing(pingNumber, /* isAck= */ true));
-    }
 
-    // On a busy host the hold of POST may expire first.
-    assertThat(methods.poll(1, SECONDS)).isIn("POST", null);
-  }
-
-  @Test
-  void executesBookingThatFollowsALongPauseWhoseBacklogCameLate() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = connectRider(methods);
-    write(socket, createTimedRequest(3, "GET", readClientMillis()));
-    methods.take();
-    pauseLoop();
-    Thread.sleep(1100);
-    writeLargeBacklog(socket, createTimedRequest(5, "PUT", readClientMillis()));
-    resumed.complete(true);
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    Thread.sleep(300);
-    write(
-        socket,
-        createTimedRequest(7, "POST", readClientMillis()) + createPing(1, /* isAck= */ true));
-
-    assertThat(methods.poll(3, SECONDS)).isEqualTo("POST");
-  }
-
-  /** A proxy can put the requests of several clients on one connection. */
-  @Test
-  void dropsResetBookingOfALongPauseDespiteASendTimeOfAnotherClock() throws Exception {
-    assertResetBookingIsDropped(100_000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A send time of a clock that leads by the pause's length looks like a later one",
-      withExceptions = AssertionError.class)
-  void dropsResetBookingOfALongPauseDespiteASendTimeOfANearbyClock() throws Exception {
-    assertResetBookingIsDropped(0);
-  }
-
-  /** A late read of the pause has a send time that is {@code leadMillis} in the future. */
-  private void assertResetBookingIsDropped(int leadMillis) throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = sendLargeBacklog(methods, 1100, createBookingsWithTimeouts());
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    write(socket, createPing(1, /* isAck= */ true));
-    Thread.sleep(200);
-    write(socket, createTimedRequest(9, "GET", getLaterSentMillis() + leadMillis));
-    String firstMethod = methods.take();
-    String secondMethod = methods.poll(300, MILLISECONDS);
-    write(socket, decodeHex("00000403000000000300000008"));
-
-    assertThat(firstMethod).isEqualTo("GET");
-    assertThat(secondMethod).isNull();
-  }
-
-  /** Returns a time after the pause, on a clock that read 10,000 at its start. */
-  private int getLaterSentMillis() {
-    return 10_300 + readClientMillis() - pauseStartMillis;
-  }
-
-  private int readClientMillis() {
-    return (int) NANOSECONDS.toMillis(System.nanoTime() - originNanos);
-  }
-
-  /** The pause lasted longer than the send times of its backlog span. */
-  @Test
-  void refusesAtOnceABookingThatMayHaveFollowedALongPause() throws Exception {
-    BlockingQueue<String> methods = new LinkedBlockingQueue<>();
-    Socket socket = connectRider(methods);
-    pauseLoop();
-    Thread.sleep(1100);
-    writeLargeBacklog(socket, createTimedRequest(3, "GET", 10_000));
-    resumed.complete(true);
-    readUntil(socket, createPing(1, /* isAck= */ false));
-    Thread.sleep(500);
-    write(
-        socket,
-        createTimedRequest(5, "PUT", 10_500, encodeHeader("request-timeout-ms", 60_000))
-            + decodeHex("000008060000000000")
-            + PING_PAYLOAD);
-    readUntil(socket, PING_PAYLOAD);
-
-    assertThat(shedCount).hasValue(1);
-  }
-
-  /** Returns PUT on stream 3 and POST on stream 5 with time left, and an expired DELETE. */
-  private static String createBookingsWithTimeouts() {
-    String longTimeout = encodeHeader("request-timeout-ms", 60_000);
-    return createTimedRequest(3, "PUT", 10_000, longTimeout)
-        + createTimedRequest(5, "POST", 10_000, longTimeout)
-        + createTimedRequest(7, "DELETE", 10_000, encodeHeader("request-timeout-ms", 100));
-  }
-
-  private static String createTimedRequest(
-      int streamId, String method, int sentMillis, String... otherHeaders) {
-    String block =
-        decodeHex("02%02x".formatted(method.length()))
-            + method
-            + decodeHex("8684")
-            + encodeHeader("request-sent-ms", sentMillis)
-            + String.join("", otherHeaders);
-    return decodeHex("%06x0105%08x".formatted(block.length(), streamId)) + block;
-  }
-
-  private static String encodeHeader(String name, int value) {
-    return decodeHex("00%02x".formatted(name.length()))
-        + name
-        + decodeHex("%02x".formatted(String.valueOf(value).length()))
-        + value;
-  }
-
-  /** Sends PUT on stream 3 and POST on stream 5 during a pause of {@code pauseMillis}. */
-  private Socket sendBookingsInLargeBacklog(BlockingQueue<String> methods, long pauseMillis)
-      throws Exception {
-    return sendLargeBacklog(
-        methods,
-        pauseMillis,
-        decodeHex("000007010500000003" + "0203505554" + "8684")
-            + decodeHex("000003010500000005" + "838684"));
-  }
-
-  private Socket sendLargeBacklog(BlockingQueue<String> methods, long pauseMillis, String requests)
-      throws Exception {
-    Socket socket = connectRider(methods);
-    pauseLoop();
-    writeLargeBacklog(socket, requests);
-    Thread.sleep(pauseMillis);
-    resumed.complete(true);
-    return socket;
-  }
-
-  private Socket connectRider(BlockingQueue<String> methods) throws Exception {
-    InetSocketAddress address =
-        gateway.listen(
-            new HttpHandler() {
-              @Override
-              public void handle(Request request, long startNanos, Consumer<Response> responder) {
-                methods.add(request.method());
-              }
-
-              @Override
-              public void countShed() {
-                shedCount.incrementAndGet();
-              }
-            },
-            HttpLimits.REQUEST_TIMEOUT_NANOS);
-    Socket socket = connect(address, BLOCKED_HTTP2_REQUEST);
-    socket.setTcpNoDelay(true);
-    methods.take();
-    return socket;
-  }
-
-  private static void writeLargeBacklog(Socket socket, String requests) throws IOException {
-    write(
-        socket,
-        decodeHex("000006040000000000" + "00040000ffff")
-            + requests
-            + (decodeHex("004000ff0000000000") + "a".repeat(16_384)).repeat(2));
-  }
-
-  private static String createPing(long payload, boolean isAck) {
-    return decodeHex("00000806%02x00000000%016x".formatted(isAck ? 1 : 0, payload));
+    assertThat(readUntilClosed(socket)).isZero();
   }
 
   @Test
@@ -843,7 +458,6 @@ class ConnectionLimitsTest {
   }
 
   private void pauseLoop() {
-    pauseStartMillis = readClientMillis();
     CompletableFuture<Boolean> paused = new CompletableFuture<>();
     gateway.loop.execute(
         () -> {

@@ -46,9 +46,9 @@ class HpackDecoderTest {
       decoder.decodeBlock(block, 0, block.readableBytes(), decoded);
 
       assertThat(decoded.isValidRequest()).isTrue();
-      assertThat(decoded.isAvailabilityRead()).isEqualTo(isRead);
-      assertThat(decoded.createRequest().target()).isEqualTo(path);
-      assertThat(decoded.createRequest().timeoutMillis()).hasToString(timeout);
+      assertThat(decoded.isAvailabilityRead(1)).isEqualTo(isRead);
+      assertThat(decoded.createRequest(1).target()).isEqualTo(path);
+      assertThat(decoded.createRequest(1).timeoutMillis()).hasToString(timeout);
     }
   }
 
@@ -93,6 +93,7 @@ class HpackDecoderTest {
     for (int count = random.nextInt(random.nextInt(10) == 0 ? 600 : 40); count > 0; count--) {
       text.append((char) (random.nextInt(12) == 0 ? random.nextInt(256) : 'a' + random.nextInt(9)));
     }
-    return text.toString();
+    // A valid header value has no NUL, CR or LF, and no whitespace at either end.
+    return text.toString().replaceAll("[\\x00\\r\\n]", "").trim();
   }
 }

@@ -170,6 +170,70 @@ class Http2ServerSessionTest {
   }
 
   @Test
+  void closesTheConnectionOnSettingsThatOverflowTheWindowOfAnOpenStream() throws IOException {
+    try (Client client = new Client(gateway.address, "")) {
+      Frame largerWindow = new Frame(SETTINGS, 0, 0, "000400010000");
+      client.exchangeFrames(
+          Frame.createGet(1, READ_PATH),
+          new Frame(WINDOW_UPDATE, 0, 1, "7fff0000"),
+          new Frame(RST_STREAM, 0, 1, "00000008"),
+          largerWindow,
+          Frame.createGet(3, READ_PATH),
+          new Frame(WINDOW_UPDATE, 0, 3, "7ffeffff"));
+      client.writeBytes(new Frame(SETTINGS, 0, 0, "000400010001").encode());
+
+      assertThat(client.readFrame()).isEqualTo(new Frame(GO_AWAY, 0, 0, "0000000300000003"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 0, 0123456789abcdef", "8, 0, 00000001", "4, 1, ''", "255, 0, ''"})
+  void closesTheConnectionIfTheFirstFrameIsNotSettings(int type, int flags, String payload)
+      throws IOException {
+    try (Client client = new Client(gateway.address)) {
+      client.writeBytes(new Frame(type, flags, 0, payload).encode());
+      client.socket.setSoTimeout(5000);
+
+      assertThat(List.of(client.readFrame(), client.readFrame(), client.readFrame()))
+          .endsWith(new Frame(GO_AWAY, 0, 0, "0000000000000001"));
+    }
+  }
+
+  /** The sleep stands for a pause of the process between composing and writing the responses. */
+  @Test
+  void resetsOnlyTheStreamWhoseAvailabilityBecomesStaleBeforeTheWrite() throws Exception {
+    try (Client client = new Client(gateway.address, "")) {
+      client.exchangeFrames(Frame.createGet(1, READ_PATH), Frame.createGet(3, READ_PATH));
+      TestGateway.Call first = gateway.calls.take();
+      TestGateway.Call second = gateway.calls.take();
+      gateway.loop.runAndWait(
+          () -> {
+            first.responder().reply(TestGateway.NEARLY_STALE_AVAILABILITY);
+            second.responder().reply(Refusal.SHED);
+            TestGateway.sleepUntilStale();
+          });
+
+      assertThat(client.exchangeFrames())
+          .filteredOn(frame -> frame.type() != HEADERS)
+          .map(frame -> List.of(frame.type(), frame.streamId()))
+          .containsExactlyInAnyOrder(List.of((int) RST_STREAM, 1), List.of((int) DATA, 3));
+    }
+  }
+
+  @Test
+  void resetsAStreamWhoseAvailabilityBecomesStaleWhileItWaitsForItsWindow() throws Exception {
+    try (Client client = new Client(gateway.address, "000400000000")) {
+      client.exchangeFrames(Frame.createGet(1, READ_PATH));
+      gateway.answerCall(TestGateway.NEARLY_STALE_AVAILABILITY);
+      client.exchangeFrames();
+      TestGateway.sleepUntilStale();
+
+      assertThat(client.exchangeFrames(new Frame(WINDOW_UPDATE, 0, 1, "00001000")))
+          .containsExactly(new Frame(RST_STREAM, 0, 1, "00000008"));
+    }
+  }
+
+  @Test
   void announcesASmallerHeaderTableInItsNextHeaders() throws IOException {
     try (Client client = new Client(gateway.address, "000100000000")) {
       assertThat(client.exchangeFrames(Frame.createGet(1, "/healthz")).get(0).payload())
@@ -308,6 +372,11 @@ class Http2ServerSessionTest {
     "a Content-Length that is no number, 1 4 8386840f0d0161, 1",
     "a short body, 1 4 8386840f0d0132;0 1 61, 1",
     "a long body, 1 4 8386840f0d0131;0 0 61;0 1 61, 1",
+    "CR LF in a header value, 1 5 82868400016104610d0a62, 1",
+    "NUL in a header value, 1 5 8286840001610100, 1",
+    "a header value that begins with a space, 1 5 828684000161022061, 1",
+    "an indexed header value that ends with a tab, 1 5 828684400161026109, 1",
+    "a Huffman-coded path that ends with a space, 1 5 82860482614f, 1",
     "trailers without END_STREAM, 1 4 838684;1 4 0001610162, 1",
     "a pseudo-header in trailers, 1 4 838684;1 5 83, 1",
     "DATA after END_STREAM, 1 5 828684;0 1 61, 5",

@@ -6,9 +6,12 @@ import dev.marisol.runtime.fault.NetworkFaults;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.PollSchedule;
 import dev.marisol.runtime.rpc.Responder;
+import dev.marisol.services.protocol.Availability;
+import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.settings.Inventory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -17,6 +20,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 final class TestGateway implements AutoCloseable {
   static final Inventory INVENTORY = new Inventory(20, 5, 12);
   static final ShadowTrains SHADOW_TRAINS = ShadowTrains.deriveFrom("token");
+
+  /** Exceeds the default staleness bound of 2 s after {@link #sleepUntilStale}. */
+  static final Availability NEARLY_STALE_AVAILABILITY =
+      new Availability(SeatMap.createEmpty(INVENTORY.seats()), Duration.ofMillis(1700).toNanos());
 
   final NettyEventLoop loop = NettyEventLoop.start("test", new PollSchedule(400_000, List.of(0L)));
   final NetworkFaults faults = new NetworkFaults(loop);
@@ -47,6 +54,14 @@ final class TestGateway implements AutoCloseable {
     Call call = calls.take();
     loop.runAndWait(() -> call.responder().reply(reply));
     return call;
+  }
+
+  static void sleepUntilStale() {
+    try {
+      Thread.sleep(350);
+    } catch (InterruptedException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
   private final Channel channel;
   private final long maxUnsentBytes;
   private final Runnable flushTask = this::flushBatch;
+  private Consumer<ByteBuf> outputCheck = batch -> {};
   private @Nullable ByteBuf buffer;
   private @Nullable ChannelFuture lastQueuedWrite;
   private boolean flushRequested;
@@ -46,6 +48,11 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     WriteBatcher batcher = new WriteBatcher(loop, channel, maxUnsentBytes);
     channel.pipeline().addFirst(batcher);
     return batcher;
+  }
+
+  /** Sets the last step before each write, which may remove output that is too old to send. */
+  public void setOutputCheck(Consumer<ByteBuf> newOutputCheck) {
+    outputCheck = newOutputCheck;
   }
 
   /** Returns the buffer of this iteration, to which the caller appends. */
@@ -129,7 +136,8 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     }
   }
 
-  private void writeBuffer() {
+  /** Writes the output of this iteration now, instead of at its end. */
+  public void writeBuffer() {
     ByteBuf output = buffer;
     if (output == null || !output.isReadable() || !channel.isOpen()) {
       releaseBuffer();
@@ -138,6 +146,7 @@ public final class WriteBatcher extends ChannelOutboundHandlerAdapter {
     if (lastQueuedWrite != null && lastQueuedWrite.isDone()) {
       lastQueuedWrite = null;
     }
+    outputCheck.accept(output);
     if (lastQueuedWrite == null && channel instanceof UnixChannel socket) {
       output.skipBytes(writeToSocket(socket, output));
     }
