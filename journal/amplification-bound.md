@@ -1,5 +1,7 @@
 # The bound on store attempts: check the windows, not a bank of credit
 
+The limiter described here was replaced; see [amplification-debt-limit.md](amplification-debt-limit.md).
+
 ## Problem
 
 One 8% budget at each booking node had two jobs, and did both badly.

@@ -1,5 +1,7 @@
 # A client that sent only batches earned no retry
 
+The limiter described here was replaced; see [amplification-debt-limit.md](amplification-debt-limit.md).
+
 Found by a model tester on real processes. 0.3.0 had it too.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # An advertised capacity that did not recover
 
+A node now reads its own quota; see [capacity-under-a-quota.md](capacity-under-a-quota.md).
+
 Found by model testers, in two ways.
 
 | symptom | cause | fix |

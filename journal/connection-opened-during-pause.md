@@ -1,5 +1,7 @@
 # Expired bookings on a connection that was opened during a pause
 
+`BacklogHold` was deleted; see [reset-bookings-have-an-unknown-outcome.md](reset-bookings-have-an-unknown-outcome.md).
+
 Found by a model tester, after the [fix for older connections](expired-backlog-after-pause.md). An h2c client that connected to a paused gateway had 300 of 300 expired
 bookings saved, 3 s after it sent them.
 

@@ -1,5 +1,7 @@
 # Delayed first attempts broke the bound on store attempts
 
+The limiter described here was replaced; see [amplification-debt-limit.md](amplification-debt-limit.md).
+
 Found by a model tester on real processes, and stated as a limit in [amplification-bound.md](amplification-bound.md).
 
 ## How it showed

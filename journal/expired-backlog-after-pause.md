@@ -1,5 +1,7 @@
 # A resumed gateway executed expired bookings
 
+`BacklogHold` was deleted; see [reset-bookings-have-an-unknown-outcome.md](reset-bookings-have-an-unknown-outcome.md).
+
 **Symptom.** Found by a model tester. After a 6 s pause, all 1,433 expired bookings of an h2c client without `Request-Sent-Ms` were saved,
 and the amplification was 1.30. On HTTP/1.1 keep-alive connections 800 of 800 were, half of them abandoned.
 

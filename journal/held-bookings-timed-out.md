@@ -1,5 +1,7 @@
 # The held bookings of a long pause timed out
 
+`BacklogHold` was deleted; see [reset-bookings-have-an-unknown-outcome.md](reset-bookings-have-an-unknown-outcome.md).
+
 Found by a model tester. A client sent 400 bookings with a 2 s timeout in a gateway's pause of 1.3 s, and waited for the replies. All got 503 after their timeout, 1 s after the resume.
 
 **Cause.** A regression of [the wait for a later request](expired-backlog-after-pause.md). It held any unexpired booking for 1 s, and such a client sends no later request.

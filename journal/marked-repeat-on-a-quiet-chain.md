@@ -1,5 +1,7 @@
 # On a quiet chain, repeating a 504 never gave the outcome
 
+The condition of a quiet booking node was removed; see [amplification-debt-limit.md](amplification-debt-limit.md).
+
 **Symptom.** Found by a model tester. 15 of 15 repeats with `Retry-Attempt` got 503, although the booking was saved and every node was
 healthy.
 

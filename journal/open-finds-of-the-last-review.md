@@ -1,5 +1,7 @@
 # Bugs that the last review of 0.4.0 left open
 
+`BacklogHold` was deleted; see [reset-bookings-have-an-unknown-outcome.md](reset-bookings-have-an-unknown-outcome.md).
+
 Model testers found each, on real processes except where noted. No fix was tried, and none has a test unless one is named. Each regression was kept because the bug that its commit fixed was worse, or as rare.
 
 | bug | cause | regression of |

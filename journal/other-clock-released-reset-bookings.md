@@ -1,5 +1,7 @@
 # A send time of another clock let reset bookings execute
 
+`BacklogHold` was deleted; see [reset-bookings-have-an-unknown-outcome.md](reset-bookings-have-an-unknown-outcome.md).
+
 Found by a model tester. One connection carried send times of 20 clocks, 100 s apart, as behind a proxy. After pauses of 3 s, 162 of 746 bookings that the client had reset were saved.
 
 **Cause.** `BacklogHold` took any send time past the pause's end as proof that a request followed the pause, even one in the future.

@@ -1,5 +1,7 @@
 # A wrong prediction of the rate broke the bound on store attempts
 
+The limiter described here was replaced; see [amplification-debt-limit.md](amplification-debt-limit.md).
+
 Found by model testers on real processes.
 
 ## How it showed

@@ -6,8 +6,7 @@ import dev.marisol.controls.retry.AmplificationLimiter;
 
 /**
  * Passes retries, whichever layer made them, and first attempts only as an {@link
- * AmplificationLimiter} allows. A call may serve several requests, so each first attempt is charged
- * to the next request to finish. Not thread-safe.
+ * AmplificationLimiter} allows. Not thread-safe.
  *
  * @param <Q> the type of the requests
  * @param <R> the type of the replies
@@ -16,11 +15,6 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
   private final AmplificationLimiter limiter;
   private final Protocol<R> protocol;
   private final Scheduler scheduler;
-  private long unchargedAttemptCount;
-
-  /** Refused first attempts. The next requests to finish are theirs, and repay a debt at once. */
-  private long pendingRefusalCount;
-
   private long deniedCount;
 
   /** Creates a filter that has {@code limiter} to itself. */
@@ -31,24 +25,19 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
     this.scheduler = scheduler;
   }
 
-  /** Counts an incoming request that has finished, is not a retry, and counts at no other node. */
+  /** Counts an arriving request that is not a retry. */
   public void recordRequest(RequestContext context) {
     recordRequest(context, /* isCacheable= */ true);
   }
 
-  /** The same; see {@link AmplificationLimiter#recordUncacheableRequest}. */
+  /** The same; {@code isCacheable} is false if no cache can answer it, as for a write. */
   public void recordRequest(RequestContext context, boolean isCacheable) {
-    boolean wasAttempted = pendingRefusalCount == 0 && unchargedAttemptCount > 0;
-    long ageNanos = context.deadline().getElapsedNanos();
-    if (isCacheable) {
-      limiter.recordRequest(wasAttempted, ageNanos);
-    } else {
-      limiter.recordUncacheableRequest(wasAttempted, ageNanos);
-    }
-    if (wasAttempted) {
-      removeUnchargedAttempt();
-    }
-    pendingRefusalCount = Math.max(0, pendingRefusalCount - 1);
+    limiter.recordRequest(context.deadline().getElapsedNanos(), isCacheable);
+  }
+
+  /** Takes back a recorded request that its caller will send to another node as an original. */
+  public void removeRequest(RequestContext context) {
+    limiter.removeRequest(context.deadline().getElapsedNanos());
   }
 
   /** Returns the number of retries refused so far. */
@@ -59,34 +48,26 @@ public final class AmplificationFilter<Q, R> implements CallFilter<Q, R> {
   @Override
   public void filterCall(Call<Q> call, ReplyListener<R> listener, Client<Q, R> next) {
     boolean isRetry = call.context().isRetry();
-    if (!isRetry) {
-      if (!limiter.tryAcquireFirstAttempt(call.context().deadline().getElapsedNanos())) {
-        pendingRefusalCount++;
-        scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.SHED)));
-        return;
-      }
-      unchargedAttemptCount++;
-    } else if (!limiter.tryAcquireRetry()) {
-      deniedCount++;
-      scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(Outcome.NOT_FORWARDED)));
+    long ageNanos = call.context().deadline().getElapsedNanos();
+    if (!(isRetry ? limiter.tryAcquireRetry() : limiter.tryAcquireFirstAttempt(ageNanos))) {
+      deniedCount += isRetry ? 1 : 0;
+      Outcome outcome = isRetry ? Outcome.NOT_FORWARDED : Outcome.SHED;
+      scheduler.schedule(0, () -> listener.onReply(protocol.createRefusal(outcome)));
       return;
     }
+    long sentNanos = scheduler.nanoTime();
     next.sendCall(
         call,
         listener.interceptReply(
             reply -> {
-              if (protocol.classifyReply(reply) == Outcome.NOT_FORWARDED) {
-                if (isRetry) {
-                  limiter.refundRetry();
-                } else {
-                  removeUnchargedAttempt();
-                }
+              if (protocol.classifyReply(reply) != Outcome.NOT_FORWARDED) {
+                limiter.recordReply(scheduler.nanoTime() - sentNanos);
+              } else if (isRetry) {
+                limiter.refundRetry();
+              } else {
+                limiter.refundFirstAttempt(ageNanos);
               }
               listener.onReply(reply);
             }));
-  }
-
-  private void removeUnchargedAttempt() {
-    unchargedAttemptCount = Math.max(0, unchargedAttemptCount - 1);
   }
 }

@@ -3,102 +3,116 @@ package dev.marisol.controls.retry;
 import dev.marisol.controls.NanoClock;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.function.ObjDoubleConsumer;
-import java.util.stream.IntStream;
 
 /**
  * Keeps the attempts on a service within {@code 1 + retryRatio} times the requests, in every window
- * of a given length. A request that needed no attempt, such as a cache hit, leaves room for a whole
- * retry. Not thread-safe.
+ * of a given length. Not thread-safe.
  *
- * <p>A retry lies in all windows that began less than one length ago, and must fit each. The part
- * of a window that is still to come is taken to have 3% of the recent request rate. So failover can
- * borrow a burst, which later requests repay.
+ * <p>A request counts in the windows in which it began, and an attempt in those in which it was
+ * sent. So retries, and first attempts that waited in a queue, can put a window into <em>debt</em>:
  *
- * <p>A delayed first attempt lies in windows that lack its request. It must fit those, with the
- * rest of each at the {@link BaselineRate}, or at the recent rate if that is lower.
+ * <pre>
+ * debt = attempts - (1 + retryRatio) * requests
+ * </pre>
  *
- * <p>An attempt reaches the service at an unknown time before its reply, so it is charged to every
- * window that began until then. A batch with prompt replies is taken to have arrived when it was
- * sent. See journal/batches-earned-no-retry.md.
+ * <p>An attempt is sent only if it leaves the debt of every open window within a limit, which falls
+ * to zero at the end of that window. Each refusal of a first attempt repays a whole attempt. So a
+ * window keeps the bound whatever caused its debt, provided that enough requests arrive to repay
+ * it. No limiter can do without that condition, since requests may stop directly after an attempt.
  *
- * <p>These rules predict the rate. If it turns out lower, the first attempts of later requests are
- * refused until every window can repay its debt. See journal/amplification-bound.md.
+ * <table>
+ *   <caption>The debt limits</caption>
+ *   <tr><td>First attempt<td>1.5 times what the rest of the window earns at the recent rate
+ *   <tr><td>Delayed first attempt<td>Also what a window repays at the {@link BaselineRate}
+ *   <tr><td>Retry<td>Also what the last 3% of a window has earned
+ * </table>
+ *
+ * <p>For example, with a {@code retryRatio} of 0.09 and windows of 10 s, a pause at 100 requests/s
+ * releases 80 delayed attempts. The window that begins then earns 90, so nothing is refused. If the
+ * rate falls to 20 requests/s, it earns 18, and about 60 of its 200 requests are refused.
+ *
+ * <p>A call takes constant time. The buckets are scanned only when the headroom from the previous
+ * scan is used up, or a new bucket begins. See journal/amplification-debt-limit.md.
  */
 public final class AmplificationLimiter {
-  private static final int BUCKET_COUNT = 100;
-  private static final int BORROWED_BUCKET_COUNT = 3;
+  /** The windows that begin within one bucket share an account, which covers the worst of them. */
+  private static final int BUCKET_COUNT = 500;
 
   /**
-   * A process with few requests may borrow what it saved in the last tenth of a window, within this
-   * range.
+   * A request rate is measured over at least this many buckets. A younger window refuses only
+   * delayed first attempts.
    */
-  private static final double MIN_SPARSE_CREDIT = 2;
+  private static final int MIN_RATE_BUCKET_COUNT = BUCKET_COUNT / 5;
 
-  private static final double MAX_SPARSE_CREDIT = 8;
+  /** Exceeds 1, so that a random dip in the rate refuses no first attempt. */
+  private static final double RATE_TOLERANCE = 1.5;
 
-  /** A request that finishes within this many buckets may be one of a client's batch. */
-  private static final int MAX_BATCH_BUCKET_COUNT = 4;
+  /**
+   * For first attempts, a window earns the retry credit of at least this many requests. Otherwise
+   * one slow attempt would get the next request of a single user refused.
+   */
+  private static final int MIN_REQUEST_COUNT = 50;
 
-  /** The steady load is the median of this many buckets, most of which a batch leaves out. */
-  private static final int STEADY_BUCKET_COUNT = 10;
+  /**
+   * The share of a window's requests that can be refused to repay its debt. The first fifth arrive
+   * before a fall of the rate is known, and the rest of the margin is for chance.
+   */
+  private static final double REFUSABLE_SHARE = 0.65;
 
-  /** So few requests at once are no batch, even at a rate whose median is 0. */
-  private static final int MIN_STEADY_COUNT = 2;
+  /** Retries may borrow the credit of this many buckets, which pays for the burst of a failover. */
+  private static final int BORROWED_BUCKET_COUNT = BUCKET_COUNT * 3 / 100;
 
-  /** The windows that began in one hundredth of their length. */
+  /** At a low rate, retries may borrow this many attempts instead. */
+  private static final double MIN_BORROWED_CREDIT = 3;
+
+  /** Retries leave the rest of the retry credit, so that they cause no refusal at a steady rate. */
+  private static final double RETRY_CREDIT_SHARE = 0.95;
+
   private static final class Bucket {
-    /** The highest balance at the start of any of them. */
-    double maxBalance;
+    /** The requests that began in this bucket. */
+    int requestCount;
 
-    double startBalance;
+    /** The first attempts of those requests that were not delayed. */
+    int promptAttemptCount;
 
-    /**
-     * The credit that the first of them, or else their mean, got from requests that began before.
-     */
-    double delayedCredit;
-
-    /** The part of that from requests without an attempt. */
-    double delayedHitCredit;
-
-    /** The credit that its requests would have earned if each had needed an attempt. */
-    double earnedCredit;
-
-    /** The first attempts since its start whose requests began before. */
+    /** The delayed first attempts that were sent in this bucket. */
     int delayedAttemptCount;
 
-    boolean hasLongDelay;
+    int retryCount;
 
-    /** The attempted requests in {@link #delayedCredit} that may be of a batch. */
-    double shortRequestCount;
+    /** The requests that were recorded in this bucket, whenever they began. */
+    int arrivalCount;
 
-    /** The first attempts after a short wait that were sent in it, for requests from before. */
-    double shortWaitCount;
+    /** Those of them that a cache can answer. */
+    int cacheableCount;
 
-    int finishedCount;
+    /** The same, with each that has waited longer than the borrowed buckets weighted down. */
+    double weightedArrivalCount;
 
-    /** Twice the requests of the steady load before it, in the longest time of a batch. */
-    int maxSteadyCount;
-
-    /** Returns {@link #delayedCredit} less the attempts that a batch sent before these windows. */
-    double getChargedCredit() {
-      return delayedCredit
-          - Math.max(0, shortRequestCount - Math.max(shortWaitCount, maxSteadyCount));
-    }
+    /** The attempts that were answered in this bucket, or were sent in it and are still open. */
+    int endedAttemptCount;
   }
 
   private final double retryRatio;
   private final long bucketNanos;
+
+  /** 50 ms in a window of 10 s. */
+  private final long maxPromptNanos;
+
   private final NanoClock clock;
+  private final BaselineRate baselineRate;
   private final Bucket[] buckets = new Bucket[BUCKET_COUNT + 1];
-  private final BaselineRate creditRate;
-  private final AttemptLedger ledger;
   private int newestIndex;
   private long newestStartNanos;
-  private long openAttemptCount;
+  private long nowNanos;
 
-  /** All credit that was earned, less all retries. */
-  private double balance;
+  /** Until this time, every first attempt counts as delayed. */
+  private long backlogEndNanos;
+
+  // How many attempts of each kind fitted every window at the latest scan, less the attempts since.
+  private double promptHeadroom;
+  private double delayedHeadroom;
+  private double retryHeadroom;
 
   /**
    * Creates a limiter without credit.
@@ -115,218 +129,260 @@ public final class AmplificationLimiter {
     }
     this.retryRatio = retryRatio;
     this.bucketNanos = window.toNanos() / BUCKET_COUNT;
+    this.maxPromptNanos = window.toNanos() / 200;
     this.clock = clock;
-    this.creditRate = new BaselineRate(clock);
-    this.ledger = new AttemptLedger(retryRatio, window, clock);
+    this.baselineRate = new BaselineRate(clock);
     this.newestStartNanos = clock.nanoTime();
+    this.backlogEndNanos = newestStartNanos;
     Arrays.setAll(buckets, index -> new Bucket());
   }
 
   /**
-   * Counts a finished request that was not marked as a retry.
+   * Counts an arriving request that is not marked as a retry, whether or not it needs an attempt.
    *
-   * @param wasAttempted whether it caused a first attempt
-   * @param ageNanos the time since its first sender began it. Later windows may hold its attempt,
-   *     and not the request
+   * @param ageNanos the time since its first sender began it
+   * @param isCacheable false if no cache can answer it, as for a write
    */
-  public void recordRequest(boolean wasAttempted, long ageNanos) {
-    recordUncacheableRequest(wasAttempted, ageNanos);
-    ledger.recordCacheableRequest();
-  }
-
-  /**
-   * The same for a request that no cache can answer, such as a write. If it was shed before its
-   * attempt, it earns credit like a cache hit, but no further ones are expected.
-   */
-  public void recordUncacheableRequest(boolean wasAttempted, long ageNanos) {
-    long newestElapsedNanos = rotateBuckets();
-    boolean isShort = wasAttempted && openAttemptCount > 0 && isWithinBatchTime(ageNanos);
-    getBucket(0).finishedCount++;
-    double credit = wasAttempted ? retryRatio : 1 + retryRatio;
-    addCredit(credit);
-    creditRate.recordRequest(credit);
-    if (!wasAttempted) {
-      ledger.recordUnattemptedRequest(ageNanos);
-    } else if (openAttemptCount > 0) {
-      openAttemptCount--;
-    } else {
-      // The caller does not use tryAcquireFirstAttempt.
-      ledger.recordFirstAttempt(ageNanos, getMaxSteadyCount(ageNanos));
-    }
-    // The backlog of a pause says nothing about the rate of requests to come.
+  public void recordRequest(long ageNanos, boolean isCacheable) {
+    rotateBuckets();
+    getBucket(0).cacheableCount += isCacheable ? 1 : 0;
+    // The backlog of a pause arrives at once, which says nothing about the requests to come.
     long borrowedNanos = BORROWED_BUCKET_COUNT * bucketNanos;
-    getBucket(0).earnedCredit +=
-        retryRatio * (double) borrowedNanos / (double) Math.max(borrowedNanos, ageNanos);
-    visitLaterBuckets(
-        ageNanos,
-        newestElapsedNanos,
-        (bucket, share) -> {
-          bucket.delayedCredit += (1 + retryRatio) * share;
-          bucket.delayedHitCredit += wasAttempted ? 0 : credit * share;
-          bucket.shortRequestCount += isShort ? share : 0;
-        });
-  }
-
-  /** Passes each bucket with windows from the last {@code ageNanos}, and the share to charge it. */
-  private void visitLaterBuckets(
-      long ageNanos, long newestElapsedNanos, ObjDoubleConsumer<Bucket> visitor) {
-    long remainingNanos = ageNanos;
-    for (int age = 0; age <= BUCKET_COUNT && remainingNanos > 0; age++) {
-      long spanNanos = age == 0 ? newestElapsedNanos : bucketNanos;
-      double share =
-          remainingNanos >= spanNanos ? 1 : (double) remainingNanos / (double) bucketNanos;
-      visitor.accept(getBucket(age), share);
-      remainingNanos -= spanNanos;
-    }
-  }
-
-  private boolean isWithinBatchTime(long ageNanos) {
-    return ageNanos <= MAX_BATCH_BUCKET_COUNT * bucketNanos;
+    getBucket(0).weightedArrivalCount +=
+        (double) borrowedNanos / (double) Math.max(borrowedNanos, ageNanos);
+    getBucket(0).arrivalCount++;
+    findBucket(ageNanos).requestCount++;
   }
 
   /**
-   * Returns {@link Bucket#maxSteadyCount} from about when a short wait of {@code ageNanos} began.
+   * Takes back a request that began {@code ageNanos} ago, because another limiter will count it.
    */
-  private int getMaxSteadyCount(long ageNanos) {
-    return getBucket((int) Math.max(0, Math.min(MAX_BATCH_BUCKET_COUNT, ageNanos / bucketNanos)))
-        .maxSteadyCount;
+  public void removeRequest(long ageNanos) {
+    rotateBuckets();
+    findBucket(ageNanos).requestCount--;
+    reduceHeadroom(1 + retryRatio);
   }
 
   /**
-   * Counts a first attempt and returns true, unless a window that holds its request needs the
-   * refusal to repay a debt, or one that began after its request could then exceed the bound.
+   * Counts a first attempt and returns true, unless it would exceed the debt limit of a window.
    *
    * @param ageNanos the time since its first sender began the request
    */
   public boolean tryAcquireFirstAttempt(long ageNanos) {
-    if (ledger.isRepaymentDue(ageNanos) || !tryChargeLaterWindows(ageNanos)) {
-      // Its request will count as one without an attempt, which says nothing about those to come.
-      creditRate.recordRequest(-1);
-      ledger.recordRefusal(ageNanos);
+    rotateBuckets();
+    if (ageNanos > maxPromptNanos) {
+      backlogEndNanos = nowNanos + maxPromptNanos;
+    }
+    if (getFirstAttemptHeadroom() < 1) {
+      scanForFirstAttempts();
+    }
+    if (getFirstAttemptHeadroom() < 1) {
       return false;
     }
-    long newestElapsedNanos = rotateBuckets();
-    if (isWithinBatchTime(ageNanos)) {
-      // A wait of under a bucket counts as its share of one, even if it spans the start of one.
-      visitLaterBuckets(
-          ageNanos,
-          ageNanos < bucketNanos ? bucketNanos : newestElapsedNanos,
-          (bucket, share) -> bucket.shortWaitCount += share);
-    }
-    ledger.recordFirstAttempt(ageNanos, getMaxSteadyCount(ageNanos));
-    openAttemptCount++;
+    addFirstAttempts(ageNanos, 1);
     return true;
+  }
+
+  /** Takes back a first attempt that was just granted for {@code ageNanos}, and was not sent. */
+  public void refundFirstAttempt(long ageNanos) {
+    rotateBuckets();
+    addFirstAttempts(ageNanos, -1);
+  }
+
+  /** Counts a retry and returns true, unless it would exceed the debt limit of a window. */
+  public boolean tryAcquireRetry() {
+    rotateBuckets();
+    if (retryHeadroom < 1) {
+      scanForRetries();
+    }
+    if (retryHeadroom < 1) {
+      return false;
+    }
+    if (delayedHeadroom < 1) {
+      scanForFirstAttempts();
+    }
+    if (delayedHeadroom < 1) {
+      return false;
+    }
+    addAttempts(1);
+    getBucket(0).retryCount++;
+    return true;
+  }
+
+  /** Takes back a retry that was just granted, and was not sent. */
+  public void refundRetry() {
+    rotateBuckets();
+    addAttempts(-1);
+    getBucket(0).retryCount--;
   }
 
   /**
-   * At a constant rate only a delay of over {@code retryRatio} windows can exceed the bound, so a
-   * window without one refuses none.
+   * Records the reply to an attempt. The attempt may have reached the service only just before it,
+   * so it counts against the retries of each window that began within {@code roundTripNanos}. It
+   * does not count against first attempts, since the time may have been spent inside the service.
    */
-  private boolean tryChargeLaterWindows(long ageNanos) {
-    if (ageNanos < bucketNanos) {
-      return true;
-    }
-    // At any constant rate, refusals can repay the backlog of half a window.
-    if (creditRate.getRecentRate() == Double.POSITIVE_INFINITY
-        && ageNanos > BUCKET_COUNT / 2 * bucketNanos) {
-      return false;
-    }
-    long oldestAge = Math.min(BUCKET_COUNT, (ageNanos - rotateBuckets()) / bucketNanos);
-    boolean isLongDelay = (double) ageNanos > retryRatio * BUCKET_COUNT * (double) bucketNanos;
-    for (int age = 0; age <= oldestAge; age++) {
-      getBucket(age).hasLongDelay |= isLongDelay;
-      if (getBucket(age).hasLongDelay && !hasRoom(age)) {
-        return false;
-      }
-    }
-    for (int age = 0; age <= oldestAge; age++) {
-      getBucket(age).delayedAttemptCount++;
-    }
-    return true;
-  }
-
-  /** Returns whether the windows of bucket {@code age} fit one more attempt. */
-  private boolean hasRoom(int age) {
-    double creditPerSecond = Math.min(creditRate.getRate(), creditRate.getRecentRate());
-    Bucket bucket = getBucket(age);
-    double futureCredit =
-        Math.max(MAX_SPARSE_CREDIT, creditPerSecond * BUCKET_COUNT * bucketNanos / 1e9);
-    double delayedCredit = bucket.delayedHitCredit + (1 + retryRatio) * bucket.delayedAttemptCount;
-    double elapsedShare = Math.min(1, (age + 1.0) / BUCKET_COUNT);
-    return futureCredit == Double.POSITIVE_INFINITY
-        || balance - bucket.startBalance - delayedCredit + (1 - elapsedShare) * futureCredit >= 1;
-  }
-
-  /** Counts a retry and returns true, unless a window could then exceed the bound. */
-  public boolean tryAcquireRetry() {
+  public void recordReply(long roundTripNanos) {
     rotateBuckets();
-    double recentCredit =
-        Math.max(getBucket(0).earnedCredit, getBucket(BORROWED_BUCKET_COUNT).earnedCredit);
-    for (int age = 1; age < BORROWED_BUCKET_COUNT; age++) {
-      recentCredit += getBucket(age).earnedCredit;
-    }
-    // A loan against what refusals have saved would need further refusals to repay it.
-    double savedCredit =
-        ledger.hasRecentRefusal() ? 0 : balance - getBucket(BUCKET_COUNT / 10).maxBalance;
-    double sparseCredit = Math.max(MIN_SPARSE_CREDIT, Math.min(MAX_SPARSE_CREDIT, savedCredit));
+    findBucket(roundTripNanos).endedAttemptCount--;
+    getBucket(0).endedAttemptCount++;
+    retryHeadroom--;
+  }
 
-    double borrowedCredit = Math.max(sparseCredit, recentCredit);
+  /**
+   * Returns whether a first attempt counts as delayed. A wait of up to {@link #maxPromptNanos} does
+   * not, because every batch of requests has one, and repaying it would refuse requests at an idle
+   * service. Directly after a longer wait it does, since it is then the end of a backlog.
+   */
+  private boolean isInBacklog() {
+    return nowNanos - backlogEndNanos < 0;
+  }
+
+  private double getFirstAttemptHeadroom() {
+    return isInBacklog() ? delayedHeadroom : promptHeadroom;
+  }
+
+  private void addFirstAttempts(long ageNanos, int count) {
+    if (isInBacklog()) {
+      getBucket(0).delayedAttemptCount += count;
+    } else {
+      findBucket(ageNanos).promptAttemptCount += count;
+    }
+    addAttempts(count);
+  }
+
+  private void addAttempts(int count) {
+    getBucket(0).endedAttemptCount += count;
+    reduceHeadroom(count);
+  }
+
+  private void reduceHeadroom(double attemptCount) {
+    promptHeadroom -= attemptCount;
+    delayedHeadroom -= attemptCount;
+    retryHeadroom -= attemptCount;
+  }
+
+  /**
+   * The worst window that begins in a bucket holds all of that bucket's delayed attempts and
+   * retries, and none of its requests. Its rate is the lowest mean rate from any of its buckets
+   * until now. So a fall shows quickly, and the arrival of a backlog raises the rate only briefly.
+   */
+  private void scanForFirstAttempts() {
+    long requestCount = 0;
+    // One prompt attempt may be in transit as a window begins, which matters in a small window.
+    long attemptCount = 1;
+    long arrivalCount = 0;
+    double requestsPerBucket = Double.POSITIVE_INFINITY;
+    double hitsPerBucket = computeHitsPerBucket();
+    double maxDebt = Double.NEGATIVE_INFINITY;
+    promptHeadroom = Double.POSITIVE_INFINITY;
     for (int age = 0; age <= BUCKET_COUNT; age++) {
       Bucket bucket = getBucket(age);
-      double elapsedShare = (double) age / BUCKET_COUNT;
-      double windowCredit = balance - bucket.maxBalance - elapsedShare * bucket.getChargedCredit();
-      if (windowCredit + (1 - elapsedShare) * borrowedCredit < 1
-          || (bucket.delayedAttemptCount > 0 && !hasRoom(age))) {
-        return false;
+      attemptCount += bucket.delayedAttemptCount + bucket.retryCount;
+      arrivalCount += bucket.arrivalCount;
+      double debt =
+          (double) (attemptCount - requestCount)
+              - retryRatio * (double) Math.max(MIN_REQUEST_COUNT, requestCount);
+      maxDebt = Math.max(maxDebt, debt);
+      if (age >= MIN_RATE_BUCKET_COUNT) {
+        requestsPerBucket = Math.min(requestsPerBucket, (double) arrivalCount / (age + 1));
+        int remainingCount = Math.max(0, BUCKET_COUNT - 1 - age);
+        double debtLimit =
+            RATE_TOLERANCE * (retryRatio * requestsPerBucket + hitsPerBucket) * remainingCount;
+        promptHeadroom = Math.min(promptHeadroom, debtLimit - debt);
       }
+      requestCount += bucket.requestCount;
+      attemptCount += bucket.promptAttemptCount;
     }
-    if (!ledger.canAffordRetry()) {
-      return false;
-    }
-    balance--;
-    ledger.recordRetries(1);
-    return true;
+    // A load balancer can move requests to another process, where their refusal repays nothing
+    // here, but their credit still counts. So refusals are only the reserve for a long surge's end.
+    double repaymentPerSecond =
+        Math.min(
+            retryRatio * baselineRate.getRecentRate(), REFUSABLE_SHARE * baselineRate.getRate());
+    double repayableDebt =
+        BUCKET_COUNT * (repaymentPerSecond * (double) bucketNanos / 1e9 + hitsPerBucket);
+    delayedHeadroom = Math.min(promptHeadroom, repayableDebt - maxDebt);
   }
 
-  /** Takes back a retry that was granted and not sent. */
-  public void refundRetry() {
-    rotateBuckets();
-    addCredit(1);
-    ledger.recordRetries(-1);
+  /**
+   * A retry is optional, so it must fit the worst case, in which every attempt reached the service
+   * only at its reply. That case always has a debt for what was in transit as the window began.
+   * This debt is spread over the window, by moving from the balance of what arrived and was sent
+   * here to the worst-case balance as the window ages.
+   */
+  private void scanForRetries() {
+    double recentCount = 0;
+    for (int age = 0; age <= BORROWED_BUCKET_COUNT; age++) {
+      recentCount += getBucket(age).weightedArrivalCount;
+    }
+    double borrowedCredit =
+        Math.max(
+            MIN_BORROWED_CREDIT,
+            retryRatio * recentCount + BORROWED_BUCKET_COUNT * computeHitsPerBucket());
+    double localBalance = 0;
+    double worstBalance = 0;
+    retryHeadroom = Double.POSITIVE_INFINITY;
+    for (int age = 0; age <= BUCKET_COUNT; age++) {
+      Bucket bucket = getBucket(age);
+      double bucketBalance =
+          (1 + retryRatio) * bucket.arrivalCount
+              - bucket.promptAttemptCount
+              - bucket.delayedAttemptCount;
+      localBalance -= bucket.retryCount;
+      worstBalance -= bucket.endedAttemptCount;
+      double elapsedShare = Math.min(1, (age + 1.0) / BUCKET_COUNT);
+      double earlyHeadroom = localBalance + Math.min(0, bucketBalance) + borrowedCredit;
+      retryHeadroom =
+          Math.min(retryHeadroom, (1 - elapsedShare) * earlyHeadroom + elapsedShare * worstBalance);
+      localBalance += bucketBalance;
+      worstBalance += (1 + RETRY_CREDIT_SHARE * retryRatio) * bucket.requestCount;
+    }
   }
 
-  private void addCredit(double credit) {
-    balance += credit;
-    Bucket newest = getBucket(0);
-    newest.maxBalance = Math.max(newest.maxBalance, balance);
+  /**
+   * Returns the mean rate of cache hits over a whole window. They are expected to go on even if
+   * none has arrived lately, because an overloaded caller sheds reads first, and those still count
+   * as requests. The writes that a surge had shed are no hits.
+   */
+  private double computeHitsPerBucket() {
+    long unattemptedCount = 0;
+    long cacheableCount = 0;
+    for (Bucket bucket : buckets) {
+      unattemptedCount +=
+          bucket.arrivalCount - bucket.promptAttemptCount - bucket.delayedAttemptCount;
+      cacheableCount += bucket.cacheableCount;
+    }
+    return (double) Math.max(0, Math.min(unattemptedCount, cacheableCount)) / buckets.length;
+  }
+
+  /** Returns the bucket of {@code ageNanos} ago, or the oldest, whose requests no window counts. */
+  private Bucket findBucket(long ageNanos) {
+    long beforeNewestNanos = ageNanos - (nowNanos - newestStartNanos);
+    return getBucket(
+        beforeNewestNanos <= 0
+            ? 0
+            : (int) Math.min(BUCKET_COUNT, 1 + (beforeNewestNanos - 1) / bucketNanos));
   }
 
   private Bucket getBucket(int age) {
     return buckets[age <= newestIndex ? newestIndex - age : newestIndex - age + buckets.length];
   }
 
-  /** Returns the age of the newest bucket. */
-  private long rotateBuckets() {
-    long nowNanos = clock.nanoTime();
-    long elapsedBuckets = (nowNanos - newestStartNanos) / bucketNanos;
-    newestStartNanos += elapsedBuckets * bucketNanos;
-    for (long step = Math.min(elapsedBuckets, buckets.length); step > 0; step--) {
+  private void rotateBuckets() {
+    nowNanos = clock.nanoTime();
+    if (nowNanos - newestStartNanos < bucketNanos) {
+      return;
+    }
+    if (getBucket(0).arrivalCount > 0) {
+      baselineRate.recordRequest(getBucket(0).arrivalCount);
+    }
+    long elapsedCount = (nowNanos - newestStartNanos) / bucketNanos;
+    newestStartNanos += elapsedCount * bucketNanos;
+    for (long step = Math.min(elapsedCount, buckets.length); step > 0; step--) {
       newestIndex = (newestIndex + 1) % buckets.length;
       buckets[newestIndex] = new Bucket();
-      buckets[newestIndex].maxBalance = balance;
-      buckets[newestIndex].startBalance = balance;
-      buckets[newestIndex].maxSteadyCount =
-          Math.max(MIN_STEADY_COUNT, 2 * MAX_BATCH_BUCKET_COUNT * computeMedianCount());
     }
-    return nowNanos - newestStartNanos;
-  }
-
-  private int computeMedianCount() {
-    int[] counts =
-        IntStream.rangeClosed(1, STEADY_BUCKET_COUNT)
-            .map(age -> getBucket(age).finishedCount)
-            .sorted()
-            .toArray();
-    return counts[(STEADY_BUCKET_COUNT - 1) / 2];
+    promptHeadroom = 0;
+    delayedHeadroom = 0;
+    retryHeadroom = 0;
   }
 }

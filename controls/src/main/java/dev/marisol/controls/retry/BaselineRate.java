@@ -14,6 +14,7 @@ public final class BaselineRate {
   private static final long MAX_IDLE_NANOS = SECONDS.toNanos(10);
   private static final int MIN_SAMPLE_COUNT = 3;
   private static final int MAX_SAMPLE_COUNT = 120;
+  private static final int RECENT_SAMPLE_COUNT = 12;
 
   /** A greater rise is the start of a load, and the requests before it are no baseline. */
   private static final double MAX_SURGE_FACTOR = 100;
@@ -32,19 +33,20 @@ public final class BaselineRate {
     this.sampleStartNanos = clock.nanoTime() - 2 * MAX_IDLE_NANOS;
   }
 
-  /** Counts one request that has {@code weight}, or corrects one with a negative weight. */
+  /** Counts one request that has {@code weight}. */
   public void recordRequest(double weight) {
     long nowNanos = clock.nanoTime();
     if (isIdle(nowNanos)) {
       sampleCount = 0;
       rate = Double.POSITIVE_INFINITY;
+      recentRate = Double.POSITIVE_INFINITY;
       startSample(nowNanos);
     } else if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
-      samples[(int) (sampleCount++ % MAX_SAMPLE_COUNT)] = Math.max(0, sampleSum);
+      samples[(int) (sampleCount++ % MAX_SAMPLE_COUNT)] = sampleSum;
       if (sampleCount >= MIN_SAMPLE_COUNT) {
-        recentRate = sortLatestSamples(MIN_SAMPLE_COUNT, 0)[MIN_SAMPLE_COUNT / 2];
-        double[] sorted = sortLatestSamples(MAX_SAMPLE_COUNT, recentRate / MAX_SURGE_FACTOR);
-        rate = sorted[sorted.length / 4];
+        double latestRate = sortLatestSamples(MIN_SAMPLE_COUNT, 0)[MIN_SAMPLE_COUNT / 2];
+        rate = computeLowerQuartile(MAX_SAMPLE_COUNT, latestRate / MAX_SURGE_FACTOR);
+        recentRate = computeLowerQuartile(RECENT_SAMPLE_COUNT, latestRate / MAX_SURGE_FACTOR);
       }
       startSample(nowNanos);
     }
@@ -57,11 +59,15 @@ public final class BaselineRate {
   }
 
   /**
-   * Returns the median of the last three busy seconds, or infinity before there were any. It
-   * outlasts a silence, which may be a pause of the callers.
+   * Returns the same over the last 12 busy seconds, so a higher rate counts once it has lasted 9 s.
    */
   double getRecentRate() {
-    return recentRate;
+    return isIdle(clock.nanoTime()) ? Double.POSITIVE_INFINITY : recentRate;
+  }
+
+  private double computeLowerQuartile(int maxCount, double minSample) {
+    double[] sorted = sortLatestSamples(maxCount, minSample);
+    return sorted[sorted.length / 4];
   }
 
   private double[] sortLatestSamples(int maxCount, double minSample) {

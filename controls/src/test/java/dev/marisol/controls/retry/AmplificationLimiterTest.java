@@ -7,412 +7,415 @@ import dev.marisol.controls.ManualClock;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AmplificationLimiterTest {
   private static final double RETRY_RATIO = 0.08;
   private static final Duration STEP = Duration.ofMillis(10);
   private static final int WINDOW_STEP_COUNT = 1000;
 
-  private final ManualClock clock = new ManualClock();
+  /**
+   * Drives a limiter in steps, and counts requests by their start and attempts by their sending.
+   */
+  private static final class Load {
+    private static final int MAX_STEP_COUNT = 8 * WINDOW_STEP_COUNT;
+
+    final ManualClock clock = new ManualClock();
+    final AmplificationLimiter limiter =
+        new AmplificationLimiter(RETRY_RATIO, STEP.multipliedBy(WINDOW_STEP_COUNT), clock);
+    final long[] requestCounts = new long[MAX_STEP_COUNT];
+    final long[] attemptCounts = new long[MAX_STEP_COUNT];
+    int step;
+    int refusalCount;
+
+    void advanceSteps(int stepCount) {
+      step += stepCount;
+      clock.advance(STEP.multipliedBy(stepCount));
+    }
+
+    /** Sends requests that need an attempt, and began {@code ageStepCount} steps ago. */
+    void sendRequests(int requestCount, int ageStepCount) {
+      for (int count = 0; count < requestCount; count++) {
+        recordRequest(ageStepCount, /* isCacheable= */ false);
+        if (limiter.tryAcquireFirstAttempt(STEP.toNanos() * ageStepCount)) {
+          attemptCounts[step]++;
+        } else {
+          refusalCount++;
+        }
+      }
+    }
+
+    void recordHits(int requestCount, int ageStepCount) {
+      for (int count = 0; count < requestCount; count++) {
+        recordRequest(ageStepCount, /* isCacheable= */ true);
+      }
+    }
+
+    private void recordRequest(int ageStepCount, boolean isCacheable) {
+      requestCounts[Math.max(0, step - ageStepCount)]++;
+      limiter.recordRequest(STEP.toNanos() * ageStepCount, isCacheable);
+    }
+
+    /** Sends every retry that the limiter grants, and returns their number. */
+    int sendAllRetries() {
+      int retryCount = 0;
+      while (limiter.tryAcquireRetry()) {
+        retryCount++;
+      }
+      attemptCounts[step] += retryCount;
+      return retryCount;
+    }
+
+    /** Sends {@code requestCount} prompt requests in each step, and returns the retries. */
+    int runSteadily(int stepCount, int requestCount, boolean isFailing) {
+      int retryCount = 0;
+      for (int count = 0; count < stepCount; count++) {
+        sendRequests(requestCount, 0);
+        retryCount += isFailing ? sendAllRetries() : 0;
+        advanceSteps(1);
+      }
+      return retryCount;
+    }
+
+    /** Delays {@code delayedCount} requests of each step until the last, beside the prompt ones. */
+    void runPause(int stepCount, int delayedCount, int promptCount, boolean isFailing) {
+      runSteadily(stepCount, promptCount, isFailing);
+      for (int age = stepCount; age > 0; age--) {
+        sendRequests(delayedCount, age);
+      }
+    }
+
+    double computeMaxRatio() {
+      long[] requestTotals = requestCounts.clone();
+      long[] attemptTotals = attemptCounts.clone();
+      Arrays.parallelPrefix(requestTotals, Long::sum);
+      Arrays.parallelPrefix(attemptTotals, Long::sum);
+      double maxRatio = 0;
+      for (int end = WINDOW_STEP_COUNT; end < step; end++) {
+        int start = end - WINDOW_STEP_COUNT;
+        maxRatio =
+            Math.max(
+                maxRatio,
+                (double) (attemptTotals[end] - attemptTotals[start])
+                    / (double) (requestTotals[end] - requestTotals[start]));
+      }
+      return maxRatio;
+    }
+  }
 
   /** The request rate and the hit ratio jump at random, and every retry that is granted is sent. */
-  @Property(tries = 100, seed = "1")
+  @Property(tries = 30, seed = "1")
   void noWindowExceedsTheBoundWhileCreditVariesTwentyfold(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    AmplificationLimiter limiter = createLimiter();
-    int stepCount = 4 * WINDOW_STEP_COUNT;
-    long[] requestTotals = new long[stepCount];
-    long[] attemptTotals = new long[stepCount];
+    Load load = new Load();
     int requestCount = 1;
     boolean isHit = false;
     boolean isFailing = false;
-    for (int step = 1; step < stepCount; step++) {
+    while (load.step < 4 * WINDOW_STEP_COUNT) {
       if (random.nextInt(400) == 0) {
         isHit = random.nextInt(4) == 0;
         requestCount = isHit || random.nextBoolean() ? 1 : random.nextInt(2, 21);
         isFailing = random.nextBoolean();
       }
-      clock.advance(STEP);
-      recordRequests(limiter, requestCount, !isHit, Duration.ZERO);
-      requestTotals[step] = requestTotals[step - 1] + requestCount;
-      attemptTotals[step] =
-          attemptTotals[step - 1]
-              + (isHit ? 0 : requestCount)
-              + (isFailing ? acquireAllRetries(limiter) : 0);
+      load.recordHits(isHit ? requestCount : 0, 0);
+      load.runSteadily(1, isHit ? 0 : requestCount, isFailing);
     }
 
-    for (int end = WINDOW_STEP_COUNT; end < stepCount; end++) {
-      int start = end - WINDOW_STEP_COUNT;
-      assertThat((double) (attemptTotals[end] - attemptTotals[start]))
-          .isLessThanOrEqualTo(
-              (1 + RETRY_RATIO) * (double) (requestTotals[end] - requestTotals[start]));
-    }
+    assertThat(load.computeMaxRatio()).isLessThanOrEqualTo(1 + RETRY_RATIO);
   }
 
-  @Test
-  void grantsNearlyTheWholeRatioAtSteadyRate() {
-    assertThat(countSteadyRetries(createLimiter(), 1)).isBetween(790, 800);
-  }
-
-  @Test
-  void requestWithoutAttemptPaysForOneRetry() {
-    AmplificationLimiter limiter = createLimiter();
-    assertThat(limiter.tryAcquireRetry()).isFalse();
-    for (int count = 0; count < 10; count++) {
-      limiter.recordRequest(/* wasAttempted= */ false, 0);
-      assertThat(acquireAllRetries(limiter)).isEqualTo(1);
-    }
-
-    limiter.refundRetry();
-
-    assertThat(acquireAllRetries(limiter)).isEqualTo(1);
-  }
-
-  @Test
-  void attemptsThatPauseMovedIntoWindowReplaceItsRetries() {
-    AmplificationLimiter limiter = createLimiter();
-    clock.advance(Duration.ofMillis(500));
-    recordRequests(limiter, 500, true, Duration.ofMillis(500));
-
-    assertThat(500 + countSteadyRetries(limiter, 0.95)).isLessThanOrEqualTo(800);
-  }
-
-  /** Some requests wait out a pause, and every first attempt and retry that is granted is sent. */
-  @Property(tries = 50, seed = "1")
+  /** Some or all requests wait for up to 14 s, at any time after the start of the load. */
+  @Property(tries = 30, seed = "1")
   void noWindowExceedsTheBoundWhenPausesDelayFirstAttempts(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    AmplificationLimiter limiter = createLimiter();
+    Load load = new Load();
     int requestCount = random.nextInt(2, 10);
     int delayedCount = random.nextInt(1, requestCount + 1);
-    int pauseStart = WINDOW_STEP_COUNT + random.nextInt(100);
-    int pauseEnd = pauseStart + random.nextInt(20, 600);
-    long[] attemptTotals = new long[4 * WINDOW_STEP_COUNT];
-    int grantedCount = 0;
-    for (int step = 1; step < attemptTotals.length; step++) {
-      clock.advance(STEP);
-      int attemptCount = requestCount - (step >= pauseStart && step < pauseEnd ? delayedCount : 0);
-      recordRequests(limiter, attemptCount, true, Duration.ZERO);
-      for (int index = 0;
-          step == pauseEnd && index < delayedCount * (pauseEnd - pauseStart);
-          index++) {
-        long ageNanos = STEP.toNanos() * (pauseEnd - pauseStart - index / delayedCount);
-        boolean isGranted = limiter.tryAcquireFirstAttempt(ageNanos);
-        limiter.recordRequest(isGranted, ageNanos);
-        grantedCount += isGranted ? 1 : 0;
-      }
-      attemptTotals[step] =
-          attemptTotals[step - 1]
-              + attemptCount
-              + (step == pauseEnd ? grantedCount : 0)
-              + acquireAllRetries(limiter);
-    }
+    boolean isFailing = random.nextBoolean();
+    load.runSteadily(random.nextInt(1200), requestCount, isFailing);
+    load.runPause(random.nextInt(20, 1400), delayedCount, requestCount - delayedCount, isFailing);
+    load.runSteadily(2 * WINDOW_STEP_COUNT, requestCount, isFailing);
 
-    int windowRequestCount = requestCount * WINDOW_STEP_COUNT;
-    assertThat(grantedCount).isPositive();
-    for (int end = WINDOW_STEP_COUNT; end < attemptTotals.length; end++) {
-      // Attempts that are delayed by under a hundredth of the window always pass.
-      assertThat((double) (attemptTotals[end] - attemptTotals[end - WINDOW_STEP_COUNT]))
-          .isLessThanOrEqualTo((1.01 + RETRY_RATIO) * windowRequestCount);
-    }
+    assertThat(load.computeMaxRatio()).isLessThanOrEqualTo(1 + RETRY_RATIO);
   }
 
   /** A load falls up to eightfold as a pause of under 0.8 s ends. */
   @Property(tries = 50, seed = "1")
   void refusalsRepayTheBacklogOfAPauseAfterTheRateFalls(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
+    Load load = new Load();
     int laterCount = random.nextInt(1, 4);
     int earlierCount = laterCount * random.nextInt(1, 9);
-    int pauseStart = random.nextInt(1, 500);
-    int pauseEnd = pauseStart + random.nextInt(10, 80);
-    assertBacklogIsRepaid(earlierCount, laterCount, pauseStart, pauseEnd, random.nextBoolean());
+    load.runSteadily(random.nextInt(1, 500), earlierCount, /* isFailing= */ false);
+    load.runPause(random.nextInt(10, 80), earlierCount, 0, /* isFailing= */ false);
+    load.runSteadily(2 * WINDOW_STEP_COUNT, laterCount, random.nextBoolean());
+
+    assertThat(load.computeMaxRatio()).isLessThanOrEqualTo(1 + RETRY_RATIO);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without 0.6 s of steady load before it, a short backlog looks like a batch",
-      withExceptions = AssertionError.class)
   void refusalsRepayTheBacklogOfAShortPauseAsALoadBegins() {
-    assertBacklogIsRepaid(8, 1, 30, 60, /* isFailing= */ false);
+    Load load = new Load();
+    load.runSteadily(30, 8, /* isFailing= */ false);
+    load.runPause(30, 8, 0, /* isFailing= */ false);
+    load.runSteadily(2 * WINDOW_STEP_COUNT, 1, /* isFailing= */ false);
+
+    assertThat(load.computeMaxRatio()).isLessThanOrEqualTo(1 + RETRY_RATIO);
   }
 
-  /** The counts are requests per step, and the pause's start and end are steps. */
-  private void assertBacklogIsRepaid(
-      int earlierCount, int laterCount, int pauseStart, int pauseEnd, boolean isFailing) {
-    AmplificationLimiter limiter = createLimiter();
-    long[] requestTotals = new long[3 * WINDOW_STEP_COUNT];
-    long[] attemptTotals = new long[requestTotals.length];
-    for (int step = 1; step < requestTotals.length; step++) {
-      clock.advance(STEP);
-      int requestCount = step < pauseEnd ? earlierCount : laterCount;
-      int attemptCount = 0;
-      for (int start = pauseStart; step == pauseEnd && start < pauseEnd; start++) {
-        attemptCount += sendRequests(limiter, earlierCount, STEP.multipliedBy(pauseEnd - start));
-      }
-      if (step < pauseStart || step >= pauseEnd) {
-        attemptCount += sendRequests(limiter, requestCount, Duration.ZERO);
-        attemptCount += isFailing ? acquireAllRetries(limiter) : 0;
-      }
-      requestTotals[step] = requestTotals[step - 1] + requestCount;
-      attemptTotals[step] = attemptTotals[step - 1] + attemptCount;
+  /**
+   * A surge that lasts under a second, or overloads the host, arrives unevenly and a little late.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 9, 25, 39})
+  void refusalsRepayTheDelayedAttemptsOfAShortSurge(int ageStepCount) {
+    Load load = new Load();
+    load.runSteadily(500, 1, /* isFailing= */ false);
+    load.advanceSteps(ageStepCount);
+    load.sendRequests(250, ageStepCount);
+    load.runSteadily(2 * WINDOW_STEP_COUNT, 1, /* isFailing= */ false);
+
+    assertThat(load.computeMaxRatio()).isLessThanOrEqualTo(1 + RETRY_RATIO);
+    // The bound needs 250 - 0.08 * 1,000 refusals.
+    assertThat(load.refusalCount).isBetween(170, 190);
+  }
+
+  /** The backlog of a sixtyfold surge exceeds all requests of the window after it. */
+  @Property(tries = 50, seed = "1")
+  void surgeLeavesNoMoreDebtThanTheEarlierRateRepays(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Load load = new Load();
+    load.runSteadily(random.nextInt(500, 1500), 1, /* isFailing= */ false);
+    load.runSteadily(random.nextInt(200), 60, /* isFailing= */ false);
+    load.runPause(random.nextInt(6, 200), 60, 0, /* isFailing= */ false);
+    load.runSteadily(2 * WINDOW_STEP_COUNT, 1, random.nextBoolean());
+
+    assertThat(load.computeMaxRatio()).isLessThanOrEqualTo(1 + RETRY_RATIO);
+  }
+
+  /** The balancer then sends every request to another process, whose window earns 80 attempts. */
+  @Test
+  void shortSurgeLeavesNoDebtThatNeedsRefusals() {
+    Load load = new Load();
+    load.runSteadily(500, 1, /* isFailing= */ false);
+    load.runSteadily(150, 60, /* isFailing= */ false);
+    load.runPause(50, 60, 0, /* isFailing= */ false);
+
+    assertThat(load.attemptCounts[load.step]).isBetween(70L, 85L);
+  }
+
+  @Test
+  void lastingRiseBehindASlowLinkLosesNothingAfterOneWindow() {
+    Load load = new Load();
+    load.runSteadily(2 * WINDOW_STEP_COUNT, 1, /* isFailing= */ false);
+    while (load.step < 4 * WINDOW_STEP_COUNT) {
+      load.refusalCount = load.step < 3 * WINDOW_STEP_COUNT + 100 ? 0 : load.refusalCount;
+      load.sendRequests(30, 12);
+      load.advanceSteps(1);
     }
 
-    for (int end = WINDOW_STEP_COUNT; end < requestTotals.length; end++) {
-      int start = end - WINDOW_STEP_COUNT;
-      assertThat((double) (attemptTotals[end] - attemptTotals[start]))
-          .isLessThanOrEqualTo(
-              (1.01 + RETRY_RATIO) * (double) (requestTotals[end] - requestTotals[start]));
+    assertThat(load.refusalCount).isZero();
+  }
+
+  @Test
+  void longPauseLosesLittleMoreThanTheBoundRequires() {
+    Load load = new Load();
+    load.runSteadily(WINDOW_STEP_COUNT, 10, /* isFailing= */ false);
+    load.runPause(300, 10, 0, /* isFailing= */ false);
+    load.runSteadily(2 * WINDOW_STEP_COUNT, 10, /* isFailing= */ false);
+
+    // The bound needs 3,000 - 0.08 * 10,000 refusals.
+    assertThat(load.refusalCount).isBetween(2150, 2400);
+  }
+
+  @Test
+  void pauseLosesNoMissIfMostRequestsAreHits() {
+    Load load = new Load();
+    load.advanceSteps(400);
+    for (int age = 400; age > 0; age--) {
+      load.recordHits(9, age);
+      load.sendRequests(1, age);
     }
+
+    assertThat(load.refusalCount).isZero();
+  }
+
+  /** The reads that the caller sheds are requests too, so the bound needs no refusal. */
+  @Test
+  void writesLoseNothingWhileAnOverloadedCallerShedsAllReads() {
+    Load load = new Load();
+    while (load.step < 2 * WINDOW_STEP_COUNT) {
+      boolean isShedding = load.step >= WINDOW_STEP_COUNT && load.step < WINDOW_STEP_COUNT + 800;
+      load.recordHits(isShedding ? 0 : 90, 70);
+      load.sendRequests(isShedding ? 1 : 10, 70);
+      load.advanceSteps(1);
+    }
+
+    assertThat(load.refusalCount).isZero();
+  }
+
+  @Test
+  void grantsNearlyTheWholeRatioAtSteadyRate() {
+    Load load = new Load();
+
+    assertThat(load.runSteadily(3 * WINDOW_STEP_COUNT, 10, /* isFailing= */ true))
+        .isBetween(2150, 2500);
+    assertThat(load.computeMaxRatio()).isBetween(1.072, 1 + RETRY_RATIO);
+  }
+
+  @Test
+  void requestWithoutAttemptPaysForOneRetry() {
+    Load load = new Load();
+    assertThat(load.sendAllRetries()).isZero();
+    for (int count = 0; count < 10; count++) {
+      load.recordHits(1, 0);
+      assertThat(load.sendAllRetries()).isEqualTo(1);
+      load.advanceSteps(10);
+    }
+  }
+
+  @Test
+  void refundedAttemptsAndRemovedRequestsDoNotCount() {
+    Load load = new Load();
+    load.sendRequests(1, 0);
+    load.limiter.refundFirstAttempt(0);
+    assertThat(load.sendAllRetries()).isEqualTo(1);
+
+    load.limiter.refundRetry();
+    assertThat(load.sendAllRetries()).isEqualTo(1);
+
+    load.limiter.refundRetry();
+    load.limiter.removeRequest(0);
+    assertThat(load.sendAllRetries()).isZero();
   }
 
   /** Random arrivals on a link of 0 to 500 ms, with or without as many retries as are granted. */
   @Property(tries = 30, seed = "1")
   void steadyLoadLosesNoFirstAttempt(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    AmplificationLimiter limiter = createLimiter();
+    Load load = new Load();
     int meanCount = random.nextInt(1, 6);
-    Duration age = Duration.ofMillis(random.nextInt(500));
+    int ageStepCount = random.nextInt(50);
     boolean isFailing = random.nextBoolean();
-    for (int step = 0; step < 3 * WINDOW_STEP_COUNT; step++) {
-      clock.advance(STEP);
-      int requestCount = random.nextInt(2 * meanCount + 1);
-      assertThat(sendRequests(limiter, requestCount, age)).isEqualTo(requestCount);
-      if (isFailing) {
-        acquireAllRetries(limiter);
-      }
+    while (load.step < 3 * WINDOW_STEP_COUNT) {
+      load.sendRequests(random.nextInt(2 * meanCount + 1), ageStepCount);
+      load.runSteadily(1, 0, isFailing);
     }
+
+    // From 400 ms on, chance can put more attempts in transit than a window of 1,000 requests
+    // earns.
+    assertThat(load.refusalCount).isLessThanOrEqualTo(ageStepCount < 40 ? 0 : 15);
   }
 
-  /**
-   * Batches that take up to 0.4 s to handle, between which another client sends single requests.
-   */
+  /** Batches take up to 50 ms to handle, and another client sends single requests between them. */
   @Property(tries = 50, seed = "1")
   void promptBatchesLoseNoFirstAttempt(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    AmplificationLimiter limiter = createLimiter();
+    Load load = new Load();
     int periodStepCount = random.nextInt(100, 1500);
-    for (int step = 0; step < 3 * WINDOW_STEP_COUNT; step++) {
-      clock.advance(STEP);
-      if (step % periodStepCount == 0) {
-        int batchSize = random.nextInt(20, 200);
-        assertThat(sendRequests(limiter, batchSize, Duration.ofMillis(random.nextInt(400))))
-            .isEqualTo(batchSize);
-      } else if (step % 10 == 0) {
-        assertThat(sendRequests(limiter, 1, Duration.ZERO)).isEqualTo(1);
+    while (load.step < 3 * WINDOW_STEP_COUNT) {
+      load.advanceSteps(1);
+      if (load.step % periodStepCount == 0) {
+        load.sendRequests(random.nextInt(20, 200), random.nextInt(6));
+      } else if (load.step % 10 == 0) {
+        load.sendRequests(1, 0);
       }
     }
+
+    assertThat(load.refusalCount).isZero();
   }
 
-  /** Each batch of 20 earns 1.8 retries, and is answered 40 ms after its attempts. */
+  /** A window that begins during the wait of one batch has 180 requests, and earns 14 attempts. */
   @Test
-  void batchesEarnRetries() {
-    AmplificationLimiter limiter = createLimiter();
-    Duration latency = Duration.ofMillis(40);
-    int retryCount = 0;
-    clock.advance(Duration.ofMillis(80));
+  void delayedBatchesKeepTheBoundAndLoseFewRequests() {
+    Load load = new Load();
     for (int second = 0; second < 60; second++) {
-      retryCount += acquireAllRetries(limiter);
-      for (int count = 0; count < 20; count++) {
-        limiter.tryAcquireFirstAttempt(0);
-      }
-      clock.advance(latency);
-      recordRequests(limiter, 20, true, latency);
-      clock.advance(Duration.ofSeconds(1).minus(latency));
+      load.advanceSteps(100);
+      load.sendRequests(20, 20);
     }
 
-    assertThat(retryCount).isGreaterThan(40);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {130, 300})
-  void retriesBetweenFrequentBatchesKeepTheBound(int periodMillis) {
-    assertBoundWithBatches(periodMillis);
+    assertThat(load.refusalCount).isLessThan(90);
+    assertThat(load.computeMaxRatio()).isLessThanOrEqualTo(1 + RETRY_RATIO);
   }
 
   /** A window that begins while a batch is in transit holds its attempts, but not its requests. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void retriesBetweenInfrequentBatchesKeepTheBound() {
-    assertBoundWithBatches(700);
-  }
-
-  private void assertBoundWithBatches(int periodMillis) {
-
-    AmplificationLimiter limiter = createLimiter();
-    Duration transit = Duration.ofMillis(20);
-    int[] requestCounts = new int[60_000];
-    int[] attemptCounts = new int[60_000];
-    for (int millis = 0; millis < 59_000; millis += periodMillis) {
-      requestCounts[millis] = 20;
-      attemptCounts[millis + 20] = acquireAllRetries(limiter);
-      for (int count = 0; count < 20; count++) {
-        attemptCounts[millis + 20] += limiter.tryAcquireFirstAttempt(0) ? 1 : 0;
-      }
-      clock.advance(transit.multipliedBy(2));
-      recordRequests(limiter, 20, true, transit.multipliedBy(2));
-      clock.advance(Duration.ofMillis(periodMillis).minus(transit.multipliedBy(2)));
-    }
-
-    double maxRatio = 0;
-    for (int start = 0; start < 48_000; start += 10) {
-      maxRatio =
-          Math.max(
-              maxRatio,
-              (double) Arrays.stream(attemptCounts, start, start + 10_000).sum()
-                  / Arrays.stream(requestCounts, start, start + 10_000).sum());
-    }
-    assertThat(maxRatio).isLessThanOrEqualTo(1.1);
-  }
-
-  /** The wait before the attempts spans the start of a bucket, and so does the one after them. */
   @ParameterizedTest
-  @ValueSource(ints = {10, 300})
-  void batchesThatWaitBrieflyEarnRetries(int replyMillis) {
-    AmplificationLimiter limiter = createLimiter();
-    Duration wait = Duration.ofMillis(15);
+  @ValueSource(ints = {13, 30, 70})
+  void retriesBetweenBatchesKeepTheBound(int periodStepCount) {
+    Load load = new Load();
+
+    int retryCount = countRetriesBetweenBatches(load, periodStepCount, 2);
+
+    assertThat(retryCount).isPositive();
+    assertThat(load.computeMaxRatio()).isLessThanOrEqualTo(1 + RETRY_RATIO);
+  }
+
+  private static int countRetriesBetweenBatches(Load load, int periodStepCount, int ageStepCount) {
     int retryCount = 0;
-    clock.advance(Duration.ofMillis(110));
-    for (int second = 0; second < 60; second++) {
-      retryCount += acquireAllRetries(limiter);
+    load.advanceSteps(28);
+    while (load.step < 6 * WINDOW_STEP_COUNT) {
+      retryCount += load.sendAllRetries();
+      load.sendRequests(20, ageStepCount);
+      load.advanceSteps(4);
       for (int count = 0; count < 20; count++) {
-        limiter.tryAcquireFirstAttempt(wait.toNanos());
+        load.limiter.recordReply(4 * STEP.toNanos());
       }
-      clock.advance(Duration.ofMillis(replyMillis));
-      recordRequests(limiter, 20, true, wait.plusMillis(replyMillis));
-      clock.advance(Duration.ofMillis(1000 - replyMillis));
+      load.advanceSteps(periodStepCount - 4);
     }
-
-    assertThat(retryCount).isBetween(40, 96);
+    return retryCount;
   }
 
-  /** The windows that begin in such a wait hold eleven batches' attempts for ten's requests. */
+  /** A pause of the service holds 300 attempts that were sent in time. */
   @Test
-  @ExpectedToFail(
-      value = "A batch that waits 100 ms for its attempts uses a whole window's credit",
-      withExceptions = AssertionError.class)
-  void batchesThatWaitLongEarnRetries() {
-    AmplificationLimiter limiter = createLimiter();
-    int retryCount = 0;
-    for (int second = 0; second < 60; second++) {
-      clock.advance(Duration.ofSeconds(1));
-      retryCount += acquireAllRetries(limiter);
-      sendRequests(limiter, 20, Duration.ofMillis(200));
+  void attemptsWithSlowRepliesReplaceRetries() {
+    Load load = new Load();
+    load.runSteadily(WINDOW_STEP_COUNT + 30, 10, /* isFailing= */ false);
+    for (int count = 0; count < 300; count++) {
+      load.limiter.recordReply(STEP.toNanos() * (30 - count / 10));
     }
 
-    assertThat(retryCount).isGreaterThan(40);
+    assertThat(300 + load.runSteadily(WINDOW_STEP_COUNT, 10, /* isFailing= */ true))
+        .isBetween(680, 800);
   }
 
-  /** A pause of the service holds attempts that were sent in time. */
-  @Test
-  void attemptsOfASteadyLoadWithLateRepliesReplaceRetries() {
-    AmplificationLimiter limiter = createLimiter();
-    for (int step = 0; step < WINDOW_STEP_COUNT; step++) {
-      sendRequests(limiter, 10, Duration.ZERO);
-      clock.advance(STEP);
-    }
-    for (int step = 0; step < 30; step++) {
-      for (int count = 0; count < 10; count++) {
-        limiter.tryAcquireFirstAttempt(0);
-      }
-      clock.advance(STEP);
-    }
-    for (int step = 30; step > 0; step--) {
-      recordRequests(limiter, 10, true, STEP.multipliedBy(step));
-    }
-
-    assertThat(300 + countSteadyRetries(limiter, 1)).isLessThanOrEqualTo(820);
-  }
-
-  @Test
-  void retriesOfASingleUserCostNoLaterFirstAttempt() {
-    AmplificationLimiter limiter = createLimiter();
-    recordRequests(limiter, 1, false, Duration.ZERO);
-    sendRequests(limiter, 1, Duration.ZERO);
-    assertThat(acquireAllRetries(limiter)).isPositive();
+  @ParameterizedTest
+  @ValueSource(ints = {2, 30})
+  void singleUserLosesNoFirstAttemptAfterARetry(int ageStepCount) {
+    Load load = new Load();
+    load.recordHits(1, 0);
+    load.sendRequests(1, 0);
+    assertThat(load.sendAllRetries()).isPositive();
 
     for (int count = 0; count < 20; count++) {
-      clock.advance(Duration.ofMillis(700));
-      assertThat(sendRequests(limiter, 1, Duration.ofMillis(20))).isEqualTo(1);
+      load.advanceSteps(70);
+      load.sendRequests(1, ageStepCount);
     }
+
+    assertThat(load.refusalCount).isZero();
   }
 
   @Test
-  void delayedFirstAttemptsMayUseTheCreditOfTheRestOfAWindow() {
-    AmplificationLimiter limiter = createLimiter();
-    countSteadyRetries(limiter, 1);
-    clock.advance(Duration.ofSeconds(1));
+  void delayedBurstPassesIfAWindowEarnsIt() {
+    Load load = new Load();
+    load.runSteadily(WINDOW_STEP_COUNT, 10, /* isFailing= */ false);
 
-    long grantedCount =
-        IntStream.range(0, 1000)
-            .filter(index -> limiter.tryAcquireFirstAttempt(Duration.ofSeconds(1).toNanos()))
-            .count();
+    load.sendRequests(600, 70);
 
-    assertThat(grantedCount).isBetween(650L, 720L);
-  }
-
-  @Test
-  void burstWithAShortDelayPasses() {
-    AmplificationLimiter limiter = createLimiter();
-    countSteadyRetries(limiter, 1);
-
-    for (int count = 0; count < 10_000; count++) {
-      assertThat(limiter.tryAcquireFirstAttempt(Duration.ofMillis(700).toNanos())).isTrue();
-    }
+    assertThat(load.refusalCount).isZero();
   }
 
   @Test
   void refusesInvalidArgumentsByName() {
+    ManualClock clock = new ManualClock();
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new AmplificationLimiter(Double.NaN, STEP, clock))
         .withMessageContaining("retryRatio");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new AmplificationLimiter(0, Duration.ZERO, clock))
         .withMessageContaining("window");
-  }
-
-  private AmplificationLimiter createLimiter() {
-    return new AmplificationLimiter(RETRY_RATIO, STEP.multipliedBy(WINDOW_STEP_COUNT), clock);
-  }
-
-  private int countSteadyRetries(AmplificationLimiter limiter, double windowShare) {
-    int retryCount = 0;
-    for (int step = 0; step < windowShare * WINDOW_STEP_COUNT; step++) {
-      recordRequests(limiter, 10, true, Duration.ZERO);
-      retryCount += acquireAllRetries(limiter);
-      clock.advance(STEP);
-    }
-    return retryCount;
-  }
-
-  private static void recordRequests(
-      AmplificationLimiter limiter, int requestCount, boolean wasAttempted, Duration age) {
-    for (int count = 0; count < requestCount; count++) {
-      limiter.recordRequest(wasAttempted, age.toNanos());
-    }
-  }
-
-  /** Returns how many of the requests were granted their first attempt. */
-  private static int sendRequests(AmplificationLimiter limiter, int requestCount, Duration age) {
-    int grantedCount = 0;
-    for (int count = 0; count < requestCount; count++) {
-      boolean isGranted = limiter.tryAcquireFirstAttempt(age.toNanos());
-      limiter.recordRequest(isGranted, age.toNanos());
-      grantedCount += isGranted ? 1 : 0;
-    }
-    return grantedCount;
-  }
-
-  private static int acquireAllRetries(AmplificationLimiter limiter) {
-    int retryCount = 0;
-    while (limiter.tryAcquireRetry()) {
-      retryCount++;
-    }
-    return retryCount;
   }
 }

@@ -64,7 +64,7 @@ public final class RunningNode implements RiderHandler {
     pollBudget =
         new PollBudget(
             settings.topology(), settings.cache().maxStalenessNanos(), environment.loop());
-    loadMeter = new LoadMeter(environment.loop(), metrics);
+    loadMeter = new LoadMeter(environment.loop(), metrics, settings.getStage(tier).cpuQuota());
     loadMeter.start();
     startService();
   }

@@ -115,6 +115,26 @@ class BookingOutcomeTest {
     }
   }
 
+  /** A window that begins during a batch has no room for a retry. */
+  @Test
+  void markedRepeatGetsTheOutcomeBetweenBatches() {
+    world.getNode(store).pause();
+    assertThat(sendRequest(REQUEST, RequestContext.DEFAULT)).isEqualTo(Refusal.OUTCOME_UNKNOWN);
+    world.getNode(store).resume();
+    world.runFor(SECONDS.toNanos(2));
+
+    for (int repeatCount = 0; repeatCount < 20; repeatCount++) {
+      for (int index = 0; index < 20; index++) {
+        startRequest(new ReadBooking(0, "none"), RequestContext.DEFAULT, new ArrayList<>());
+      }
+      world.runFor(SECONDS.toNanos(1));
+      for (int index = 0; index < 5; index++) {
+        assertThat(sendRequest(REQUEST, RequestContext.DEFAULT.asRetry()))
+            .isInstanceOf(BookingResult.class);
+      }
+    }
+  }
+
   @Test
   void markedRepeatStillNeedsCreditWhileRequestsFail() {
     world.getNode(store).pause();

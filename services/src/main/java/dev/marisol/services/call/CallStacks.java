@@ -113,14 +113,15 @@ public final class CallStacks {
         handler.handle(request, context, responder);
         return;
       }
+      bound.recordRequest(context, request instanceof ReadAvailability);
       handler.handle(
           request,
           context,
           reply -> {
             // A request that was not forwarded goes to another node as an original, and counts
             // there.
-            if (reply != Refusal.NOT_FORWARDED) {
-              bound.recordRequest(context, request instanceof ReadAvailability);
+            if (reply == Refusal.NOT_FORWARDED) {
+              bound.removeRequest(context);
             }
             responder.reply(reply);
           });

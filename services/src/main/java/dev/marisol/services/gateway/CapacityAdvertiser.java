@@ -55,6 +55,7 @@ final class CapacityAdvertiser {
   private KeyRouter router;
   private long advertisedCapacity;
   private double unsaturatedCapacity;
+  private boolean hasUnsaturatedSurvey;
   private long surveyedNanos;
   private int sampleCount;
   private double meanStoreCapacity;
@@ -116,7 +117,8 @@ final class CapacityAdvertiser {
       double capacity = survey.getAnswerRate() / Math.min(1, utilization);
       // Recovery is promised from the end of a trigger, so a slowed store must not set the bound.
       // Nor may a survey without answers, in which the gateways were too busy to report.
-      if (capacity > 0 && (utilization < SATURATED_UTILIZATION || unsaturatedCapacity == 0)) {
+      if (capacity > 0 && (utilization < SATURATED_UTILIZATION || !hasUnsaturatedSurvey)) {
+        hasUnsaturatedSurvey = utilization < SATURATED_UTILIZATION;
         unsaturatedCapacity =
             new RefillBound(caches, router)
                 .limitCapacity(

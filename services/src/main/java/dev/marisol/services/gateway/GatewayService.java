@@ -70,7 +70,7 @@ public final class GatewayService implements Service, CacheHolder {
     this.routes = new RouteReporter(controls.calls().wrapBookingTier(bookingTier));
     this.forwarder =
         controls.calls().hasBudget()
-            ? new RepeatClassifier(settings.topology(), controls.balancing(), loop, routes::call)
+            ? new RepeatClassifier(settings.riderTimeoutNanos(), loop, routes::call)
             : routes::call;
     // The clock sets restarts apart. Drawing from the node's generator would shift its sequence.
     this.requestIds =

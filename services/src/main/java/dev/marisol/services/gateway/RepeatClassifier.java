@@ -1,35 +1,23 @@
 package dev.marisol.services.gateway;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.marisol.controls.NanoClock;
 import dev.marisol.controls.RequestContext;
-import dev.marisol.controls.routing.EndpointSelector.Balancing;
 import dev.marisol.runtime.Message;
 import dev.marisol.runtime.rpc.RequestHandler;
 import dev.marisol.runtime.rpc.Responder;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.RiderRequest;
-import dev.marisol.services.settings.Placement;
-import dev.marisol.services.settings.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
- * Lets a rider learn the outcome of a booking whose booking node has too few requests to earn a
- * retry. While the chain is healthy, the rider's marked repeat is forwarded as a request of its
- * own. See journal/marked-repeat-on-a-quiet-chain.md.
+ * Lets a rider learn the outcome of a booking even if its booking node earns no retry, as on a
+ * quiet chain. A marked repeat that comes after the booking's own request must have ended is a new
+ * request, so it is forwarded as an original while the chain is healthy. See
+ * journal/marked-repeat-on-a-quiet-chain.md.
  */
 final class RepeatClassifier implements RequestHandler {
-  private static final long WINDOW_NANOS = SECONDS.toNanos(10);
-
-  /** In one window, this many requests earn a booking node one retry, with a margin. */
-  private static final int REQUESTS_PER_RETRY = 16;
-
-  /** Longer than the hedges and retries of one request last, which must stay within the budget. */
+  /** Longer than a rider waits before its next retry, so a wave of retries stays marked. */
   private static final long MIN_HEALTHY_NANOS = 2 * Refusal.RETRY_AFTER_NANOS;
 
   private static final int MAX_FAILED_BOOKINGS = 1024;
@@ -37,46 +25,18 @@ final class RepeatClassifier implements RequestHandler {
   private final NanoClock clock;
   private final RequestHandler next;
 
-  private final Topology topology;
-
-  /** One for each booking node if keys have affinity, and otherwise one for them all. */
-  private final List<RequestTimes> requestTimes;
+  /** The time from a booking's first failure in which its retries may belong to one request. */
+  private final long requestLifetimeNanos;
 
   /** When each booking first failed at this gateway, by the hash of its key and id. */
   private final Int2LongLinkedOpenHashMap firstFailureTimes = new Int2LongLinkedOpenHashMap();
 
   private long failureNanos;
 
-  /** A ring of the times of the latest original requests. */
-  private static final class RequestTimes {
-    private final long[] times;
-    private int oldestIndex;
-
-    RequestTimes(int size, long nowNanos) {
-      times = new long[size];
-      Arrays.fill(times, nowNanos - WINDOW_NANOS);
-    }
-
-    void addRequest(long startNanos) {
-      times[oldestIndex] = startNanos;
-      oldestIndex = (oldestIndex + 1) % times.length;
-    }
-
-    boolean isQuietAt(long nowNanos) {
-      return nowNanos - times[oldestIndex] >= WINDOW_NANOS;
-    }
-  }
-
-  RepeatClassifier(Topology topology, Balancing balancing, NanoClock clock, RequestHandler next) {
+  RepeatClassifier(long riderTimeoutNanos, NanoClock clock, RequestHandler next) {
     this.clock = clock;
     this.next = next;
-    this.topology = topology;
-    int ringCount = balancing == Balancing.AFFINITY ? topology.bookingNodes() : 1;
-    int ringSize = REQUESTS_PER_RETRY * topology.bookingNodes() / ringCount;
-    requestTimes =
-        Stream.generate(() -> new RequestTimes(ringSize, clock.nanoTime()))
-            .limit(ringCount)
-            .toList();
+    requestLifetimeNanos = Math.max(riderTimeoutNanos, MIN_HEALTHY_NANOS);
     failureNanos = clock.nanoTime();
   }
 
@@ -84,9 +44,6 @@ final class RepeatClassifier implements RequestHandler {
   public void handle(Message request, RequestContext context, Responder responder) {
     long startNanos = context.deadline().getStartNanos();
     boolean isOriginal = !context.isRetry() || isLateRepeat(request, startNanos);
-    if (isOriginal) {
-      getRequestTimes(request).addRequest(startNanos);
-    }
     next.handle(
         request,
         new RequestContext(context.deadline(), context.priority(), !isOriginal),
@@ -98,19 +55,11 @@ final class RepeatClassifier implements RequestHandler {
         });
   }
 
-  private RequestTimes getRequestTimes(Message request) {
-    return requestTimes.get(
-        requestTimes.size() > 1 && request instanceof RiderRequest riderRequest
-            ? Placement.getBookingNode(riderRequest.key(), topology)
-            : 0);
-  }
-
   private boolean isLateRepeat(Message request, long startNanos) {
-    return getRequestTimes(request).isQuietAt(startNanos)
-        && startNanos - failureNanos >= MIN_HEALTHY_NANOS
+    return startNanos - failureNanos >= MIN_HEALTHY_NANOS
         && request instanceof RiderRequest.BookSeat booking
         && startNanos - firstFailureTimes.getOrDefault(hashBooking(booking), startNanos)
-            >= MIN_HEALTHY_NANOS;
+            >= requestLifetimeNanos;
   }
 
   private void recordFailure(Message request, boolean isOriginal) {

@@ -32,16 +32,19 @@ public record ChainSettings(
    * @param capacity requests per second of one node or one shard, or 0 if only the CPU limits it
    * @param serviceTimeNanos the nominal mean service time; 1 ms outside the store
    * @param maxConcurrency the static pool of a node without controls, or {@code Integer.MAX_VALUE}
+   * @param cpuQuota the cores of one node, as a process reads them from its control group, or 0
+   *     without a quota. A {@code cpu_limit} fault does not show here
    */
   public record Stage(
       double capacity,
       long serviceTimeNanos,
       int maxConcurrency,
       long queueTimeoutNanos,
-      CostModel costs) {
+      CostModel costs,
+      double cpuQuota) {
     public Stage(
         double capacity, long serviceTimeNanos, int maxConcurrency, long queueTimeoutNanos) {
-      this(capacity, serviceTimeNanos, maxConcurrency, queueTimeoutNanos, CostModel.DEFAULT);
+      this(capacity, serviceTimeNanos, maxConcurrency, queueTimeoutNanos, CostModel.DEFAULT, 0);
     }
   }
 

@@ -23,17 +23,21 @@ public final class LoadMeter {
       long servedCount,
       long busyNanos,
       long loopBusyNanos,
+      long backoffNanos,
       long answerCount) {}
 
   private final EventLoop loop;
   private final Metrics metrics;
+  private final double cpuQuota;
   private final ArrayDeque<Totals> samples = new ArrayDeque<>();
   private double arrivalRate;
   private double capacity;
   private double cpuCapacity = Double.POSITIVE_INFINITY;
   private double answerRate;
 
-  public LoadMeter(EventLoop loop, Metrics metrics) {
+  /** Creates the meter of a node that may use {@code cpuQuota} cores, or any number if it is 0. */
+  public LoadMeter(EventLoop loop, Metrics metrics, double cpuQuota) {
+    this.cpuQuota = cpuQuota;
     this.loop = loop;
     this.metrics = metrics;
     metrics.bind(
@@ -67,8 +71,8 @@ public final class LoadMeter {
             metrics.getValue(Metric.REQUESTS),
             metrics.getValue(Metric.SERVED),
             metrics.getValue(Metric.BUSY_NANOS),
-            // A loop that sleeps to avoid stalls has no CPU to spare.
-            loop.getBusyNanos() + loop.getBackoffNanos(),
+            loop.getBusyNanos(),
+            loop.getBackoffNanos(),
             metrics.getValue(Metric.RIDER_ANSWERS));
     if (!samples.isEmpty()) {
       Totals oldest = samples.remove();
@@ -83,13 +87,25 @@ public final class LoadMeter {
       long servedCount = newest.servedCount() - oldest.servedCount();
       if (servedCount > 0 && newest.busyNanos() > oldest.busyNanos()) {
         capacity = 1e9 * servedCount / (newest.busyNanos() - oldest.busyNanos());
-        long loopBusyNanos = newest.loopBusyNanos() - oldest.loopBusyNanos();
-        cpuCapacity =
-            loopBusyNanos > MIN_LOOP_UTILIZATION * spanNanos
-                ? 1e9 * servedCount / loopBusyNanos
-                : Double.POSITIVE_INFINITY;
+        double utilization = computeCpuUtilization(oldest, newest);
+        cpuCapacity = 1e9 * servedCount / (utilization * spanNanos);
       }
     }
     samples.add(newest);
+  }
+
+  /**
+   * Returns the share of its available CPU that the loop has used, or 0 if that is unknown. The CPU
+   * time per request only falls as the load rises, so dividing by this share errs on the low side.
+   */
+  private double computeCpuUtilization(Totals oldest, Totals newest) {
+    double spanNanos = (double) (newest.timeNanos() - oldest.timeNanos());
+    double busyShare = (double) (newest.loopBusyNanos() - oldest.loopBusyNanos()) / spanNanos;
+    // A loop that sleeps to avoid stalls has no CPU to spare, whatever its quota.
+    double loopShare =
+        busyShare + (double) (newest.backoffNanos() - oldest.backoffNanos()) / spanNanos;
+    // The busy time includes the stops of a throttled process, so it can exceed the quota.
+    double quotaShare = cpuQuota > 0 ? Math.min(1, busyShare / cpuQuota) : 0;
+    return Math.max(quotaShare, loopShare > MIN_LOOP_UTILIZATION ? loopShare : 0);
   }
 }

@@ -58,7 +58,7 @@ class RetryCreditTest {
 
   /** Of 50 retries at one instant, a node with credit sends the eight that it may borrow. */
   @ParameterizedTest
-  @CsvSource({"false, UNAVAILABLE, 8", "true, UNAVAILABLE, 0", "false, NOT_FORWARDED, 0"})
+  @CsvSource({"false, UNAVAILABLE, 11", "true, UNAVAILABLE, 0", "false, NOT_FORWARDED, 0"})
   void bookingNodeEarnsStoreAttemptsOnlyFromOriginalsThatItForwards(
       boolean isRetry, Refusal reply, int expectedAttemptCount) {
     Environment store = world.getNode(STORE_INDEX).start();

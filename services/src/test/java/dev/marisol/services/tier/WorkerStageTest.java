@@ -421,7 +421,8 @@ class WorkerStageTest {
             MILLISECONDS.toNanos(serviceMillis),
             Integer.MAX_VALUE,
             queueTimeoutNanos,
-            costs);
+            costs,
+            0);
     DeadlinePolicy deadlines =
         admission.equals(AdmissionPolicy.UNLIMITED)
             ? DeadlinePolicy.PER_ATTEMPT

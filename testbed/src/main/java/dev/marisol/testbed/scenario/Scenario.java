@@ -263,6 +263,7 @@ public record Scenario(
         (isStore ? store.serviceTime() : TIER_SERVICE_TIME).toNanos(),
         maxConcurrency,
         queueTimeout.toNanos(),
-        isStore ? store.costs() : CostModel.DEFAULT);
+        isStore ? store.costs() : CostModel.DEFAULT,
+        cpuLimits.getOrDefault(tier, 0.0));
   }
 }

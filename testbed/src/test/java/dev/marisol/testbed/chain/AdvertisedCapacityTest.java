@@ -134,9 +134,7 @@ class AdvertisedCapacityTest {
     }
   }
 
-  /** No signal shows a quota before it has throttled a node. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void eightyPercentOfItIsServedByAGatewayWhoseQuotaWasUnused() throws Exception {
     String keys =
         """

@@ -495,7 +495,6 @@ class BrokenPromisesTest {
 
   /** A window of about 20 requests fits two retries, and one of 19 does not. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void retriesAtTwoBookingsPerSecondKeepTheBoundOnStoreAttempts() throws Exception {
     for (int seed = 1; seed <= 4; seed++) {
       assertPromiseHolds(
@@ -513,9 +512,8 @@ class BrokenPromisesTest {
     }
   }
 
-  /** The rate falls seconds after the backlog, and the few refusals do not repay it. */
+  /** The rate falls seconds after the backlog, when little of the window is left to repay it. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void slowLinkSecondsBeforeASurgeEndsKeepsTheBoundOnStoreAttempts() throws Exception {
     assertPromiseHolds(
         Promise.AMPLIFICATION,
