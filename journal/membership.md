@@ -58,7 +58,7 @@ talks to every booking node. Only larger steps keep the peers few.
 The ranges depend on the order of the resizes, so they travel in the value. Computing them from the count alone was considered: from
 31 to 32 nodes, starting at 16, it would move about a quarter of the keys where 3% suffice.
 
-A lookup is one multiply-free table read and usually one comparison (`RangeTable`).
+A lookup is one table read and usually one comparison (`RangeTable`).
 
 ## How a node adopts a version
 
