@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpCommand.class,
       FaultCommand.class,
       ControlsCommand.class,
+      ScaleCommand.class,
       StatusCommand.class,
       RetireCommand.class,
       BackupCommand.class,

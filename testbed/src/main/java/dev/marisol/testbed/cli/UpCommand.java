@@ -12,6 +12,7 @@ import dev.marisol.testbed.up.BackupDirectory;
 import dev.marisol.testbed.up.ClusterData;
 import dev.marisol.testbed.up.DataLayout;
 import dev.marisol.testbed.up.InteractiveCluster;
+import dev.marisol.testbed.up.LiveScaling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
@@ -61,7 +63,13 @@ final class UpCommand implements Callable<Integer> {
     // The scenario's faults are not applied, so they may name nodes that this topology lacks.
     ScenarioDocument document = loadDocument().withoutFaults();
     Scenario scenario =
-        hostOptions != null ? document.resolve() : resolveForDirectory(document, out);
+        LiveScaling.addSpares(
+            hostOptions != null ? document.resolve() : resolveForDirectory(document, out));
+    if (hostOptions != null && !scenario.autoscalers().isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "up --hosts runs no autoscaler; add --set 'autoscaler={}', and use marisol scale");
+    }
     ControlLists.validateSets(spec.commandLine(), List.of(controls), scenario, false);
     HostList hosts =
         hostOptions == null

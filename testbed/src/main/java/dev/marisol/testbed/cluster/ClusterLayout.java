@@ -67,7 +67,7 @@ public record ClusterLayout(
     List<Integer> hostsByNode = hosts.assignNodes(topology);
     List<NodeAddress> addresses = new ArrayList<>();
     for (int node = 0; node < topology.countSlots(); node++) {
-      int port = hosts.getFirstNodePort(node);
+      int port = hosts.getFirstPort(topology, node);
       addresses.add(
           new NodeAddress(hosts.names().get(hostsByNode.get(node)), port, port + 1, port + 2));
     }
@@ -85,10 +85,11 @@ public record ClusterLayout(
 
   /** Returns the base URL of the rider API of each gateway that {@code router} gives traffic. */
   public List<String> listGatewayUrls(KeyRouter router) {
-    return router.listServingNodes(Tier.GATEWAY).stream()
-        .map(addresses::get)
-        .map(gateway -> ClusterFile.formatUrl(gateway.host(), gateway.tierPort()))
-        .toList();
+    return router.listServingNodes(Tier.GATEWAY).stream().map(this::getGatewayUrl).toList();
+  }
+
+  public String getGatewayUrl(int node) {
+    return ClusterFile.formatUrl(addresses.get(node).host(), addresses.get(node).tierPort());
   }
 
   public boolean isLocal(int node) {
@@ -101,7 +102,12 @@ public record ClusterLayout(
 
   /** Returns the nodes with which {@code host} starts. */
   public List<Integer> listNodes(int host) {
-    return IntStream.range(0, initialNodeCount)
+    return listSlots(host).stream().filter(node -> node < initialNodeCount).toList();
+  }
+
+  /** Returns the nodes and the spares of {@code host}. */
+  public List<Integer> listSlots(int host) {
+    return IntStream.range(0, hostsByNode.size())
         .filter(node -> hostsByNode.get(node) == host)
         .boxed()
         .toList();

@@ -145,6 +145,11 @@ public final class ProcessCluster implements ClusterControl, Closeable {
     return layout.listLocalNodes();
   }
 
+  /** Returns this host's nodes and spares. */
+  public List<Integer> listLocalSlots() {
+    return layout.listSlots(layout.hostIndex());
+  }
+
   /** Returns the pid of each node's latest process, which may have exited. Thread-safe. */
   public Map<Integer, Long> getPids() {
     Map<Integer, Long> pids = new TreeMap<>();

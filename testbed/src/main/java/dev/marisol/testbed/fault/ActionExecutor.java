@@ -2,6 +2,7 @@ package dev.marisol.testbed.fault;
 
 import dev.marisol.checker.events.Event;
 import dev.marisol.node.assembly.NodeConditions;
+import dev.marisol.services.membership.HashRanges;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.testbed.scenario.Action;
@@ -14,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Applies an operator's actions to a cluster. Confined to the runner's event loop. */
 public final class ActionExecutor {
@@ -58,18 +60,39 @@ public final class ActionExecutor {
         .thenApply(injector::selectExistingNodes)
         .thenCompose(
             nodes -> {
-              eventSink.accept(
-                  timeNanos ->
-                      new Event.ActionStarted(
-                          timeNanos,
-                          actionIndex,
-                          action.getLabel(),
-                          newControls,
-                          List.copyOf(nodes)));
+              recordStart(actionIndex, action, newControls, nodes);
               return applyAction(actionIndex, action, duration, nodes);
             })
-        .thenRun(
-            () -> eventSink.accept(timeNanos -> new Event.ActionEnded(timeNanos, actionIndex)));
+        .thenRun(() -> recordEnd(actionIndex));
+  }
+
+  /** Executes a {@code scale} action whose nodes and {@code ranges} one host has chosen for all. */
+  public CompletableFuture<Void> resizeTier(int actionIndex, Tier tier, HashRanges ranges) {
+    recordStart(
+        actionIndex,
+        new Action.Scale(Duration.ZERO, tier, ranges.listOwners().size()),
+        null,
+        Set.of());
+    return injector
+        .getScaler()
+        .setHomeRanges(getStartKey(actionIndex), tier, ranges)
+        .thenRun(() -> recordEnd(actionIndex));
+  }
+
+  private void recordStart(
+      int actionIndex, Action action, @Nullable String newControls, Set<Integer> nodes) {
+    eventSink.accept(
+        timeNanos ->
+            new Event.ActionStarted(
+                timeNanos, actionIndex, action.getLabel(), newControls, List.copyOf(nodes)));
+  }
+
+  private void recordEnd(int actionIndex) {
+    eventSink.accept(timeNanos -> new Event.ActionEnded(timeNanos, actionIndex));
+  }
+
+  private static String getStartKey(int actionIndex) {
+    return "action/" + actionIndex + "/started";
   }
 
   private CompletableFuture<Void> applyAction(
@@ -93,7 +116,7 @@ public final class ActionExecutor {
         Action.Scale scale = (Action.Scale) action;
         yield injector
             .getScaler()
-            .resizeTier("action/" + actionIndex + "/started", scale.tier(), scale.count());
+            .resizeTier(getStartKey(actionIndex), scale.tier(), scale.count());
       }
     };
   }

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Set;
@@ -55,7 +56,7 @@ public final class Autoscaler {
 
   private boolean isStopped;
 
-  public Autoscaler(
+  private Autoscaler(
       AutoscalerSettings settings,
       Scenario scenario,
       EventLoop loop,
@@ -72,6 +73,18 @@ public final class Autoscaler {
     maxBusyShare = scenario.getCapacity(tier) > 0 ? 1 : Math.min(1, scenario.getCpuLimit(tier));
     requestedCount = topology.countNodes(tier);
     recommendations.add(requestedCount);
+  }
+
+  /** Returns the autoscalers of {@code scenario}, which have not started. */
+  public static List<Autoscaler> createAll(
+      Scenario scenario,
+      EventLoop loop,
+      HostGroup hosts,
+      LatestSamples samples,
+      ClusterScaler scaler) {
+    return scenario.autoscalers().stream()
+        .map(settings -> new Autoscaler(settings, scenario, loop, hosts, samples, scaler))
+        .toList();
   }
 
   /** Starts the rounds, which count from {@code timeZeroNanos} on the loop's clock. */

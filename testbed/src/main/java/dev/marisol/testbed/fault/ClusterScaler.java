@@ -70,7 +70,7 @@ public final class ClusterScaler {
   private final BitSet existingNodes = new BitSet();
 
   private ChainSettings settings;
-  private ChainMembership membership;
+  private volatile ChainMembership membership;
 
   ClusterScaler(ChainSettings settings, EventLoop loop, HostGroup hosts, Processes processes) {
     this.settings = settings;
@@ -88,6 +88,7 @@ public final class ClusterScaler {
     listeners.add(listener);
   }
 
+  /** Returns the latest version. Thread-safe. */
   public ChainMembership getMembership() {
     return membership;
   }

@@ -400,7 +400,7 @@ public final class FaultInjector {
 
     private void recordPresence(int node) {
       boolean isPresent = stopCounts[node] == (topology.isSpare(node) ? -1 : 0);
-      if (cluster.isLocal(node)) {
+      if (cluster.isLocal(node) || hosts.recordsAllNodes()) {
         eventSink.accept(timeNanos -> new Event.PresenceChanged(timeNanos, node, isPresent));
       }
     }

@@ -30,6 +30,11 @@ public interface HostGroup {
     return waitForHosts(key);
   }
 
+  /** Returns whether each host records the nodes of all hosts, and not only its own. */
+  default boolean recordsAllNodes() {
+    return false;
+  }
+
   default boolean isOnHost(int node, int hostIndex) {
     return hostIndex == 0;
   }

@@ -3,6 +3,7 @@ package dev.marisol.testbed.hosts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.marisol.node.process.NodeAddress;
+import dev.marisol.services.membership.ChainMembership;
 import dev.marisol.services.settings.ControlSet;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -121,14 +122,15 @@ public record HostList(
           "--hosts must have a host for each of topology.replicas = %d, got %d"
               .formatted(topology.replicas(), names.size()));
     }
-    int maxBasePort =
-        PORT_COUNT
-            - (getFirstNodePort(topology.countSlots() + topology.countNodes(Tier.STORE))
-                - basePort);
+    int endPort =
+        IntStream.range(topology.countNodes(), topology.countSlots())
+            .map(spare -> getFirstPort(topology, spare) + PORTS_PER_NODE)
+            .reduce(getFirstNodePort(countFixedPortGroups(topology)), Math::max);
+    int maxBasePort = PORT_COUNT - (endPort - basePort);
     if (basePort < MIN_PORT || basePort > maxBasePort) {
       throw new IllegalArgumentException(
           "--base-port must be from %d to %d for %d nodes, got %d"
-              .formatted(MIN_PORT, maxBasePort, topology.countSlots(), basePort));
+              .formatted(MIN_PORT, maxBasePort, topology.countNodes(), basePort));
     }
   }
 
@@ -146,10 +148,30 @@ public record HostList(
     int port =
         getFirstNodePort(
             ReplicaLocations.usesSecondPorts(generation)
-                ? topology.countSlots() + topology.getTierIndex(node)
+                ? topology.countNodes() + topology.getTierIndex(node)
                 : node);
     return new NodeAddress(
         names.get(ReplicaLocations.getHost(generation)), port, port + 1, port + 2);
+  }
+
+  /**
+   * Returns the first port of {@code node}. The spares follow the replicas' second ports, with the
+   * tiers in turn, so that a chain that grows little uses few further ports.
+   */
+  public int getFirstPort(Topology topology, int node) {
+    if (!topology.isSpare(node)) {
+      return getFirstNodePort(node);
+    }
+    Tier tier = topology.getTier(node);
+    int spareIndex = topology.getTierIndex(node) - topology.countNodes(tier);
+    return getFirstNodePort(
+        countFixedPortGroups(topology)
+            + spareIndex * ChainMembership.TIERS.size()
+            + ChainMembership.TIERS.indexOf(tier));
+  }
+
+  private static int countFixedPortGroups(Topology topology) {
+    return topology.countNodes() + topology.countNodes(Tier.STORE);
   }
 
   public int getFirstNodePort(int node) {

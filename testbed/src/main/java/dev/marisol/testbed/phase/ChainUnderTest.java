@@ -69,17 +69,12 @@ public final class ChainUnderTest implements SystemUnderTest {
     nodes = new NodeBroadcast(scenario.topology(), cluster, injector::isRunning);
     injector.getScaler().addListener(context.load()::setMembership);
     autoscalers =
-        scenario.autoscalers().stream()
-            .map(
-                settings ->
-                    new Autoscaler(
-                        settings,
-                        scenario,
-                        context.loop(),
-                        context.hosts(),
-                        context.recorder().getLatestSamples(),
-                        injector.getScaler()))
-            .toList();
+        Autoscaler.createAll(
+            scenario,
+            context.loop(),
+            context.hosts(),
+            context.recorder().getLatestSamples(),
+            injector.getScaler());
     for (Autoscaler autoscaler : autoscalers) {
       context
           .recorder()

@@ -15,9 +15,11 @@ import dev.marisol.checker.samples.SampledMetric;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -95,14 +97,20 @@ public final class LivePage {
             .toList();
     List<Fault> activeFaults =
         faults.stream().filter(fault -> fault.endNanos() >= nowNanos).toList();
+    List<Integer> presentNodes = listPresentNodes(nowNanos);
+    Map<String, Double> probeMillisByGateway = new LinkedHashMap<>(probes.findSlowestProbes());
+    probeMillisByGateway
+        .keySet()
+        .retainAll(presentNodes.stream().map(node -> run.nodes().get(node).name()).toList());
     LiveStatus status =
         new LiveStatus(
             run,
             controls,
             figures.measureInterval(
                 Interval.createEndingAt(endSecond * Nanos.SECOND, STATUS_SECONDS * Nanos.SECOND)),
+            Set.copyOf(presentNodes),
             listSilentNodes(nowNanos),
-            probes.findSlowestProbes(),
+            probeMillisByGateway,
             activeFaults.stream().map(Fault::getLabel).toList(),
             activeFaults.stream().anyMatch(this::delaysRiderReplies));
     List<Band> bands =
@@ -155,9 +163,15 @@ public final class LivePage {
   }
 
   private List<String> listSilentNodes(long nowNanos) {
-    return IntStream.range(0, run.nodes().size())
+    return listPresentNodes(nowNanos).stream()
         .filter(node -> !samples.getSeries(node, SampledMetric.REQUESTS).isSampledAt(nowNanos))
-        .mapToObj(node -> run.nodes().get(node).name())
+        .map(node -> run.nodes().get(node).name())
         .toList();
+  }
+
+  private List<Integer> listPresentNodes(long nowNanos) {
+    return samples
+        .getPresence()
+        .filterPresent(IntStream.range(0, run.nodes().size()).boxed().toList(), nowNanos);
   }
 }

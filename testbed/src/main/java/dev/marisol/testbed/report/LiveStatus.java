@@ -5,6 +5,7 @@ import dev.marisol.checker.result.Figure;
 import dev.marisol.checker.result.Figures;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.DoublePredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  * are taken as complete only while every gateway reports and answers its probes promptly.
  *
  * @param figures those of the last few seconds
+ * @param presentNodes the nodes that scaling and drains have left in the chain
  * @param silentNodes the nodes that have stopped sending samples
  * @param probeMillisByGateway the slowest recent probe of each gateway, infinite if one failed
  * @param delaysReplies whether a fault delays answers after a gateway has counted them
@@ -24,6 +26,7 @@ record LiveStatus(
     RunDescription run,
     String controls,
     Figures figures,
+    Set<Integer> presentNodes,
     List<String> silentNodes,
     Map<String, Double> probeMillisByGateway,
     List<String> activeFaults,
@@ -99,7 +102,8 @@ record LiveStatus(
 
   /** A gateway counts no request that it does not read, and reports no count while it is silent. */
   private boolean hasCompleteCounts() {
-    List<Integer> gateways = run.findNodes(RunDescription.Tier.GATEWAY);
+    List<Integer> gateways =
+        run.findNodes(RunDescription.Tier.GATEWAY).stream().filter(presentNodes::contains).toList();
     return countRunning(gateways) == gateways.size()
         && listGateways(millis -> millis > SLOW_PROBE_MILLIS).isEmpty();
   }
@@ -123,7 +127,7 @@ record LiveStatus(
                 "slowest probe of a gateway", Formats.formatMillis(slowestProbeMillis)),
             new Page.KeyFigure(
                 "nodes that report",
-                (run.nodes().size() - silentNodes.size()) + " of " + run.nodes().size())),
+                (presentNodes.size() - silentNodes.size()) + " of " + presentNodes.size())),
         List.of(),
         List.of(),
         List.of());
@@ -153,6 +157,7 @@ record LiveStatus(
 
   private long countRunning(List<Integer> nodes) {
     return nodes.stream()
+        .filter(presentNodes::contains)
         .filter(node -> !silentNodes.contains(run.nodes().get(node).name()))
         .count();
   }

@@ -95,6 +95,11 @@ public record ResourceEstimate(double cores, long processMemoryBytes, long memor
                     + Math.max(garbageBytes, stormRate * STORM_BYTES_PER_REQUEST_RATE)));
   }
 
+  /** Returns how many idle nodes and their runner fit in the memory of {@code machine}. */
+  public static long countFittingNodes(Machine machine) {
+    return (machine.memoryBytes() - RUNNER_BYTES) / NODE_BYTES;
+  }
+
   public boolean fits(Machine machine) {
     return cores <= machine.cores() && memoryBytes <= machine.memoryBytes();
   }

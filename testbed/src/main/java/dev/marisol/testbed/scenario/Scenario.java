@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +126,35 @@ public record Scenario(
   /** Returns the text of a self-contained scenario file that loads to an equal scenario. */
   public String yaml() {
     return text.toString();
+  }
+
+  /** Returns this scenario with other spares, for a chain that is scaled by command. */
+  public Scenario withSpares(ToIntFunction<Tier> maxCountOfTier) {
+    return new Scenario(
+        name,
+        description,
+        seed,
+        duration,
+        recoveryWindow,
+        scale,
+        requestWeight,
+        topology.withMaxCounts(maxCountOfTier),
+        inventory,
+        workload,
+        rider,
+        gateway,
+        booking,
+        cache,
+        store,
+        cpuLimits,
+        trigger,
+        faults,
+        actions,
+        autoscalers,
+        controlParameters,
+        expectations,
+        service,
+        text);
   }
 
   /** Returns the popularity of the keys before any day is released. */

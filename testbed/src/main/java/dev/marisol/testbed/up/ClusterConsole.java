@@ -29,6 +29,7 @@ final class ClusterConsole {
   private final LocalNodes nodes;
   private final LiveFaults faults;
   private final ActionExecutor actions;
+  private final LiveScaling scaling;
   private final ConflictMonitor conflicts;
   private final RepairCoordinator repairs;
   private final OtherHosts otherHosts;
@@ -62,6 +63,11 @@ final class ClusterConsole {
             injector);
     faults = new LiveFaults(scenario, nodes, otherHosts);
     actions = new ActionExecutor(scenario, controls, injector, group.getRecorder()::recordEvent);
+    scaling = new LiveScaling(scenario, layout, nodes, actions, () -> nextActionIndex++);
+  }
+
+  LiveScaling getScaling() {
+    return scaling;
   }
 
   LiveFaults getFaults() {
@@ -97,13 +103,19 @@ final class ClusterConsole {
     if (request instanceof ControlRequest.SetRetired change) {
       return otherHosts.refreshReports().thenApply(reports -> setRetired(change));
     }
+    if (request instanceof ControlRequest.ScaleTier change) {
+      return otherHosts
+          .refreshReports()
+          .thenCompose(
+              reports -> {
+                requireUnexpired(change.expiryNanos());
+                requireDirectory();
+                return scaling.scaleTier(change.tier(), change.count(), reports);
+              });
+    }
     if (request instanceof ControlRequest.InjectFault injection) {
       requireUnexpired(injection.expiryNanos());
-      if (!directory.isAtPath()) {
-        throw new BadRequestException(
-            "the chain's directory was moved; move it back to "
-                + directory.getPath().toAbsolutePath());
-      }
+      requireDirectory();
       return faults.injectFault(injection, injection.expiryNanos());
     }
     return otherHosts
@@ -112,6 +124,7 @@ final class ClusterConsole {
             reports ->
                 new StatusTable(
                         scenario.topology(),
+                        nodes.injector().getScaler()::hasNode,
                         faults.getLocalStates().mergeReports(reports),
                         nodes.samples().getSamples(),
                         nodes::isCurrent)
@@ -119,7 +132,9 @@ final class ClusterConsole {
                         actions.getControls(),
                         conflicts.describeConflicts(),
                         Stream.concat(
-                                otherHosts.describeHosts().stream(),
+                                otherHosts
+                                    .describeHosts(nodes.injector().getScaler()::hasNode)
+                                    .stream(),
                                 repairs.describeRepairs().stream())
                             .toList()));
   }
@@ -156,6 +171,14 @@ final class ClusterConsole {
         ? "%s is retired; stop it once marisol status shows that it has 0 replicas left%n"
             .formatted(change.host())
         : "%s takes replicas again%n".formatted(change.host());
+  }
+
+  private void requireDirectory() {
+    if (!directory.isAtPath()) {
+      throw new BadRequestException(
+          "the chain's directory was moved; move it back to "
+              + directory.getPath().toAbsolutePath());
+    }
   }
 
   private void requireUnexpired(long expiryNanos) {
@@ -197,7 +220,7 @@ final class ClusterConsole {
                   actions.executeAction(nextActionIndex++, action), LocalNodes.CONFIRMATION_TIMEOUT)
               .thenApply(
                   notes -> {
-                    nodes.requireNoFailure(nodes.cluster().listLocalNodes(), knownFailures);
+                    nodes.requireNoFailure(nodes.cluster().listLocalSlots(), knownFailures);
                     return notes;
                   });
     }

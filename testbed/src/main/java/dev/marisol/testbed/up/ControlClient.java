@@ -80,6 +80,11 @@ public final class ControlClient {
         sendRequest(expiryNanos -> new ControlRequest.DescribeStore()));
   }
 
+  /** Resizes {@code tier}, and waits until its keys have moved. */
+  public String scaleTier(String tier, int count) throws IOException, InterruptedException {
+    return sendRequest(expiryNanos -> new ControlRequest.ScaleTier(tier, count, expiryNanos));
+  }
+
   /** All waiting for a role or a node happens here, so that it ends with this process. */
   private String sendRequest(LongFunction<ControlRequest> requestForExpiry)
       throws IOException, InterruptedException {

@@ -25,6 +25,9 @@ sealed interface ControlRequest {
   /** Retires the host that {@code host} names, as in {@code host-2}, or ends its retirement. */
   record SetRetired(String host, boolean isRetired, long expiryNanos) implements ControlRequest {}
 
+  /** Gives the tier named {@code tier} {@code count} nodes. */
+  record ScaleTier(String tier, int count, long expiryNanos) implements ControlRequest {}
+
   /** Starts the fault that {@code keys} describe, as in a scenario's {@code faults} entry. */
   record InjectFault(Map<String, String> keys, boolean waitsForRemoval, long expiryNanos)
       implements ControlRequest {}

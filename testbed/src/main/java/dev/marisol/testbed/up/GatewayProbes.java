@@ -1,6 +1,10 @@
 package dev.marisol.testbed.up;
 
 import dev.marisol.checker.history.Nanos;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
+import dev.marisol.testbed.cluster.ClusterLayout;
+import dev.marisol.testbed.fault.ClusterScaler;
 import dev.marisol.testbed.report.LivePage;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -23,9 +27,12 @@ final class GatewayProbes {
 
   private GatewayProbes() {}
 
-  /** Probes until the JVM ends. {@code gatewayUrls} is in the order of the gateways' indexes. */
+  /** Probes until the JVM ends. Each gateway is probed while it gets traffic. */
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks never end.
-  static void startProbes(List<String> gatewayUrls, LivePage page) {
+  static void startProbes(
+      ClusterLayout layout, Topology topology, ClusterScaler scaler, LivePage page) {
+    List<String> gatewayUrls =
+        topology.listSlots(Tier.GATEWAY).stream().map(layout::getGatewayUrl).toList();
     ScheduledExecutorService executor =
         Executors.newScheduledThreadPool(
             gatewayUrls.size(),
@@ -34,7 +41,11 @@ final class GatewayProbes {
       int gatewayIndex = index;
       URI url = URI.create(gatewayUrls.get(index) + "/healthz");
       executor.scheduleWithFixedDelay(
-          () -> page.recordProbe(gatewayIndex, measureRoundTripMillis(url)),
+          () -> {
+            if (scaler.getMembership().gateways().ranges().getShare(gatewayIndex) > 0) {
+              page.recordProbe(gatewayIndex, measureRoundTripMillis(url));
+            }
+          },
           0,
           INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);

@@ -3,6 +3,9 @@ package dev.marisol.testbed.up;
 import static dev.marisol.testbed.hosts.HostLinks.checkRange;
 import static java.util.Objects.requireNonNull;
 
+import dev.marisol.services.membership.ChainMembership;
+import dev.marisol.services.membership.HashRanges;
+import dev.marisol.services.settings.Tier;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.hosts.HostList;
 import dev.marisol.testbed.repair.RepairReport;
@@ -32,6 +35,8 @@ sealed interface HostMessage {
    * @param marks all that the host knows of, from its file, its replicas and other hosts
    * @param observedMarks those that its replicas have reported since it started
    * @param awaitedFaultIds the faults that this host has sent, and that may still be applied
+   * @param tiers the latest change of each tier that has been scaled
+   * @param freeSlotCount how many further nodes fit on the host
    */
   record Report(
       int host,
@@ -43,10 +48,13 @@ sealed interface HostMessage {
       ChainMarks marks,
       ChainMarks observedMarks,
       Set<Long> awaitedFaultIds,
-      RepairReport repairs)
+      RepairReport repairs,
+      List<TierRanges> tiers,
+      int freeSlotCount)
       implements HostMessage {
     public Report {
       nodes = List.copyOf(nodes);
+      tiers = List.copyOf(tiers);
       nodesWithFiles = Set.copyOf(nodesWithFiles);
       awaitedFaultIds = Set.copyOf(awaitedFaultIds);
       requireNonNull(states, "states");
@@ -60,6 +68,7 @@ sealed interface HostMessage {
     public void checkBounds(HostList hosts, List<Integer> hostsByNode) {
       hosts.checkOtherHost(host);
       controls.checkBounds(hosts, hostsByNode);
+      tiers.forEach(tier -> checkRange("version", tier.version(), 0, Long.MAX_VALUE / 2));
       int metricCount = Metric.values().length;
       for (int node :
           Stream.of(
@@ -92,6 +101,25 @@ sealed interface HostMessage {
 
     boolean isNewerThan(Controls other) {
       return version != other.version ? version > other.version : name.compareTo(other.name) > 0;
+    }
+  }
+
+  /** The nodes of a tier and their keys. Every host takes the newest that it hears of. */
+  record TierRanges(long version, Tier tier, HashRanges ranges) {
+    public TierRanges {
+      requireNonNull(ranges, "ranges");
+      Validate.isTrue(
+          ChainMembership.TIERS.contains(tier),
+          "tier must be in %s, got %s",
+          ChainMembership.TIERS,
+          tier);
+    }
+
+    boolean isNewerThan(TierRanges other) {
+      return version != other.version
+          ? version > other.version
+          : !ranges.equals(other.ranges)
+              && ranges.toString().compareTo(other.ranges.toString()) > 0;
     }
   }
 

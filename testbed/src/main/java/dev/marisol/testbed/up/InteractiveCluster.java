@@ -16,6 +16,7 @@ import dev.marisol.testbed.cluster.ClusterLayout;
 import dev.marisol.testbed.cluster.ProcessCluster;
 import dev.marisol.testbed.cluster.ProcessGroup;
 import dev.marisol.testbed.cluster.RestoredRepairs;
+import dev.marisol.testbed.fault.Autoscaler;
 import dev.marisol.testbed.fault.FaultInjector;
 import dev.marisol.testbed.fault.Futures;
 import dev.marisol.testbed.fault.HostGroup;
@@ -132,7 +133,7 @@ public final class InteractiveCluster {
             scenario.toChainSettings(controls),
             group.getLoop(),
             cluster,
-            HostGroup.SINGLE_HOST,
+            new ReportingHosts(layout, group.getLoop(), group.getRecorder().getLatestSamples()),
             group.getRecorder().getLatestSamples(),
             group.getRecorder()::recordEvent);
     repairs.addListener(injector::replaceMachine);
@@ -180,7 +181,7 @@ public final class InteractiveCluster {
                 node -> Futures.call(done -> cluster.setWarmUp(node, false, done))));
     group.runOnLoop(() -> injector.limitTiers(scenario::getCpuLimit));
 
-    GatewayProbes.startProbes(gateways, page);
+    GatewayProbes.startProbes(layout, topology, injector.getScaler(), page);
     ConsoleHandler handler = new ConsoleHandler(console, page, group.getRecorder());
     InetSocketAddress address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.acquirePort());
@@ -190,6 +191,13 @@ public final class InteractiveCluster {
           otherHosts.acceptRequests();
           repairs.startPlanning();
           group.getRecorder().startRecording(group.getLoop().nanoTime());
+          Autoscaler.createAll(
+                  scenario,
+                  group.getLoop(),
+                  HostGroup.SINGLE_HOST,
+                  group.getRecorder().getLatestSamples(),
+                  injector.getScaler())
+              .forEach(autoscaler -> autoscaler.start(group.getLoop().nanoTime()));
           return new HttpServer(group.getLoop(), new NetworkFaults(group.getLoop()), handler)
               .listen(address);
         });

@@ -119,7 +119,7 @@ final class LiveFaults {
                                   ExceptionUtils.getRootCause(failure).getMessage(), failure)))
                   .thenCombine(
                       otherHosts.forwardFault(
-                          message, targets, fault instanceof Fault.Partition, expiryNanos, timeout),
+                          message, targets, involvesAllHosts(fault), expiryNanos, timeout),
                       (localNotes, remoteNotes) ->
                           "%s %s %s%n%s%s%s"
                               .formatted(
@@ -141,7 +141,7 @@ final class LiveFaults {
   CompletableFuture<String> applyShare(FaultKeys request, Predicate<List<Report>> isAwaited) {
     Fault fault = parseFault(request.keys());
     Set<Integer> targets = nodes.selectNodes(collectTargets(fault)::contains);
-    if (targets.isEmpty() && !(fault instanceof Fault.Partition)) {
+    if (targets.isEmpty() && !involvesAllHosts(fault)) {
       return CompletableFuture.completedFuture("");
     }
     Set<Integer> damagedDisks = fault.damagesDisk() ? targets : Set.of();
@@ -166,8 +166,7 @@ final class LiveFaults {
       FaultKeys request, Fault fault, Set<Integer> targets) {
     Map<String, String> localKeys = new LinkedHashMap<>(request.keys());
     localKeys.put("target", formatList(targets));
-    // The senders enforce a partition, on whichever host they are.
-    Fault share = fault instanceof Fault.Partition ? fault : parseFault(localKeys);
+    Fault share = involvesAllHosts(fault) ? fault : parseFault(localKeys);
     boolean isRestart = fault instanceof Fault.Restart;
     Map<Integer, String> knownFailures = isRestart ? Map.of() : nodes.cluster().getFailures();
     // Without a role, a fault starts at once.
@@ -193,7 +192,7 @@ final class LiveFaults {
         .thenCompose(notes -> due)
         .thenCompose(
             elapsed ->
-                isRestart
+                isRestart || fault instanceof Fault.Drain
                     ? Futures.limitTime(
                         nodes.loop(),
                         REMOVAL_TIMEOUT,
@@ -203,10 +202,25 @@ final class LiveFaults {
         .thenApply(checkTargets);
   }
 
+  /** The senders enforce a partition and the callers avoid a drained node, on whichever host. */
+  private static boolean involvesAllHosts(Fault fault) {
+    return fault instanceof Fault.Partition || fault instanceof Fault.Drain;
+  }
+
   private void requireApplicable(FaultKeys request, NodeStates states) {
     Fault fault = parseFault(request.keys());
     requireIntactMajority(request, fault, states);
-    requireNoTransition(request, collectTargets(fault), states);
+    Set<Integer> targets = collectTargets(fault);
+    requireNoTransition(request, targets, states);
+    for (Target target : fault instanceof Fault.Drain ? fault.targets() : List.<Target>of()) {
+      if (scenario.topology().listSlots(target.tier()).stream()
+          .filter(nodes.injector().getScaler()::hasNode)
+          .allMatch(targets::contains)) {
+        throw new BadRequestException(
+            "%s was not applied: it must leave a node of the %s tier to take the traffic"
+                .formatted(request.label(), target.tier().getName()));
+      }
+    }
   }
 
   /**
@@ -278,7 +292,13 @@ final class LiveFaults {
         throw new NotReadyException(
             "%s was not applied: no replica is %s".formatted(fault.getLabel(), target.name()));
       }
-      resolved.addAll(selected);
+      List<Integer> existing =
+          selected.stream().filter(nodes.injector().getScaler()::hasNode).toList();
+      if (existing.isEmpty()) {
+        throw new BadRequestException(
+            "%s was not applied: the chain has no %s".formatted(fault.getLabel(), target.name()));
+      }
+      resolved.addAll(existing);
     }
     return resolved;
   }

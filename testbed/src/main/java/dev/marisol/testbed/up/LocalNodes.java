@@ -68,7 +68,8 @@ record LocalNodes(
   }
 
   Set<Integer> selectNodes(Predicate<Integer> condition) {
-    return cluster.listLocalNodes().stream()
+    return cluster.listLocalSlots().stream()
+        .filter(injector.getScaler()::hasNode)
         .filter(condition)
         .collect(Collectors.toCollection(TreeSet::new));
   }

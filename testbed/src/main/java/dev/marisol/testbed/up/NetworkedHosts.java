@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -223,7 +224,7 @@ final class NetworkedHosts implements OtherHosts {
   }
 
   @Override
-  public List<String> describeHosts() {
+  public List<String> describeHosts(Predicate<Integer> hasNode) {
     return IntStream.range(0, layout.hostCount())
         .mapToObj(
             host ->
@@ -231,7 +232,8 @@ final class NetworkedHosts implements OtherHosts {
                     .formatted(
                         hosts.describeHost(host),
                         host == layout.hostIndex() || isReplying(host) ? "" : " does not reply",
-                        layout.listNodes(host).stream()
+                        layout.listSlots(host).stream()
+                            .filter(hasNode)
                             .map(topology::getNodeName)
                             .collect(Collectors.joining(", "))))
         .toList();
@@ -363,7 +365,9 @@ final class NetworkedHosts implements OtherHosts {
         markFile.getMarks(),
         markFile.getObservedMarks(),
         awaitedFaultIds,
-        repairs.getReport());
+        repairs.getReport(),
+        console.getScaling().listChanges(),
+        console.getScaling().countFreeSlots());
   }
 
   private void pollHosts(ClusterConsole console) {
@@ -374,10 +378,10 @@ final class NetworkedHosts implements OtherHosts {
                   report ->
                       report
                           .filter(received -> acceptsRequests)
-                          .map(Report::controls)
                           .ifPresent(
-                              controls -> {
-                                var unusedNotes = console.adoptControls(controls);
+                              received -> {
+                                var unusedNotes = console.adoptControls(received.controls());
+                                console.getScaling().adoptChanges(received.tiers());
                               }));
       if (!isReplying(host)) {
         removeSamples(host, List.of());
@@ -457,7 +461,7 @@ final class NetworkedHosts implements OtherHosts {
   }
 
   private void removeSamples(int host, List<Integer> keptNodes) {
-    for (int node : layout.listNodes(host)) {
+    for (int node : layout.listSlots(host)) {
       if (!keptNodes.contains(node)) {
         sampleTimesByNode.remove(node);
         group.getRecorder().getLatestSamples().removeSample(node);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The rest of a chain that is up, as its console sees it. Confined to the event loop. */
 interface OtherHosts {
@@ -69,7 +70,7 @@ interface OtherHosts {
   }
 
   /** Returns a line for each host, with its nodes and whether it replies. */
-  default List<String> describeHosts() {
+  default List<String> describeHosts(Predicate<Integer> hasNode) {
     return List.of();
   }
 }

@@ -22,10 +22,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Formats the nodes, controls and faults of a cluster for {@code marisol status}.
  *
+ * @param hasNode whether a node belongs to the chain, which scaling changes
  * @param isCurrent whether a sample is recent enough to show its node's present state
  */
 record StatusTable(
-    Topology topology, NodeStates states, Collection<Sample> samples, Predicate<Sample> isCurrent) {
+    Topology topology,
+    Predicate<Integer> hasNode,
+    NodeStates states,
+    Collection<Sample> samples,
+    Predicate<Sample> isCurrent) {
   private static final String ROW_FORMAT = "%-12s %8s  %-10s %12s %7s %10s %10s %10s%n";
 
   String formatStatus(ControlSet controls, List<String> conflicts, List<String> notes) {
@@ -35,9 +40,10 @@ record StatusTable(
     table.append(
         ROW_FORMAT.formatted(
             "node", "pid", "state", "limit req/s", "queued", "backlog ms", "served", "shed"));
-    for (int node = 0; node < topology.countNodes(); node++) {
-      table.append(formatRow(node, samplesByNode.get(node)));
-    }
+    Stream.of(Tier.values())
+        .flatMap(tier -> topology.listSlots(tier).stream())
+        .filter(hasNode)
+        .forEach(node -> table.append(formatRow(node, samplesByNode.get(node))));
     for (Sample sample : new TreeMap<>(samplesByNode).values()) {
       long replicaMask = sample.getValue(Metric.STORE_AWAITED_REPLICAS);
       if (replicaMask != 0 && isResponsive(sample)) {

@@ -2,6 +2,9 @@ package dev.marisol.testbed.up;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.marisol.services.membership.ChainMembership;
+import dev.marisol.services.settings.Tier;
+import dev.marisol.services.settings.Topology;
 import dev.marisol.services.store.ledger.HighWaterMark;
 import dev.marisol.services.tier.Metric;
 import dev.marisol.testbed.hosts.MessageFuzzer;
@@ -45,7 +48,15 @@ class HostMessageTest {
             marks,
             marks,
             Set.of(7L),
-            RepairReport.NONE),
+            RepairReport.NONE,
+            List.of(
+                new HostMessage.TierRanges(
+                    5,
+                    Tier.CACHE,
+                    ChainMembership.createInitial(new Topology(1, 1, 2, 1, 1))
+                        .cacheNodes()
+                        .ranges())),
+            3),
         controls,
         new FaultKeys(7, "kill cache", Map.of("type", "kill"), false));
   }
