@@ -1,5 +1,8 @@
 package dev.marisol.testbed.chain;
 
+import dev.marisol.testbed.simulation.CpuCosts;
+import dev.marisol.testbed.run.JsonFiles;
+import java.io.UncheckedIOException;
 import dev.marisol.checker.RunChecker;
 import dev.marisol.checker.result.RunResult;
 import dev.marisol.services.settings.ControlSet;
@@ -16,6 +19,12 @@ import org.apache.commons.io.file.PathUtils;
 
 /** Simulates the whole chain and passes its recorded files to the checker. */
 final class CheckedSimulation {
+  /**
+   * The costs with which the seeds, CPU limits and loss limits of this package were chosen. They are
+   * fixed, so that a new calibration does not change the workload of a test.
+   */
+  private static final SimulationHooks FIXED_COSTS = SimulationHooks.chargeCosts(readFixedCosts());
+
   private CheckedSimulation() {}
 
   /** Records under {@code parentDirectory}, and deletes the files again. */
@@ -24,10 +33,18 @@ final class CheckedSimulation {
       throws IOException, InterruptedException {
     Scenario scenario = ScenarioDocument.parse(scenarioYaml, "chain-test").resolve();
     Path runDirectory = Files.createTempDirectory(parentDirectory, "run");
-    new SimulatedRunner(hooks)
+    new SimulatedRunner(hooks.equals(SimulationHooks.NONE) ? FIXED_COSTS : hooks)
         .run(scenario, ControlSet.parse(controls), runDirectory, ProgressListener.SILENT);
     RunResult result = RunChecker.checkRun(List.of(runDirectory));
     PathUtils.deleteDirectory(runDirectory);
     return result;
+  }
+
+  private static CpuCosts readFixedCosts() {
+    try {
+      return JsonFiles.readResource(CpuCosts.class, "/cpu-costs-0.4.0.json");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

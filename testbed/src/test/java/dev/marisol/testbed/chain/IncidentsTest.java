@@ -53,7 +53,7 @@ class IncidentsTest {
         SimulationHooks.NONE);
   }
 
-  /** At the shipped CPU costs, one refusal of each takes 53 to 54 ms. */
+  /** With CPU costs, one refusal of each takes 53 to 54 ms. */
   @ParameterizedTest
   @CsvSource({"incidents/two-overloaded-tiers, 72000, 5", "incidents/short-timeout, 23500, 1000"})
   void losesAtMostItsScaledLimitsWithRefusalsNearTheBound(

@@ -18,7 +18,7 @@ final class KnownCpuFailure {
   private KnownCpuFailure() {}
 
   /**
-   * Passes if {@code check} passes at the shipped CPU costs. Otherwise it must pass with costs of
+   * Passes if {@code check} passes with CPU costs. Otherwise it must pass with costs of
    * zero, and the test is reported as skipped, as one with {@code ExpectedToFail} is.
    */
   static void runCheck(Check check) throws Exception {
@@ -26,7 +26,7 @@ final class KnownCpuFailure {
       check.runCheck(SimulationHooks.NONE);
     } catch (AssertionError failure) {
       check.runCheck(SimulationHooks.chargeCosts(CpuCosts.SHIPPED.multiplyCosts(0)));
-      Assumptions.abort("fails at the shipped CPU costs: " + failure.getMessage());
+      Assumptions.abort("fails with CPU costs: " + failure.getMessage());
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.marisol.testbed.cli;
 
+import dev.marisol.testing.SlowSimulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@SlowSimulation
 class IncidentsCommandTest {
   private static final String INCIDENT =
       """

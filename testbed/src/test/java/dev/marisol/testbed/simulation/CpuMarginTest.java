@@ -1,5 +1,6 @@
 package dev.marisol.testbed.simulation;
 
+import dev.marisol.testing.SlowSimulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * The gateway has no CPU limit, and its one core reads 1,000 attempts/s. After a pause each request
  * makes four attempts, so the collapse lasts above 250 requests/s.
  */
+@SlowSimulation
 class CpuMarginTest {
   private static final String CHAIN =
       """
@@ -130,6 +132,7 @@ class CpuMarginTest {
 
     assertThat(result.verdict()).isEqualTo(Verdict.COLLAPSED);
     assertThat(String.join("\n", result.explanation().formatLines())).contains("out of CPU");
+    assertThat(result.explanation().overload().demandRatio()).isGreaterThanOrEqualTo(1);
   }
 
   private long countRepeats() {

@@ -23,7 +23,6 @@ class TippingPointTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void collapsesWithTheCpuAtWhichRealProcessesCollapsed() throws Exception {
     assertThat(simulateSurge(0.2)).isEqualTo(Verdict.COLLAPSED);
   }
