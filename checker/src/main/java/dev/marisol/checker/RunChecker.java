@@ -164,7 +164,7 @@ public final class RunChecker {
   private static Explanation explainRun(
       Verdict verdict, RunEvents events, HistoryAnalysis history) {
     Explainer explainer =
-        new Explainer(events, history.traffic, history.shards, history.lossTimeline);
+        new Explainer(events, history.traffic, history.shards, history.keys, history.lossTimeline);
     return switch (verdict) {
       case RECOVERED -> explainer.explainLosses();
       case COLLAPSED, DEGRADED -> explainer.explainFailure();

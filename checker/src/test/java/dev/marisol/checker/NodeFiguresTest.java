@@ -15,6 +15,7 @@ import dev.marisol.checker.result.OverloadCause;
 import dev.marisol.checker.result.RunResult;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** The figures that come from node and process samples. */
@@ -99,6 +100,30 @@ class NodeFiguresTest extends RunTest {
     Explanation explanation = run.checkRun().explanation();
     assertThat(explanation.overload().causes()).containsExactly(OverloadCause.RECONNECTIONS);
     assertThat(explanation.formatLines()).contains("12.0 s: gateway-0 saturated first.");
+  }
+
+  /** Before the collapse the gateway is a fifth busy at 200/s, which suggests 1,000/s. */
+  @Test
+  void givesGatewayThatIsOutOfCpuNoMoreCapacityThanItsDemand() {
+    run.readOutcomes = time -> time < 12_000 ? Outcome.AVAILABILITY : Outcome.TIMED_OUT;
+    LongUnaryOperator busyNanos = second -> (second + 4 * Math.max(0, second - 12)) * SECOND / 5;
+    addSamples(
+        0,
+        List.of("REQUESTS", "SERVED", "BUSY_NANOS"),
+        second ->
+            new long[] {
+              200 * second + 600 * Math.max(0, second - 12),
+              200 * second,
+              busyNanos.applyAsLong(second)
+            });
+    for (long second = 0; second <= 40; second++) {
+      run.addEvent(
+          new Event.ProcessSample(second * SECOND, 0, 1, busyNanos.applyAsLong(second), 0));
+    }
+    Explanation explanation = run.checkRun().explanation();
+    assertThat(String.join("\n", explanation.formatLines()))
+        .contains("gateway-0 was out of CPU", "was 1.0 times its capacity");
+    assertThat(explanation.overload().causes()).containsExactly(OverloadCause.RETRIES);
   }
 
   private void addSamples(int node, List<String> metricNames, LongFunction<long[]> valuesBySecond) {

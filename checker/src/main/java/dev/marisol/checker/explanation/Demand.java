@@ -32,12 +32,30 @@ record Demand(
     double retryFactor,
     double connectionRate) {
   /** A backlog drains too slowly, or not at all, above this share of the capacity. */
-  private static final double SUSTAINING_SHARE = 0.95;
+  static final double SUSTAINING_SHARE = 0.95;
 
   /** A smaller increase of the demand is within the error of its estimate. */
   private static final double MIN_INCREASE = 1.1;
 
+  /**
+   * The capacity of a process is not fixed: a backlog makes each request dearer. One that is out of
+   * CPU shows that its capacity is now at most the demand, whatever it served before.
+   */
   static Demand measureDemand(
+      Resource resource, RunEvents events, Traffic traffic, ShardTraffic shards) {
+    Demand demand = estimateDemand(resource, events, traffic, shards);
+    return resource.isOutOfCpu(events.getFinalPeriod().trimLastSample())
+        ? new Demand(
+            Math.min(demand.capacity, demand.getTotalRate()),
+            demand.healthyRate,
+            demand.originalRate,
+            demand.eventualRate,
+            demand.retryFactor,
+            demand.connectionRate)
+        : demand;
+  }
+
+  private static Demand estimateDemand(
       Resource resource, RunEvents events, Traffic traffic, ShardTraffic shards) {
     Interval before = events.getPreTriggerPeriod().trimLastSample();
     Interval last = events.getFinalPeriod().trimLastSample();

@@ -2,11 +2,13 @@ package dev.marisol.checker.explanation;
 
 import static dev.marisol.checker.result.Explanation.createStep;
 
+import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription;
 import dev.marisol.checker.history.Nanos;
 import dev.marisol.checker.result.Explanation;
 import dev.marisol.checker.result.OverloadCause;
+import dev.marisol.checker.traffic.KeyCounts;
 import dev.marisol.checker.traffic.LossTimeline;
 import dev.marisol.checker.traffic.ShardTraffic;
 import dev.marisol.checker.traffic.Traffic;
@@ -25,21 +27,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the explanation of a valid run from its record. */
 public final class Explainer {
-  private static final int MAX_FAULTS_NAMED = 3;
+  private static final int MAX_TRIGGERS_NAMED = 3;
   private static final double MIN_SUSTAINING_REFUSED_SHARE = 0.5;
+
+  /** The estimate leaves out the queries for a key whose fill is queued, so it can be this low. */
+  private static final double MIN_SLOW_REFILL_WINDOW_SHARE = 0.5;
+
+  private static final Comparator<Explanation.Step> BY_TIME =
+      Comparator.comparingDouble(Explanation.Step::timeSeconds);
 
   private final RunEvents events;
   private final Traffic traffic;
   private final ShardTraffic shards;
   private final List<Resource> resources;
   private final LossEpisodes episodes;
+  private final RefillTime refillTime;
 
-  public Explainer(RunEvents events, Traffic traffic, ShardTraffic shards, LossTimeline losses) {
+  public Explainer(
+      RunEvents events, Traffic traffic, ShardTraffic shards, KeyCounts keys, LossTimeline losses) {
     this.events = events;
     this.traffic = traffic;
     this.shards = shards;
     resources = Resource.listResources(events);
     episodes = new LossEpisodes(events, traffic, losses, resources);
+    refillTime = new RefillTime(events, traffic, shards, keys);
   }
 
   /** Explains the losses of a run that recovered. */
@@ -63,6 +74,13 @@ public final class Explainer {
         .filter(resource -> resource.isOutOfCpu(last))
         .forEach(resource -> steps.add(describeCpu(resource, last)));
     steps.add(describeDemand(overload));
+    if (overload.causes().contains(OverloadCause.SLOW_REFILL)) {
+      steps.add(
+          createStep(
+              events.endNanos(),
+              "Even without retries and lost fills, the emptied cache would overload the store for about %.0f s.",
+              overload.refillSeconds()));
+    }
     if (!overload.causes().isEmpty()) {
       steps.add(describeRemedy(overload));
     }
@@ -97,6 +115,13 @@ public final class Explainer {
         demand.getTotalRate() / demand.capacity(),
         demand.computeShares(),
         abandonedShare,
+        bottlenecks.stream()
+            .mapToDouble(
+                each ->
+                    refillTime.estimateSeconds(
+                        each, Demand.measureDemand(each, events, traffic, shards)))
+            .max()
+            .orElseThrow(),
         List.copyOf(causes),
         causes.stream()
             .flatMap(cause -> cause.getControls().stream())
@@ -127,6 +152,11 @@ public final class Explainer {
         && resource.getRefusedShare(last) > MIN_SUSTAINING_REFUSED_SHARE) {
       causes.add(OverloadCause.REFUSALS);
     }
+    if (refillTime.estimateSeconds(resource, demand)
+        > MIN_SLOW_REFILL_WINDOW_SHARE
+            * Nanos.toSeconds((double) events.run().recoveryWindowNanos())) {
+      causes.add(OverloadCause.SLOW_REFILL);
+    }
     return causes;
   }
 
@@ -142,7 +172,7 @@ public final class Explainer {
   private Explanation.Step describeDemand(Explanation.Overload overload) {
     return createStep(
         events.endNanos(),
-        "The demand on %s was %.1f times its capacity: %s. Of the work that it did, %.0f%% had been abandoned.",
+        "The demand on %s was %.1f times its capacity: %s. Of the work that it did, %.0f%% had been abandoned.%s",
         overload.resource(),
         overload.demandRatio(),
         overload.demandShares().entrySet().stream()
@@ -156,7 +186,8 @@ public final class Explainer {
                         100 * share.getValue(),
                         share.getKey().getPhrase()))
             .collect(Collectors.joining(", ")),
-        100 * overload.abandonedShare());
+        100 * overload.abandonedShare(),
+        overload.demandRatio() < Demand.SUSTAINING_SHARE ? " A backlog kept it busy." : "");
   }
 
   private Explanation.Step describeRemedy(Explanation.Overload overload) {
@@ -191,7 +222,7 @@ public final class Explainer {
             : "No resource was saturated.");
   }
 
-  /** Puts {@code findings} in time order, each after the fault or load change that preceded it. */
+  /** Puts {@code findings} in time order, each after the fault, action or load change before it. */
   private Explanation createExplanation(
       List<Explanation.Step> findings, Explanation.@Nullable Overload overload) {
     List<Explanation.Step> triggers = new ArrayList<>();
@@ -209,26 +240,52 @@ public final class Explainer {
             fault ->
                 triggers.add(
                     describeTrigger(fault.getLabel(), fault.startNanos(), fault.endNanos())));
-    Comparator<Explanation.Step> byTime = Comparator.comparingDouble(Explanation.Step::timeSeconds);
-    Stream<Explanation.Step> named =
-        triggers.size() <= MAX_FAULTS_NAMED
+    Stream<Explanation.Step> namedTriggers =
+        triggers.size() <= MAX_TRIGGERS_NAMED
             ? triggers.stream()
-            : findings.stream()
-                .flatMap(
-                    finding ->
-                        triggers.stream()
-                            .filter(trigger -> trigger.timeSeconds() <= finding.timeSeconds())
-                            .max(byTime)
-                            .stream())
-                .distinct();
+            : findPreceding(triggers, findings);
+    List<Explanation.Step> actions =
+        events.actions().stream().flatMap(action -> describeAction(action).stream()).toList();
+    Stream<Explanation.Step> namedActions =
+        events.actions().size() <= MAX_TRIGGERS_NAMED
+            ? actions.stream()
+            : findPreceding(actions, findings);
+    Stream<Explanation.Step> named = Stream.concat(namedTriggers, namedActions);
     return findings.isEmpty()
         ? Explanation.NONE
         : new Explanation(
-            Stream.concat(named, findings.stream()).sorted(byTime).toList(), overload);
+            Stream.concat(named, findings.stream()).sorted(BY_TIME).toList(), overload);
+  }
+
+  /** Returns, for each of {@code findings}, the last of {@code causes} that precedes it. */
+  private static Stream<Explanation.Step> findPreceding(
+      List<Explanation.Step> causes, List<Explanation.Step> findings) {
+    return findings.stream()
+        .flatMap(
+            finding ->
+                causes.stream()
+                    .filter(cause -> cause.timeSeconds() <= finding.timeSeconds())
+                    .max(BY_TIME)
+                    .stream())
+        .distinct();
+  }
+
+  /** The end of a lasting action, such as a throttle, can be a trigger of its own. */
+  private static List<Explanation.Step> describeAction(Action action) {
+    long durationNanos = action.endNanos() - action.startNanos();
+    if (durationNanos < Nanos.SECOND) {
+      return List.of(createStep(action.startNanos(), "Action: %s.", action.label()));
+    }
+    return List.of(
+        createStep(
+            action.startNanos(),
+            "Action: %s, for %.1f s.",
+            action.label(),
+            Nanos.toSeconds((double) durationNanos)),
+        createStep(action.endNanos(), "End of the action: %s.", action.label()));
   }
 
   private static Explanation.Step describeTrigger(String label, long startNanos, long endNanos) {
-
     long durationNanos = endNanos - startNanos;
     return durationNanos == 0
         ? createStep(startNanos, "Trigger: %s.", label)

@@ -2,6 +2,7 @@ package dev.marisol.checker.explanation;
 
 import static dev.marisol.checker.result.Explanation.createStep;
 
+import dev.marisol.checker.events.Action;
 import dev.marisol.checker.events.Fault;
 import dev.marisol.checker.events.Interval;
 import dev.marisol.checker.events.RunDescription.Tier;
@@ -71,7 +72,8 @@ record LossEpisodes(
 
   private Explanation.Step describeEpisode(Interval episode) {
     long lostCount = traffic.getRequests().countLost(episode);
-    List<String> findings = new ArrayList<>(findLocations(episode));
+    List<String> findings = new ArrayList<>(findLossesDuringActions(episode));
+    findings.addAll(findLocations(episode));
     findRefusingTier(episode, lostCount).ifPresent(findings::add);
     findings.addAll(findShortage(episode));
     return createStep(
@@ -82,6 +84,24 @@ record LossEpisodes(
         traffic.getBookings().countLost(episode),
         describeCauses(episode),
         findings.stream().map(finding -> " " + finding).collect(Collectors.joining()));
+  }
+
+  /** An action such as a throttle loses requests on purpose, which are no fault of the chain. */
+  private List<String> findLossesDuringActions(Interval episode) {
+    List<String> findings = new ArrayList<>();
+    for (Action action : events.actions()) {
+      long startNanos = Math.max(episode.startNanos(), action.startNanos());
+      long endNanos = Math.min(episode.endNanos(), action.endNanos());
+      if (endNanos - startNanos >= Nanos.SECOND) {
+        findings.add(
+            String.format(
+                Locale.ROOT,
+                "%,d of them arrived during the action '%s'.",
+                traffic.getRequests().countLost(new Interval(startNanos, endNanos)),
+                action.label()));
+      }
+    }
+    return findings;
   }
 
   /** Losses are timed by their arrival, which can be before the fault that they met in flight. */

@@ -25,6 +25,7 @@ public record Explanation(List<Step> steps, @Nullable Overload overload) {
    * @param demandShares the parts of the demand, which add up to 1; the part of {@code EXCESS_LOAD}
    *     is what a healthy chain would demand
    * @param abandonedShare the share of the served work whose caller had timed out
+   * @param refillSeconds the estimated overload from emptied cache nodes alone; 0 without any
    * @param causes what must all be removed for the chain to recover
    * @param controls the controls that act on {@code causes} and that the run lacks
    */
@@ -33,6 +34,7 @@ public record Explanation(List<Step> steps, @Nullable Overload overload) {
       double demandRatio,
       Map<OverloadCause, Double> demandShares,
       double abandonedShare,
+      double refillSeconds,
       List<OverloadCause> causes,
       List<String> controls) {}
 

@@ -13,6 +13,8 @@ public enum OverloadCause {
   RECONNECTIONS("reconnections", "admission"),
   /** The resource is out of CPU, and spends it on reading requests that it then refuses. */
   REFUSALS("refusals that use up the CPU", "retry-budget"),
+  /** Even with every fill kept, the store needs about the recovery window to refill the cache. */
+  SLOW_REFILL("the refill of an emptied cache", "admission", "coalescing", "refill-pacing"),
   /** The original requests alone exceed the capacity, even with a healthy cache. */
   EXCESS_LOAD("the load itself", "admission", "priority", "deferred-expiry");
 

@@ -3,6 +3,9 @@ package dev.marisol.checker.traffic;
 import dev.marisol.checker.history.Attempt;
 import dev.marisol.checker.result.RunResult;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Counts the requests and the lost requests of each key. */
 public final class KeyCounts {
@@ -25,6 +28,14 @@ public final class KeyCounts {
   /** Returns how many keys occurred in more than one of the added instances. */
   public long getSharedKeyCount() {
     return sharedKeyCount;
+  }
+
+  /** Returns, for each number of requests, how many keys had that number. */
+  public Map<Long, Long> countKeysByRequestCount() {
+    return countsByKey
+        .streamNonzeroValues()
+        .mapToObj(packed -> packed >>> 32)
+        .collect(Collectors.groupingBy(count -> count, TreeMap::new, Collectors.counting()));
   }
 
   /** Returns the loss of the least requested keys that together have a tenth of the requests. */

@@ -18,8 +18,8 @@ final class KnownCpuFailure {
   private KnownCpuFailure() {}
 
   /**
-   * Passes if {@code check} passes with CPU costs. Otherwise it must pass with costs of
-   * zero, and the test is reported as skipped, as one with {@code ExpectedToFail} is.
+   * Passes if {@code check} passes with CPU costs. Otherwise it must pass with costs of zero, and
+   * the test is reported as skipped, as one with {@code ExpectedToFail} is.
    */
   static void runCheck(Check check) throws Exception {
     try {

@@ -1,11 +1,11 @@
 package dev.marisol.testbed.cli;
 
-import dev.marisol.testing.SlowSimulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.marisol.testbed.benchmark.IncidentArchive;
 import dev.marisol.testbed.scenario.ScenarioDocument;
+import dev.marisol.testing.SlowSimulation;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;

@@ -1,6 +1,5 @@
 package dev.marisol.testbed.simulation;
 
-import dev.marisol.testing.SlowSimulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -16,6 +15,7 @@ import dev.marisol.testbed.scenario.Scenario;
 import dev.marisol.testbed.scenario.ScenarioDocument;
 import dev.marisol.testbed.sweep.Region;
 import dev.marisol.testbed.sweep.RunClassifier;
+import dev.marisol.testing.SlowSimulation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
