@@ -39,12 +39,14 @@ record Demand(
 
   /**
    * The capacity of a process is not fixed: a backlog makes each request dearer. One that is out of
-   * CPU shows that its capacity is now at most the demand, whatever it served before.
+   * CPU, or of slots in its pool, shows that its capacity is now at most the demand, whatever it
+   * served before.
    */
   static Demand measureDemand(
       Resource resource, RunEvents events, Traffic traffic, ShardTraffic shards) {
     Demand demand = estimateDemand(resource, events, traffic, shards);
-    return resource.isOutOfCpu(events.getFinalPeriod().trimLastSample())
+    Interval last = events.getFinalPeriod().trimLastSample();
+    return resource.isOutOfCpu(last) || resource.isLimitedByPool(last)
         ? new Demand(
             Math.min(demand.capacity, demand.getTotalRate()),
             demand.healthyRate,
@@ -177,14 +179,28 @@ record Demand(
   }
 
   /**
-   * Returns each cause that overloads the resource by itself, or else those that do so together.
+   * Returns each cause that raises the demand above the healthy one, even if it stays under the
+   * capacity.
    */
-  List<OverloadCause> findCauses() {
+  List<OverloadCause> findIncreases() {
+    return List.copyOf(computeRatesAlone().keySet());
+  }
+
+  /** Returns the demand with each cause alone, for the causes that raise it. */
+  private Map<OverloadCause, Double> computeRatesAlone() {
     Map<OverloadCause, Double> ratesAlone = new EnumMap<>(OverloadCause.class);
     ratesAlone.put(OverloadCause.RETRIES, healthyRate * retryFactor);
     ratesAlone.put(OverloadCause.LOST_FILLS, eventualRate);
     ratesAlone.put(OverloadCause.RECONNECTIONS, healthyRate + connectionRate);
     ratesAlone.values().removeIf(rate -> rate < MIN_INCREASE * healthyRate);
+    return ratesAlone;
+  }
+
+  /**
+   * Returns each cause that overloads the resource by itself, or else those that do so together.
+   */
+  List<OverloadCause> findCauses() {
+    Map<OverloadCause, Double> ratesAlone = computeRatesAlone();
     double sustainingRate = SUSTAINING_SHARE * capacity;
     if (healthyRate >= sustainingRate) {
       ratesAlone.put(OverloadCause.EXCESS_LOAD, healthyRate);

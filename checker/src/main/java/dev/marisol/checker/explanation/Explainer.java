@@ -20,6 +20,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,8 +34,9 @@ public final class Explainer {
   /** The estimate leaves out the queries for a key whose fill is queued, so it can be this low. */
   private static final double MIN_SLOW_REFILL_WINDOW_SHARE = 0.5;
 
+  /** Times are printed in tenths of a second, within which a cause stays before its findings. */
   private static final Comparator<Explanation.Step> BY_TIME =
-      Comparator.comparingDouble(Explanation.Step::timeSeconds);
+      Comparator.comparingLong(step -> Math.round(10 * step.timeSeconds()));
 
   private final RunEvents events;
   private final Traffic traffic;
@@ -63,6 +65,9 @@ public final class Explainer {
     Interval last = events.getFinalPeriod().trimLastSample();
     List<Resource> bottlenecks = findBottlenecks(last);
     if (bottlenecks.isEmpty()) {
+      bottlenecks = findExhaustedPool(last).stream().toList();
+    }
+    if (bottlenecks.isEmpty()) {
       List<Explanation.Step> steps = new ArrayList<>(episodes.findSteps());
       steps.add(describeRiders(last));
       return createExplanation(steps, null);
@@ -73,6 +78,9 @@ public final class Explainer {
     bottlenecks.stream()
         .filter(resource -> resource.isOutOfCpu(last))
         .forEach(resource -> steps.add(describeCpu(resource, last)));
+    bottlenecks.stream()
+        .filter(resource -> resource.isLimitedByPool(last))
+        .forEach(resource -> steps.add(describePool(resource, last)));
     steps.add(describeDemand(overload));
     if (overload.causes().contains(OverloadCause.SLOW_REFILL)) {
       steps.add(
@@ -100,6 +108,15 @@ public final class Explainer {
         .filter(resource -> isOutOfCpu ? resource.isSaturated(last) : resource.isOverloaded(last))
         .sorted(Comparator.comparingDouble(resource -> -resource.getUtilization(last)))
         .toList();
+  }
+
+  /** A pool also fills behind an overloaded tier, so it is the bottleneck only without one. */
+  private Optional<Resource> findExhaustedPool(Interval last) {
+    return resources.stream()
+        .filter(resource -> resource.isLimitedByPool(last))
+        .max(
+            Comparator.comparing(Resource::tier)
+                .thenComparingDouble(resource -> resource.getQueueDelayNanos(last)));
   }
 
   private Explanation.Overload measureOverload(List<Resource> bottlenecks, Interval last) {
@@ -152,6 +169,10 @@ public final class Explainer {
         && resource.getRefusedShare(last) > MIN_SUSTAINING_REFUSED_SHARE) {
       causes.add(OverloadCause.REFUSALS);
     }
+    if (causes.isEmpty()) {
+      // The demand that waits in earlier tiers for a long timeout has not arrived yet.
+      causes.addAll(demand.findIncreases());
+    }
     if (refillTime.estimateSeconds(resource, demand)
         > MIN_SLOW_REFILL_WINDOW_SHARE
             * Nanos.toSeconds((double) events.run().recoveryWindowNanos())) {
@@ -167,6 +188,15 @@ public final class Explainer {
         resource.name(),
         resource.cpu().getCores(last),
         100 * resource.getRefusedShare(last));
+  }
+
+  private Explanation.Step describePool(Resource resource, Interval last) {
+    return createStep(
+        events.endNanos(),
+        "Requests waited %.1f s for a slot in the pool of %s, which was %.0f%% busy.",
+        Nanos.toSeconds(resource.getQueueDelayNanos(last)),
+        resource.name(),
+        100 * resource.getUtilization(last));
   }
 
   private Explanation.Step describeDemand(Explanation.Overload overload) {
@@ -264,7 +294,7 @@ public final class Explainer {
         .flatMap(
             finding ->
                 causes.stream()
-                    .filter(cause -> cause.timeSeconds() <= finding.timeSeconds())
+                    .filter(cause -> BY_TIME.compare(cause, finding) <= 0)
                     .max(BY_TIME)
                     .stream())
         .distinct();

@@ -14,7 +14,13 @@ import java.util.Optional;
 
 /** What can saturate: a shard, or one node of another tier. Rates are per second. */
 record Resource(
-    String name, Tier tier, int group, List<Integer> nodes, ClusterSamples samples, CpuUse cpu) {
+    String name,
+    Tier tier,
+    int group,
+    List<Integer> nodes,
+    ClusterSamples samples,
+    CpuUse cpu,
+    long callerTimeoutNanos) {
   private static final double SATURATED_UTILIZATION = 0.95;
 
   private static final double EXHAUSTED_CPU_SHARE = 0.9;
@@ -37,8 +43,20 @@ record Resource(
 
   private static Resource create(
       RunEvents events, String name, Tier tier, int group, List<Integer> nodes) {
+    long callerTimeoutNanos =
+        events.run().tiers().stream()
+            .filter(settings -> settings.tier() == tier)
+            .mapToLong(RunDescription.TierSettings::callerTimeoutNanos)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
     return new Resource(
-        name, tier, group, nodes, events.samples(), new CpuUse(events, tier, nodes));
+        name,
+        tier,
+        group,
+        nodes,
+        events.samples(),
+        new CpuUse(events, tier, nodes),
+        callerTimeoutNanos);
   }
 
   static Optional<Resource> findBusiest(List<Resource> resources, Interval interval) {
@@ -80,6 +98,18 @@ record Resource(
     return isSaturated(interval)
         || (isServingAbandonedWork(interval)
             && getRate(SampledMetric.QUEUE_DELAY_NANOS, interval) > 0);
+  }
+
+  /** Returns whether requests waited in its queue until their callers had timed out. */
+  boolean isQueueOverTimeout(Interval interval) {
+    return getQueueDelayNanos(interval) > callerTimeoutNanos;
+  }
+
+  /** Returns whether it was held back by its pool of calls, with workers and CPU to spare. */
+  boolean isLimitedByPool(Interval interval) {
+    return (tier == Tier.GATEWAY || tier == Tier.BOOKING)
+        && !isSaturated(interval)
+        && isQueueOverTimeout(interval);
   }
 
   boolean isServingAbandonedWork(Interval interval) {

@@ -121,6 +121,30 @@ class ExplanationCounterfactualTest {
         .contains("12.0 s: Action: throttle to 0.05, for 8.0 s.", expected);
   }
 
+  /** A call holds its slot for 20 ms, so the pool passes 500 calls/s with CPU to spare. */
+  @Test
+  void namesRetriesThatExhaustAPool() throws Exception {
+    String yaml =
+        """
+        duration: 1s
+        recovery_window: 15s
+        topology: {gateways: 1, booking_nodes: 1, cache_nodes: 1, store_shards: 1, replicas: 1}
+        inventory: {trains: 10, days: 10}
+        workload: {rate: 150, booking_share: 0}
+        booking: {max_concurrency: 10}
+        cache: {ttl: 1ms}
+        store: {capacity: 10000, service_time: 20ms}
+        faults: [{at: 5s, type: pause, target: booking, duration: 3s}]
+        """;
+    ScenarioDocument document = ScenarioDocument.parse(yaml, "pool");
+    Explanation explanation = simulate(document, "off").explanation();
+
+    assertThat(String.join("\n", explanation.formatLines())).contains("in the pool of booking-0");
+    assertThat(explanation.overload().causes()).contains(OverloadCause.RETRIES);
+    assertThat(simulate(removeCause(document, OverloadCause.RETRIES), "off").verdict())
+        .isEqualTo(Verdict.RECOVERED);
+  }
+
   @Test
   void recoversFromSearchedCollapsesWithoutNamedCausesOrWithNamedControls() throws Exception {
     assertThat(listInsufficientExplanations(FIRST_SEED, COLLAPSE_COUNT)).isEmpty();
