@@ -70,6 +70,11 @@ final class CpuMeter {
     cores = Math.min(1, limit);
   }
 
+  /** Makes all further work free. */
+  void stopCharging() {
+    Arrays.fill(nanosByWork, 0);
+  }
+
   /** Returns the time that the node's cores need for its charges since the last call. */
   double takeBusyNanos() {
     double result = busyNanos;

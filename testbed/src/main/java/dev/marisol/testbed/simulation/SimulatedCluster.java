@@ -90,6 +90,15 @@ final class SimulatedCluster implements ClusterControl, ReplicaControl {
         });
   }
 
+  /**
+   * Lets the queues drain without CPU costs once the last measured request has ended. A backlog
+   * that drains at the speed of a core times out again at every tier, and its retries can take
+   * longer to simulate than the measured period. See journal/cpu-margin.md.
+   */
+  void stopChargingCpu() {
+    meters.forEach(CpuMeter::stopCharging);
+  }
+
   /** Returns the peak since the start of the measured period. */
   CpuPeak getCpuPeak() {
     return cpuPeak;

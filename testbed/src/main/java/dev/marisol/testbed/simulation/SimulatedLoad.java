@@ -20,6 +20,7 @@ import java.util.List;
 /** One load generator, on a simulated node of its own, that calls the gateways by RPC. */
 final class SimulatedLoad implements LoadControl {
   private final SimulatedWorld world;
+  private final SimulatedCluster cluster;
   private final SimulationHooks hooks;
   private final EventLoop riderLoop;
   private final long clockOffsetNanos;
@@ -33,6 +34,7 @@ final class SimulatedLoad implements LoadControl {
       RiderHistoryWriter history,
       SimulationHooks hooks) {
     this.world = world;
+    this.cluster = cluster;
     this.hooks = hooks;
     Topology topology = scenario.topology();
     int nodeIndex = topology.countSlots();
@@ -81,8 +83,13 @@ final class SimulatedLoad implements LoadControl {
 
   @Override
   public void stopAt(long endNanos, Runnable onFinished) {
+    Runnable onLastRequestEnded =
+        () -> {
+          cluster.stopChargingCpu();
+          onFinished.run();
+        };
     riderLoop.execute(
-        () -> generator.stopAt(endNanos + clockOffsetNanos, bindToRunner(onFinished)));
+        () -> generator.stopAt(endNanos + clockOffsetNanos, bindToRunner(onLastRequestEnded)));
   }
 
   @Override
