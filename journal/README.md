@@ -149,6 +149,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 ## Membership, hosts and live chains
 
+- [Scaling and draining without loss](scaling-without-loss.md)
 - [Commands on a running chain of an earlier release gave an obscure error](command-on-chain-of-earlier-release.md)
 - [A conflict ended `up` while another host was late](conflict-ended-up-early.md)
 - [Commands on a copy reached the original chain](copied-address-files.md)

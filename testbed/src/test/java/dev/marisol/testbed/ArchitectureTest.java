@@ -74,11 +74,12 @@ class ArchitectureTest {
         "settings",
         "tier",
         "call",
-        "availability"
+        "availability",
+        "membership"
       })
   void servicePackageUsesOnlyItselfAndTheSharedPackages(String name) {
     String[] allowed =
-        Stream.of(name, "protocol", "settings", "tier", "call", "availability")
+        Stream.of(name, "protocol", "settings", "tier", "call", "availability", "membership")
             .map(allowedName -> toPattern("services." + allowedName))
             .toArray(String[]::new);
 

@@ -101,7 +101,11 @@ class RandomIncidentsTest {
                 30,
                 EnumSet.range(Variation.RATE, Variation.CAPACITIES),
                 EnumSet.complementOf(
-                    EnumSet.of(FaultType.COMMAND, FaultType.EXTERNAL, FaultType.CPU_LIMIT)),
+                    EnumSet.of(
+                        FaultType.COMMAND,
+                        FaultType.EXTERNAL,
+                        FaultType.CPU_LIMIT,
+                        FaultType.DRAIN)),
                 EnumSet.of(FaultPattern.INDEPENDENT),
                 directory))
         .allSatisfy(result -> assertThat(result.problems()).isEmpty())
