@@ -217,6 +217,8 @@
           <configuration>
             <!-- One JVM per 4 cores. -->
             <forkCount>0.25C</forkCount>
+            <!-- By default each heap could grow to a quarter of the memory. The launcher explains the inlining. -->
+            <argLine>-Xmx10g -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000</argLine>
           </configuration>
         </plugin>
         <plugin>
