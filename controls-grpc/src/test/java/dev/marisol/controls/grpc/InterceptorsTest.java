@@ -10,6 +10,7 @@ import dev.marisol.controls.Priority;
 import dev.marisol.controls.RequestContext;
 import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.Timer;
+import dev.marisol.controls.admission.AdmissionRequest;
 import dev.marisol.controls.admission.ConcurrencyLimit;
 import dev.marisol.controls.admission.Permit;
 import dev.marisol.controls.admission.ShedException;
@@ -60,6 +61,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -68,6 +70,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -244,9 +247,9 @@ class InterceptorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({",OK", "3600,OK", "9,RESOURCE_EXHAUSTED"})
+  @CsvSource({",10", "3600,10", "9,3"})
   void openCallsAreAStallOnlyIfTheirDeadlineIsTooShortForALongPoll(
-      @Nullable Long deadlineSeconds, Status.Code expected) throws Exception {
+      @Nullable Long deadlineSeconds, int expectedStartCount) throws Exception {
     AtomicLong nowNanos = new AtomicLong();
     Scheduler steppedClock =
         new Scheduler() {
@@ -262,7 +265,8 @@ class InterceptorsTest {
         };
     stopServer();
     // On one thread, each handler has returned before the next call is admitted.
-    startServer(WorkerGate.builder().scheduler(steppedClock).build(), /* isDirect= */ true);
+    WorkerGate adaptive = WorkerGate.builder().scheduler(steppedClock).build();
+    startServer(adaptive, /* isDirect= */ true);
     CallOptions options =
         deadlineSeconds == null
             ? CallOptions.DEFAULT
@@ -275,10 +279,12 @@ class InterceptorsTest {
       seenContexts.take();
     }
 
-    Throwable failure = catchThrowable(sendRequest("reply")::get);
-
-    assertThat(failure == null ? Status.Code.OK : Status.fromThrowable(failure).getCode())
-        .isEqualTo(expected);
+    // A stalled method runs four probes, of which the last call is one.
+    AdmissionRequest request =
+        new AdmissionRequest(RequestContext.DEFAULT, UNARY.getFullMethodName(), 0);
+    assertThat(
+            Stream.generate(() -> adaptive.tryAcquire(request)).limit(10).filter(Objects::nonNull))
+        .hasSize(expectedStartCount);
   }
 
   @Test

@@ -165,7 +165,7 @@ public final class LookAsideCache<K, V> {
             reportJoinedRead(CacheEvent.MISS);
           }
         });
-    CurrentPermit.suspendWhilePending(entry, shared.scheduler());
+    CurrentPermit.suspendWhilePending(entry);
     return entry;
   }
 

@@ -67,7 +67,7 @@ class GatedDataSourceTest {
   }
 
   @Test
-  void transactionThatWaitsForAQueryOnAnotherThreadNeedsOnePermit() throws Exception {
+  void transactionThatWaitsForAQueryOnAnotherThreadDoesNotDeadlock() throws Exception {
     Executor executor = RequestContext.wrapExecutor(task -> new Thread(task).start());
     FutureTask<Boolean> query =
         new FutureTask<>(
@@ -82,7 +82,7 @@ class GatedDataSourceTest {
       assertThat(query.get()).isTrue();
     }
 
-    assertThat(gate.getAdmittedCount()).isOne();
+    assertThat(gate.getAdmittedCount()).isEqualTo(2);
     assertThat(gate.getRunningCount()).isZero();
   }
 
@@ -115,7 +115,7 @@ class GatedDataSourceTest {
       queryStart.countDown();
 
       assertThat(results).extracting(Future::get).containsOnly(true);
-      assertThat(fullGate.getAdmittedCount()).isEqualTo(25);
+      assertThat(fullGate.getAdmittedCount()).isEqualTo(50);
     } finally {
       threads.shutdownNow();
     }

@@ -147,8 +147,7 @@ class LookAsideCacheTest {
 
   @Test
   void readerDoesNotKeepAnAdaptiveGateFromItsLoader() throws InterruptedException {
-    WorkerGate gate =
-        WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).scheduler(clock).build();
+    WorkerGate gate = WorkerGate.builder().limit(new ConcurrencyLimit(1, 1, 10)).build();
     LookAsideCache<String, String> gated =
         LookAsideCache.builder(
                 store,
