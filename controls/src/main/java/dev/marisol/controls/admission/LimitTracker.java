@@ -40,7 +40,12 @@ final class LimitTracker {
   /** So does a fall of the useful concurrency to this share of its peak. */
   private static final double MIN_USEFUL_SHARE = 0.65;
 
-  private static final int MIN_ROUND_SUCCESSES = 12;
+  private static final int MIN_ROUND_SUCCESSES = 40;
+
+  /** A slow service cannot wait for as many. */
+  private static final int MIN_LONG_ROUND_SUCCESSES = 12;
+
+  private static final long LONG_ROUND_NANOS = 250_000_000;
   private static final long MIN_ROUND_NANOS = 20_000_000;
 
   /**
@@ -192,8 +197,9 @@ final class LimitTracker {
     }
     meanRunningNanos += (runningNanos - meanRunningNanos) / updateCount;
     int lengthFactor = isMeasuring ? 2 : 1;
-    if (successCount < lengthFactor * MIN_ROUND_SUCCESSES
-        || roundNanos < lengthFactor * longestNanos) {
+    int minSuccessCount =
+        roundNanos < LONG_ROUND_NANOS ? MIN_ROUND_SUCCESSES : MIN_LONG_ROUND_SUCCESSES;
+    if (successCount < lengthFactor * minSuccessCount || roundNanos < lengthFactor * longestNanos) {
       return Double.NaN;
     }
     if (endedNanos

@@ -37,7 +37,7 @@ final class LimitTrial {
   private static final int MAX_GROUP_SIZE = 512;
 
   /** In standard errors. */
-  private static final double MIN_SIGNIFICANCE = 4;
+  private static final double MIN_SIGNIFICANCE = 5;
 
   /** Seconds of latency per second of start time, as at three times the capacity. */
   private static final double MIN_STEEP_SLOPE = 2;

@@ -76,7 +76,7 @@ final class Sample {
     activeNanos = Math.min(elapsedNanos, timeoutNanos);
     if (reported == Outcome.ERROR) {
       // An error that comes as fast as an answer is no sign of a queue.
-      boolean isSlow = elapsedNanos > Math.min(timeoutNanos, 1.5 * route.baselineNanos);
+      boolean isSlow = elapsedNanos > Math.min((double) timeoutNanos, 1.5 * route.baselineNanos);
       outcome = isSlow && elapsedNanos > MIN_FAILURE_NANOS ? Outcome.ERROR : Outcome.IGNORED;
     } else if (!isOverdue) {
       outcome = reported;
