@@ -249,7 +249,8 @@ final class AdaptiveLimit implements LimitEstimator {
       case OVERLOADED -> {
         LimitTracker next = beginOverload(findFirstLimit(current));
         if (current.adoptSlowdowns()) {
-          next.beginMeasurement(); // The new baseline may include a queue.
+          next.beginMeasurement(
+              LoadMonitor.MIN_EXCESS_COUNT); // The new baseline may include a queue.
         }
       }
       case HEALTHY, INCONCLUSIVE -> {

@@ -8,6 +8,7 @@ import dev.marisol.controls.Scheduler;
 import dev.marisol.controls.admission.LimitEstimator.Decision;
 import dev.marisol.controls.admission.Sample.Outcome;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +60,7 @@ final class GateQueue {
   private final Map<String, RouteQueue> routes = new LinkedHashMap<>();
   private final List<RouteLoad> loads = new ArrayList<>();
   private final Set<RouteQueue> waitingRoutes = new LinkedHashSet<>();
-  private final long[] shedCounts = new long[ShedReason.values().length];
+  private final Map<ShedReason, Long> shedCounts = new EnumMap<>(ShedReason.class);
 
   /** Tells the waiters that were decided under the lock. */
   private List<Runnable> notifications = new ArrayList<>();
@@ -129,13 +130,13 @@ final class GateQueue {
       RequestContext context = request.context();
       double waitNanos = route.shedEstimate.predictWaitNanos(request, nowNanos);
       if (context.deadline().getRemainingNanos() <= -request.serverQueueNanos()) {
-        shedCounts[ShedReason.DEADLINE_EXPIRED.ordinal()]++;
+        shedCounts.merge(ShedReason.DEADLINE_EXPIRED, 1L, Long::sum);
       } else if (route.budget.tryAdmit(
           waitNanos, 0, context.priority(), request.getDeadlineOnArrival(), nowNanos)) {
         route.shedEstimate.recordAdmission(request, route, runningCount, bounds.max());
         admittedCount++;
       } else {
-        shedCounts[ShedReason.QUEUE_DELAY.ordinal()]++;
+        shedCounts.merge(ShedReason.QUEUE_DELAY, 1L, Long::sum);
       }
       GatePermit permit = new GatePermit(this, route, request, null, nowNanos);
       startPermit(permit, nowNanos);
@@ -212,7 +213,7 @@ final class GateQueue {
   }
 
   private Permit recordShed(ShedReason reason) {
-    shedCounts[reason.ordinal()]++;
+    shedCounts.merge(reason, 1L, Long::sum);
     return new UntrackedPermit(reason);
   }
 
@@ -409,7 +410,8 @@ final class GateQueue {
       if (remainingNanos <= 0) {
         shedWaiter(next, ShedReason.DEADLINE_EXPIRED);
       } else if (next.lender == null
-          && remainingNanos < Math.min(next.route.latencyNanos, nowNanos - next.arrivalNanos)) {
+          && remainingNanos
+              < Math.min(next.route.latencyNanos, (double) (nowNanos - next.arrivalNanos))) {
         shedWaiter(next, ShedReason.DEADLINE_UNREACHABLE);
       } else {
         startWaiter(next, nowNanos);
@@ -515,7 +517,7 @@ final class GateQueue {
   }
 
   long getShedCount(ShedReason reason) {
-    return lock.callLocked(() -> shedCounts[reason.ordinal()]);
+    return lock.callLocked(() -> shedCounts.getOrDefault(reason, 0L));
   }
 
   /** Returns the highest value of {@code getter} over the routes, or 0 without a route. */

@@ -81,7 +81,10 @@ final class LimitTracker {
 
   private boolean wasSaturated = true;
 
-  /** The highest {@code limit × baseline / cost} since the baseline last changed. */
+  /** The recent {@code limit × baseline / cost}. */
+  private double usefulCount;
+
+  /** Its highest value since the baseline last changed. */
   private double peakUsefulCount;
 
   /** Above this limit, a lower useful concurrency may be the effect of the limit itself. */
@@ -102,10 +105,12 @@ final class LimitTracker {
     return (int) Math.max(1, Math.round(limit));
   }
 
-  /** Halves the limit for one round, which measures the baseline. */
-  void beginMeasurement() {
+  /**
+   * Halves the limit, to no less than {@code minLimit}, for one round, which measures the baseline.
+   */
+  void beginMeasurement(int minLimit) {
     isMeasuring = true;
-    limit = Math.max(1, Math.floor(limit / 2));
+    limit = Math.max(Math.min(limit, minLimit), Math.floor(limit / 2));
   }
 
   /** Returns whether requests met the limit in over a third of the last round. */
@@ -150,7 +155,9 @@ final class LimitTracker {
       return;
     }
     wasSaturated = 3 * saturatedUpdateCount > updateCount;
-    double usefulCount = limit / Math.max(1, costRatio);
+    // The mean of two rounds is less noisy than one.
+    double roundCount = limit / Math.max(1, costRatio);
+    usefulCount = peakUsefulCount == 0 ? roundCount : (usefulCount + roundCount) / 2;
     hasSlowed =
         isMeasuring
             ? costRatio > HEADROOM
@@ -239,7 +246,7 @@ final class LimitTracker {
     if (hasFallen) {
       isMeasuring = true;
     } else if (nowNanos - nextMeasurementNanos >= 0) {
-      beginMeasurement();
+      beginMeasurement(1);
     }
   }
 
