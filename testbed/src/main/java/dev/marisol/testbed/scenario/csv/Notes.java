@@ -9,7 +9,8 @@ import org.apache.commons.lang3.StringUtils;
 /**
  * Checks the texts outside a file's series, such as titles, comments and footers. No list of
  * phrases covers every way to state a unit, so any number in a note needs {@code rate_unit}. A note
- * without a number is read as a header would be, and must not contradict the rates.
+ * without a number is read as a header would be, and must not contradict the rates. If nothing
+ * states the unit, any word of a note could be that unit.
  */
 final class Notes {
   /** A date or a clock time, such as an export's time stamp. */
@@ -29,7 +30,10 @@ final class Notes {
           "(?i)(?<![\\p{L}0-9_]|\\p{L}-)(?:x|pt)?[0-9]++(?:e[0-9]++)?\\p{L}*+(?![0-9])|\\p{No}");
 
   /** The symbols of a query language. */
-  private static final Pattern QUERY_SYMBOL = Pattern.compile("[\\[\\]{}$*_]");
+  private static final Pattern QUERY_SYMBOL = Pattern.compile("[\\[$*]");
+
+  /** Excel's first line, which names the delimiter, and a text without letters. */
+  private static final Pattern NO_WORDS = Pattern.compile("sep=|\\P{L}*");
 
   private static final String ADVICE =
       ", which may describe the rates; set workload.rate_csv.rate_unit (per_second for"
@@ -37,14 +41,9 @@ final class Notes {
 
   private Notes() {}
 
-  /**
-   * Refuses {@code note} if it may mean that the rates are not in {@code scales}.
-   *
-   * @param isUnitAssumed whether the file does not state that the rates are per second, in which
-   *     case a note must also be plain text that names no unit of time
-   */
-  static void requireNoUnit(Cell note, Set<RateColumn.Scale> scales, boolean isUnitAssumed) {
-    Optional<RateUnit> queryUnit = QueryUnit.findUnit(StringUtils.stripStart(note.text(), "# "));
+  /** Refuses {@code note} if it may mean that the rates are not in {@code scales}. */
+  static void requireNoUnit(Cell note, Set<RateColumn.Scale> scales) {
+    Optional<RateUnit> queryUnit = findQueryUnit(note);
     RateLabel label = RateLabel.parseNote(note.text());
     if (label.multiplier() != 1
         && scales.stream().noneMatch(scale -> scale.multiplier() == label.multiplier())) {
@@ -64,11 +63,38 @@ final class Notes {
     if (queryUnit.isPresent()) {
       return;
     }
-    if (NUMBER.matcher(TIME_STAMP.matcher(note.text()).replaceAll(" ")).find()) {
+    if (NUMBER.matcher(removeTimeStamps(note)).find()) {
       throw new RateCsvException(note, "has a number outside the table" + ADVICE);
     }
-    if (isUnitAssumed && (label.namesLongerPeriod() || QUERY_SYMBOL.matcher(note.text()).find())) {
+    if (label.namesLongerPeriod() || QUERY_SYMBOL.matcher(note.text()).find()) {
       throw new RateCsvException(note, "has a query or a unit of time" + ADVICE);
     }
+  }
+
+  /**
+   * Refuses free text in a file whose header and cells state no unit, unless one of {@code notes}
+   * is wholly a unit.
+   */
+  static void requireNoFreeText(List<Cell> notes) {
+    if (notes.stream().anyMatch(Notes::isUnit)) {
+      return;
+    }
+    for (Cell note : notes) {
+      if (!RateColumn.isMissing(note) && !NO_WORDS.matcher(removeTimeStamps(note)).matches()) {
+        throw new RateCsvException(note, "is free text beside a header without a unit" + ADVICE);
+      }
+    }
+  }
+
+  private static boolean isUnit(Cell note) {
+    return findQueryUnit(note).or(() -> RateLabel.parseNote(note.text()).findUnit()).isPresent();
+  }
+
+  private static Optional<RateUnit> findQueryUnit(Cell note) {
+    return QueryUnit.findUnit(StringUtils.stripStart(note.text(), "# "));
+  }
+
+  private static String removeTimeStamps(Cell note) {
+    return TIME_STAMP.matcher(note.text()).replaceAll(" ");
   }
 }

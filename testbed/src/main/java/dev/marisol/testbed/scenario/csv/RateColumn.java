@@ -103,21 +103,36 @@ record RateColumn(
     }
     List<BigDecimal> numbers = NumberColumn.parseNumbers(numberCells, options.decimalSeparator());
     if (options.rateUnit() == null) {
-      boolean isUnitAssumed =
+      checkNotes(
+          cells,
+          scales,
           hasDefaultUnit
-              && cellLabels.values().stream().anyMatch(cellLabel -> cellLabel.findUnit().isEmpty());
-      notes.forEach(note -> Notes.requireNoUnit(note, scales, isUnitAssumed));
-      for (FooterRow row : footerRows) {
-        boolean isSummary = isSummary(row.rateCell(), cells);
-        row.cells().stream()
-            .filter(cell -> !(isSummary && Table.isValue(cell)))
-            .forEach(cell -> Notes.requireNoUnit(cell, scales, isUnitAssumed));
-      }
+              && cellLabels.values().stream().anyMatch(suffix -> suffix.findUnit().isEmpty()));
     }
     return IntStream.range(0, numbers.size())
         .mapToObj(index -> numbers.get(index).multiply(BigDecimal.valueOf(multipliers.get(index))))
         .map(rate -> rate.setScale(6, RoundingMode.HALF_UP).doubleValue())
         .toList();
+  }
+
+  /** Refuses a note or a footer that may give {@code cells} another unit than {@code scales}. */
+  private void checkNotes(List<Cell> cells, Set<Scale> scales, boolean isUnitAssumed) {
+    List<Cell> freeTexts = new ArrayList<>(notes);
+    List<Cell> statisticNames = new ArrayList<>();
+    for (FooterRow row : footerRows) {
+      boolean isSummary = isSummary(row.rateCell(), cells);
+      // A single word beside a summary is the name of its statistic, in any language.
+      row.cells().stream()
+          .filter(cell -> !(isSummary && Table.isValue(cell)))
+          .forEach(
+              cell ->
+                  (isSummary && !cell.text().contains(" ") ? statisticNames : freeTexts).add(cell));
+    }
+    Stream.concat(freeTexts.stream(), statisticNames.stream())
+        .forEach(note -> Notes.requireNoUnit(note, scales));
+    if (isUnitAssumed) {
+      Notes.requireNoFreeText(freeTexts);
+    }
   }
 
   /** A column called {@code value} is named by the query beside it, as Datadog exports it. */

@@ -59,8 +59,8 @@ record RateLabel(double multiplier, List<Optional<RateUnit>> periods, List<Strin
 
   private static final Pattern NOTE_PUNCTUATION = Pattern.compile("[#*:;=\"!]|,(?![0-9])");
 
-  /** A prefix that is a word of a note, or all of it. */
-  private static final Pattern LONE_PREFIX = Pattern.compile("(?<!\\S)[kK](?![^\\s/])|^ *M *$");
+  /** A prefix that is a word of a note. */
+  private static final Pattern LONE_PREFIX = Pattern.compile("(?<!\\S)[kKM](?![^\\s/])");
 
   private static final Set<String> NEUTRAL_WORDS =
       Set.of(

@@ -44,7 +44,8 @@ class RateCsvTest {
         "\uFEFF\"Time\",\"HTTP requests/s\"\r\n2027-01-08 18:00:00,900.5\r\n2027-01-08 18:01:00,45200\r\n",
         "sep=,\nTime,Requests\n1799431200000,900.5 req/s\n1799431230000,\n1799431260000,45.2K req/s\n",
         "Series;Time;RPS\napi;2027-01-08T18:00:00Z;900.5\napi;2027-01-08T19:01:00+01:00;4.52E+04\n",
-        "Evening release\n\nZeit;Rate\n08.01.2027 18:00;900,5\n08.01.2027 18:01;45.200\n;\n",
+        "sep=;\nZeit;Rate\n18:00:00;900,5\n18:01:00;45.200\nSumme;46.100,5\n",
+        "Evening release\n\nZeit;Requests/s\n08.01.2027 18:00;900,5\n08.01.2027 18:01;45.200\n;\n",
         "time\trate\n1/18/2027 11:59 PM\t900.5\n1/18/2027 11:59:30 PM\tnull\n1/19/2027 12:00 AM\t45 200\n",
         "Time,200\n18:00:00,900.5/s\n18:01:00,45200 rps\n",
         "# exported, 2027-01-08\nEvening release,\nTime,200\n18:00:00,900.5/s\n18:01:00,45200/s\n",
@@ -185,7 +186,6 @@ class RateCsvTest {
         "stats count(*) by bin(5m)",
         "Period: 60 seconds - Statistic: Sum",
         "timechart span=1m count",
-        "stats count by _time",
         "per_minute(sum:requests{*})",
         "avg(rate(x[1m])) * 60",
         "sum(rate(x[$range])) * $factor",
@@ -207,9 +207,55 @@ class RateCsvTest {
         "2 million riders. Figures in thousands"
       })
   void refusesAnotherUnitOrMultiplierInAnyNote(String note) {
-    for (String text : listFilesWithNote(note)) {
+    for (String text : listFilesWithNote("rate", note)) {
       assertThatThrownBy(() -> readText(text, createColumnOptions(null)), text)
           .hasMessageContaining(note)
+          .hasMessageContaining("rate_unit");
+    }
+  }
+
+  /** The header {@code rate} names no unit, so a note in any language could be the unit. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TPM",
+        "unit: lakh",
+        "in Tausend",
+        "万",
+        "total requests",
+        "stats count by _time",
+        "Evening release"
+      })
+  void refusesAnyNoteIfTheHeaderStatesNoUnit(String note) {
+    String footer = "s,rate\n0,1\n5,2\nTotal %s,3\n".formatted(note);
+
+    assertThat(Stream.concat(listFilesWithNote("rate", note).stream(), Stream.of(footer)))
+        .allSatisfy(
+            text ->
+                assertThatThrownBy(() -> readText(text, INFERRED))
+                    .hasMessageContainingAll("is free text", "rate_unit"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"total requests per second", "sum(rate(http_requests_total[5m]))"})
+  void acceptsANoteThatOnlyStatesTheAssumedUnit(String note) throws IOException {
+    for (String text : listFilesWithNote("rate", note)) {
+      assertThat(readText(text, createColumnOptions(null))).as(text).isEqualTo(EXPECTED_ROWS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hits a minute",
+        "Hourly totals",
+        "unit: M",
+        "increase(http_requests_total[$__interval])",
+        "sum:http.hits{*}.as_count()"
+      })
+  void refusesANoteThatMayContradictTheUnitOfTheHeader(String note) {
+    for (String text : listFilesWithNote("rps", note)) {
+      assertThatThrownBy(() -> readText(text, createColumnOptions(null)), text)
           .hasMessageContaining("rate_unit");
     }
   }
@@ -227,10 +273,11 @@ class RateCsvTest {
         "sum by (job) (irate(http_requests_total{code=200}[$__rate_interval]))",
         "Exported 2027-01-08 18:00",
         "Forecast for 8 January 2027",
-        "gateway-3 in us-east-1"
+        "gateway-3 in us-east-1",
+        "host_name {job=gateway}"
       })
   void ignoresANoteThatDoesNotContradictTheHeader(String note) throws IOException {
-    for (String text : listFilesWithNote(note)) {
+    for (String text : listFilesWithNote("rps", note)) {
       assertThat(readText(text, createColumnOptions(null))).as(text).isEqualTo(EXPECTED_ROWS);
     }
   }
@@ -275,23 +322,23 @@ class RateCsvTest {
 
   @Test
   void rateUnitOverridesANote() throws IOException {
-    for (String text : listFilesWithNote("1400 trains per day")) {
+    for (String text : listFilesWithNote("rate", "1400 trains per day")) {
       assertThat(readText(text, createColumnOptions(RateUnit.PER_SECOND))).isEqualTo(EXPECTED_ROWS);
     }
   }
 
   private static RateCsv.Options createColumnOptions(RateUnit unit) {
-    return new RateCsv.Options(null, "rate", null, unit, null, 100);
+    return new RateCsv.Options(null, "2", null, unit, null, 100);
   }
 
-  private static List<String> listFilesWithNote(String note) {
+  private static List<String> listFilesWithNote(String header, String note) {
     return Stream.of(
             "# %s\ns,rate\n0,900.5\n60,45200\n",
             "%s\ns,rate\n0,900.5\n60,45200\n",
             "s,rate\n0,900.5\n60,45200\n#%s\n",
             "s,rate,note\n0,900.5,%s\n60,45200,\n",
             "s,rate,unit\n0,900.5,%1$s\n60,45200,%1$s\n")
-        .map(format -> format.formatted(note))
+        .map(format -> format.replace("rate", header).formatted(note))
         .toList();
   }
 
