@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -39,12 +41,29 @@ final class RelapseDelay {
       return Duration.ZERO;
     }
     Duration lowRateEnd = findEndOfLowRate(scenario.workload().rateProfile(), minEnd);
-    if (lowRateEnd.isZero() && scenario.actions().isEmpty() && !hasEasedRefill(scenario)) {
+    if (lowRateEnd.isZero()
+        && scenario.actions().isEmpty()
+        && scenario.autoscalers().isEmpty()
+        && !hasEasedRefill(scenario)) {
       return Duration.ZERO;
     }
     Duration windowStart = scenario.getRecoveryWindowStart(scenario.getTriggerEnd());
     Duration lastChange = Collections.max(List.of(windowStart, lowRateEnd));
-    return lastChange.minus(windowStart).plus(getMaxEntryLifetime(scenario));
+    return lastChange
+        .minus(windowStart)
+        .plus(getMaxAutoscalerLag(scenario))
+        .plus(getMaxEntryLifetime(scenario));
+  }
+
+  /** Returns how long after a change of the load an autoscaler can still add or remove nodes. */
+  private static Duration getMaxAutoscalerLag(Scenario scenario) {
+    return scenario.autoscalers().stream()
+        .flatMap(
+            settings ->
+                Stream.of(settings.startDelay(), settings.scaleInDelay())
+                    .map(settings.interval()::plus))
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
   }
 
   /** Returns whether a fault lowers the load, or eases the refill that another fault causes. */
@@ -54,6 +73,7 @@ final class RelapseDelay {
     for (Fault cause : faults) {
       boolean causesRefill = dropsEntries(cause) || cause.duration().compareTo(minOutage) >= 0;
       if (cause.factor() < FINAL_RATE_SHARE
+          || (cause instanceof Fault.Release release && fillsDayBelowFinalRate(release, scenario))
           || (causesRefill
               && faults.stream()
                   .filter(other -> !other.equals(cause) && other.getEnd().compareTo(cause.at()) > 0)
@@ -62,6 +82,18 @@ final class RelapseDelay {
       }
     }
     return false;
+  }
+
+  /** Returns whether the day of {@code release} gets fewer reads during it than afterwards. */
+  private static boolean fillsDayBelowFinalRate(Fault.Release release, Scenario scenario) {
+    KeyDistribution keys = scenario.createKeyDistribution().withExcludedDays(Set.of());
+    double finalShare =
+        IntStream.range(0, scenario.inventory().trains())
+            .map(train -> scenario.inventory().getKey(train, release.day()))
+            .mapToDouble(keys::getProbability)
+            .sum();
+    return release.factor() * release.share() * (1 - release.bookingShare())
+        < FINAL_RATE_SHARE * finalShare * (1 - scenario.workload().bookingShare());
   }
 
   private static boolean dropsEntries(Fault fault) {

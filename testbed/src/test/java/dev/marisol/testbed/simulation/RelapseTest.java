@@ -75,7 +75,13 @@ class RelapseTest {
         """
         rider.retries=0
         faults.0={at: 3s, type: error, target: gateway, share: 0.9, duration: 4s}
-        faults.1={at: 3s, type: flush, target: cache}"""
+        faults.1={at: 3s, type: flush, target: cache}""",
+        """
+        rider.retries=0
+        inventory={trains: 300, days: 2}
+        workload.day_skew=4
+        store.capacity=230
+        faults.0={at: 3s, type: release, day: 0, share: 0.08, duration: 5s}"""
       })
   void isNotRecoveredIfALongerRunRelapses(String assignments, @TempDir Path directory)
       throws Exception {
@@ -126,12 +132,23 @@ class RelapseTest {
         "workload: {rate_profile: [{at: 10s, rate: 499}, {at: 30s, rate: 500}]}",
         "workload: {rate_profile: [{at: 9s, rate: 400}, {at: 10s, rate: 900}, {at: 20s, rate: 400}]}",
         "faults: [{at: 9s, type: pause, target: gateway, duration: 9s}]",
+        "faults: [{at: 9s, type: release, day: 0, share: 0.3, duration: 9s}]",
         "faults: [{at: 9s, type: flush, target: cache}, {at: 20s, type: pause, target: store, duration: 1s}]"
       })
   void needsNoExtensionIfEveryRefillMetTheFinalConditions(String keys) {
     Scenario scenario = ScenarioDocument.parse("cache: {ttl: 1h}\n" + keys, "test").resolve();
 
     assertThat(scenario.getRelapseDelay()).isZero();
+  }
+
+  /** The expected delay is the longer wait of the autoscaler, one interval and one TTL. */
+  @ParameterizedTest
+  @CsvSource({"start_delay: 90s, 125", "scale_in_delay: 5m, 335"})
+  void coversTheChangesThatAnAutoscalerHasPending(String key, long expectedSeconds) {
+    String yaml = "autoscaler: {cache: {max_count: 20, %s}}".formatted(key);
+    Scenario scenario = ScenarioDocument.parse(yaml, "test").resolve();
+
+    assertThat(scenario.getRelapseDelay()).hasSeconds(expectedSeconds);
   }
 
   @Test
