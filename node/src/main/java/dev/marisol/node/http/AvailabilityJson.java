@@ -1,12 +1,15 @@
 package dev.marisol.node.http;
 
 import static dev.marisol.node.http.ProblemException.createMalformed;
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.services.protocol.Availability;
 import dev.marisol.services.protocol.SeatMap;
 import dev.marisol.services.settings.Inventory;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
@@ -20,7 +23,13 @@ final class AvailabilityJson {
   private static final byte[] AVAILABLE = encodeText(",\"available\":");
   private static final byte[] SOLD = encodeText(",\"sold\":\"");
   private static final byte[] AGE = encodeText("\",\"age_ms\":");
-  private static final byte[] HEX_DIGITS = encodeText("0123456789abcdef");
+  private static final VarHandle SHORTS = byteArrayViewVarHandle(short[].class, LITTLE_ENDIAN);
+  private static final VarHandle INTS = byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+  private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long LOW_NIBBLES = 0x0f0f0f0f0f0f0f0fL;
+  private static final long EVEN_BYTES = 0x00ff00ff00ff00ffL;
+  private static final long EVEN_SHORTS = 0x0000ffff0000ffffL;
   private static final int MAX_AGE_DIGITS = 12;
   private static final int MAX_BYTES_WITHOUT_BITMAP = 128;
 
@@ -69,17 +78,37 @@ final class AvailabilityJson {
           "the body is too short for its bitmap: " + new String(body, ISO_8859_1));
     }
     byte[] bitmap = new byte[bitmapLength];
-    for (int index = 0; index < bitmap.length; index++) {
-      int position = offset + 2 * index;
-      bitmap[index] =
-          (byte) (decodeHexDigit(body[position]) << 4 | decodeHexDigit(body[position + 1]));
+    int index = 0;
+    for (; index + Integer.BYTES <= bitmap.length; index += Integer.BYTES) {
+      INTS.set(bitmap, index, decodeHex((long) LONGS.get(body, offset + 2 * index)));
+    }
+    for (; index < bitmap.length; index++) {
+      bitmap[index] = (byte) decodeHex((short) SHORTS.get(body, offset + 2 * index));
     }
     return SeatMap.wrap(bitmap);
   }
 
-  /** The result for any other character is arbitrary, and does not encode to that character. */
-  private static int decodeHexDigit(byte digit) {
-    return (digit & 0xf) + 9 * (digit >> 6);
+  /**
+   * Converts eight hexadecimal digits to four bytes, both in little-endian order. The result for
+   * any other character is arbitrary, and does not encode to that character.
+   */
+  private static int decodeHex(long digits) {
+    // A letter has bit 6 set, and its low four bits are 9 less than its value.
+    long nibbles = (digits & LOW_NIBBLES) + 9 * ((digits >>> 6) & EACH_BYTE);
+    long bytes = (nibbles << 4 | nibbles >>> 8) & EVEN_BYTES;
+    bytes = (bytes | bytes >>> 8) & EVEN_SHORTS;
+    return (int) (bytes | bytes >>> 16);
+  }
+
+  /** Converts four bytes to eight lower-case hexadecimal digits, both in little-endian order. */
+  private static long encodeHex(int fourBytes) {
+    long bytes = Integer.toUnsignedLong(fourBytes);
+    bytes = (bytes | bytes << 16) & EVEN_SHORTS;
+    bytes = (bytes | bytes << 8) & EVEN_BYTES;
+    long nibbles = (bytes >>> 4 | bytes << 8) & LOW_NIBBLES;
+    // Adding 6 carries into bit 4 exactly for the values 10 to 15, which become letters.
+    long letterFlags = ((nibbles + 6 * EACH_BYTE) >>> 4) & EACH_BYTE;
+    return nibbles + '0' * EACH_BYTE + ('a' - '0' - 10) * letterFlags;
   }
 
   private void writeBody(int key, SeatMap sold, long ageMillis) {
@@ -89,14 +118,21 @@ final class AvailabilityJson {
     writeNumber(SEATS, inventory.seats());
     writeNumber(AVAILABLE, Math.max(0, inventory.seats() - sold.countSold()));
     writeText(SOLD);
-    int position = outputLength;
-    for (byte value : sold.getBytes()) {
-      output[position++] = HEX_DIGITS[(value >> 4) & 0xf];
-      output[position++] = HEX_DIGITS[value & 0xf];
-    }
-    outputLength = position;
+    writeBitmap(sold.getBytes());
     writeNumber(AGE, ageMillis);
     output[outputLength++] = '}';
+  }
+
+  private void writeBitmap(byte[] bitmap) {
+    int start = outputLength;
+    int index = 0;
+    for (; index + Integer.BYTES <= bitmap.length; index += Integer.BYTES) {
+      LONGS.set(output, start + 2 * index, encodeHex((int) INTS.get(bitmap, index)));
+    }
+    for (; index < bitmap.length; index++) {
+      SHORTS.set(output, start + 2 * index, (short) encodeHex(bitmap[index]));
+    }
+    outputLength = start + 2 * bitmap.length;
   }
 
   private void writeNumber(byte[] prefix, long value) {

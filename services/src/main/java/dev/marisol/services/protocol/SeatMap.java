@@ -1,11 +1,17 @@
 package dev.marisol.services.protocol;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of sold seats. Seat n is bit {@code n % 8} of byte {@code n / 8}. */
 public final class SeatMap {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
   private final byte[] bits;
 
   private SeatMap(byte[] bits) {
@@ -43,8 +49,12 @@ public final class SeatMap {
 
   public int countSold() {
     int soldCount = 0;
-    for (byte value : bits) {
-      soldCount += Integer.bitCount(value & 0xff);
+    int index = 0;
+    for (; index + Long.BYTES <= bits.length; index += Long.BYTES) {
+      soldCount += Long.bitCount((long) LONGS.get(bits, index));
+    }
+    for (; index < bits.length; index++) {
+      soldCount += Integer.bitCount(bits[index] & 0xff);
     }
     return soldCount;
   }
