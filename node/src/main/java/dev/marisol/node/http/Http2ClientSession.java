@@ -1,5 +1,7 @@
 package dev.marisol.node.http;
 
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
+import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.marisol.runtime.Connection;
@@ -9,32 +11,32 @@ import dev.marisol.runtime.netty.ConnectionLifecycle;
 import dev.marisol.runtime.netty.NettyEventLoop;
 import dev.marisol.runtime.netty.Sockets;
 import dev.marisol.runtime.netty.WriteBatcher;
+import dev.marisol.services.protocol.Refusal;
+import dev.marisol.services.protocol.RiderRequest.BookSeat;
+import dev.marisol.services.protocol.RiderRequest.ReadAvailability;
 import dev.marisol.services.settings.Inventory;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpScheme;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
-import io.netty.util.AsciiString;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.LongPredicate;
 
 /** A rider's HTTP/2 connection, which carries each request frame and its reply on one stream. */
-final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
-    implements Connection {
+final class Http2ClientSession extends Http2Session<Http2Stream> implements Connection {
   /** Streams are reset in batches, within two intervals of their caller's timeout. */
   private static final long RESET_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-
-  /** Each send time is a new entry, and a full default table made every lookup slow. */
-  private static final int HEADER_TABLE_BYTES = 512;
 
   private final NettyEventLoop loop;
   private final ConnectionLifecycle lifecycle;
@@ -42,26 +44,26 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
   /** A frame's timeout is the server's, and its caller may wait a round trip longer. */
   private final LongPredicate isCallPending;
 
-  private final AsciiString authority;
+  private final RequestFrameEncoder requestEncoder;
   private final RequestCodec requestCodec;
   private final ResponseCodec responseCodec;
   private final Queue<Frame.Request> unsentCalls = new ArrayDeque<>();
+
+  /** Every open stream. The inherited {@link #streams} has only those with a request body. */
+  private final ClientStreams openStreams = new ClientStreams();
+
+  /** By stream id, the start of each response body that has more than one DATA frame. */
+  private final Int2ObjectMap<byte[]> partialBodies = new Int2ObjectOpenHashMap<>();
+
+  private final StatusCache statusCache = new StatusCache();
   private long maxStreamCount = Long.MAX_VALUE;
-  private int nextStreamId = 1;
+  private boolean expectsContinuation;
+
+  /** The {@link StatusCache} key of the frame that Netty's reader is decoding. */
+  private long headerBlockKey;
+
   private boolean resetScheduled;
   private boolean wasResetAtResume;
-
-  /** A stream, with its call and the part of the response that has arrived. */
-  static final class Exchange extends Http2Stream {
-    private final Frame.Request call;
-    private int statusCode;
-    private byte[] body = Request.NO_BODY;
-
-    private Exchange(int streamId, Frame.Request call) {
-      super(streamId);
-      this.call = call;
-    }
-  }
 
   Http2ClientSession(
       NettyEventLoop loop,
@@ -79,14 +81,13 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     this.loop = loop;
     this.lifecycle = lifecycle;
     this.isCallPending = isCallPending;
-    this.authority = AsciiString.of(authority);
+    requestEncoder = new RequestFrameEncoder(authority);
     requestCodec = new RequestCodec(inventory, shadowTrains);
     responseCodec = new ResponseCodec(inventory);
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) throws Http2Exception {
-    writer.limitHeaderTable(HEADER_TABLE_BYTES);
+  public void channelActive(ChannelHandlerContext context) {
     writer.writeClientPreface();
     writeInitialFrames(new Http2Settings().pushEnabled(false));
   }
@@ -113,8 +114,12 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
 
   @Override
   public void send(Frame frame) {
-    unsentCalls.add((Frame.Request) frame);
-    writeUnsentCalls();
+    if (unsentCalls.isEmpty() && isWritable()) {
+      writeCall((Frame.Request) frame);
+    } else {
+      unsentCalls.add((Frame.Request) frame);
+      writeUnsentCalls();
+    }
     scheduleResets();
   }
 
@@ -126,7 +131,7 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     while (!unsentCalls.isEmpty()) {
       if (!isCallPending.test(unsentCalls.element().callId())) {
         unsentCalls.remove();
-      } else if (!batcher.isInBackoff() && batcher.countUnsentBytes() < 2 * REQUEST_BUFFER_BYTES) {
+      } else if (isWritable()) {
         writeCall(unsentCalls.remove());
       } else {
         return;
@@ -134,18 +139,32 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     }
   }
 
+  private boolean isWritable() {
+    return !batcher.isInBackoff() && batcher.countUnsentBytes() < 2 * REQUEST_BUFFER_BYTES;
+  }
+
   private void writeCall(Frame.Request call) {
-    if (!channel.isOpen() || nextStreamId < 0 || streams.size() >= maxStreamCount) {
+    if (!channel.isOpen() || openStreams.isExhausted() || openStreams.size() >= maxStreamCount) {
       close();
       return;
     }
-    Exchange exchange = new Exchange(nextStreamId, call);
-    nextStreamId += 2;
-    Request request =
-        requestCodec.encode(call.message(), call.sentAtNanos(), call.timeoutNanos(), call.retry());
-    streams.open(exchange);
-    writer.writeHeaders(exchange.id, createHeaders(request), request.body().length == 0);
-    streams.finishMessage(exchange, request.body());
+    int streamId = openStreams.open(call);
+    byte[] body = RequestCodec.encodeBody(call.message());
+    requestEncoder.writeFrame(
+        batcher.getBuffer(),
+        streamId,
+        requestCodec.formatPath(call.message()),
+        RequestCodec.toSentMillis(call.sentAtNanos()),
+        ResponseCodec.roundUpToMillis(call.timeoutNanos()),
+        call.retry(),
+        body.length > 0);
+    if (body.length == 0) {
+      streams.recordWholeStream(streamId, 0);
+    } else {
+      Http2Stream stream = new Http2Stream(streamId);
+      streams.open(stream);
+      streams.finishMessage(stream, body);
+    }
   }
 
   @Override
@@ -159,70 +178,132 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
     if (settings.maxConcurrentStreams() != null) {
       maxStreamCount = settings.maxConcurrentStreams();
     }
+    if (settings.headerTableSize() != null) {
+      requestEncoder.limitHeaderTable(settings.headerTableSize());
+    }
     if (!lifecycle.isOpen()) {
       lifecycle.open(this);
     }
   }
 
+  /**
+   * Reads a HEADERS frame that repeats an earlier one itself, and gives Netty's reader the rest.
+   */
   @Override
-  void onReset(Exchange exchange, long errorCode) {
-    rejectReply(exchange, "the stream was reset with error code " + errorCode);
+  void readFrames(ChannelHandlerContext context, ByteBuf input) throws Http2Exception {
+    while (input.readableBytes() >= FRAME_HEADER_LENGTH && channel.isOpen()) {
+      int start = input.readerIndex();
+      int lengthAndType = input.getInt(start);
+      int length = lengthAndType >>> Byte.SIZE;
+      // Netty's reader rejects an oversized frame by its header alone.
+      int frameLength = FRAME_HEADER_LENGTH + (length > DEFAULT_MAX_FRAME_SIZE ? 0 : length);
+      if (input.readableBytes() < frameLength) {
+        return;
+      }
+      byte type = (byte) lengthAndType;
+      byte flags = input.getByte(start + Integer.BYTES);
+      headerBlockKey =
+          type == Http2FrameTypes.HEADERS && flags == Http2Flags.END_HEADERS && !expectsContinuation
+              ? StatusCache.readKey(
+                  input, start + FRAME_HEADER_LENGTH, frameLength - FRAME_HEADER_LENGTH)
+              : StatusCache.NO_KEY;
+      int statusCode = statusCache.findStatusCode(headerBlockKey);
+      if (statusCode != StatusCache.UNKNOWN_STATUS) {
+        readStatus(input.getInt(start + Integer.BYTES + 1) & Integer.MAX_VALUE, statusCode, false);
+        input.skipBytes(frameLength);
+      } else {
+        expectsContinuation =
+            (type == Http2FrameTypes.HEADERS || type == Http2FrameTypes.CONTINUATION)
+                && (flags & Http2Flags.END_HEADERS) == 0;
+        super.readFrames(context, input.readSlice(frameLength));
+      }
+    }
   }
 
   @Override
   void onHeaders(int streamId, Http2Headers headers, boolean endOfStream) {
-    Exchange exchange = endOfStream ? streams.close(streamId) : streams.find(streamId);
-    if (exchange != null) {
-      exchange.statusCode = headers.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
+    int statusCode = headers.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
+    statusCache.recordBlock(headerBlockKey, statusCode);
+    readStatus(streamId, statusCode, endOfStream);
+  }
+
+  private void readStatus(int streamId, int statusCode, boolean endOfStream) {
+    Message request = openStreams.findRequest(streamId);
+    if (request != null) {
+      openStreams.setStatusCode(streamId, statusCode);
       if (endOfStream) {
-        rejectReply(exchange, "the response has no body");
+        rejectReply(streamId, request, "the response has no body");
       }
     }
   }
 
   @Override
   void onData(int streamId, ByteBuf data, boolean endOfStream) {
-    Exchange exchange = endOfStream ? streams.close(streamId) : streams.find(streamId);
-    if (exchange == null) {
+    Message request = openStreams.findRequest(streamId);
+    if (request == null) {
       return;
     }
     loop.recordInput();
     try {
-      exchange.body =
-          HttpLimits.appendChunk(exchange.body, data, HttpLimits.MAX_RESPONSE_BODY_BYTES);
+      byte[] body =
+          HttpLimits.appendChunk(
+              partialBodies.getOrDefault(streamId, Request.NO_BODY),
+              data,
+              HttpLimits.MAX_RESPONSE_BODY_BYTES);
       if (endOfStream) {
-        Message reply =
-            responseCodec.decode(exchange.call.message(), exchange.statusCode, exchange.body);
-        lifecycle.deliver(new Frame.Reply(exchange.call.callId(), 0, reply));
+        deliverReply(
+            streamId, responseCodec.decode(request, openStreams.getStatusCode(streamId), body));
+      } else {
+        partialBodies.put(streamId, body);
       }
     } catch (ProblemException exception) {
-      rejectReply(exchange, exception.toString());
+      rejectReply(streamId, request, exception.toString());
     }
   }
 
-  private Http2Headers createHeaders(Request request) {
-    List<AsciiString> namesAndValues = new ArrayList<>(8);
-    request.forEachHeader(
-        (name, value) -> {
-          namesAndValues.add(name);
-          namesAndValues.add(AsciiString.of(value));
-        });
-    return ReadOnlyHttp2Headers.clientHeaders(
-        false,
-        AsciiString.of(request.method()),
-        AsciiString.of(request.target()),
-        HttpScheme.HTTP.name(),
-        authority,
-        namesAndValues.toArray(AsciiString[]::new));
+  @Override
+  void handleStreamError(Http2Exception.StreamException exception) {
+    // A rejected header block does not reach onHeaders, but may have changed the HPACK table.
+    statusCache.recordBlock(StatusCache.NO_KEY, StatusCache.UNKNOWN_STATUS);
+    super.handleStreamError(exception);
   }
 
-  private void rejectReply(Exchange exchange, String reason) {
-    Message reply = new MalformedReply(exchange.call.message(), exchange.statusCode, reason);
-    lifecycle.deliver(new Frame.Reply(exchange.call.callId(), 0, reply));
+  @Override
+  void closeAfterReset(int streamId, long errorCode) {
+    Message request = openStreams.findRequest(streamId);
+    if (request instanceof ReadAvailability
+        && errorCode == Http2Error.CANCEL.code()
+        && openStreams.getStatusCode(streamId) == HttpResponseStatus.OK.code()) {
+      // The gateway withheld a body that had become too stale before it could be written.
+      deliverReply(streamId, Refusal.STALE);
+    } else if (request != null) {
+      rejectReply(streamId, request, "the stream was reset with error code " + errorCode);
+    }
+  }
+
+  private void rejectReply(int streamId, Message request, String reason) {
+    deliverReply(
+        streamId, new MalformedReply(request, openStreams.getStatusCode(streamId), reason));
+  }
+
+  private void deliverReply(int streamId, Message reply) {
+    long callId = openStreams.getCallId(streamId);
+    closeStream(streamId);
+    lifecycle.deliver(new Frame.Reply(callId, 0, reply));
+  }
+
+  private void closeStream(int streamId) {
+    if (openStreams.findRequest(streamId) instanceof BookSeat) {
+      streams.close(streamId);
+    }
+    if (!partialBodies.isEmpty()) {
+      partialBodies.remove(streamId);
+    }
+    openStreams.close(streamId);
   }
 
   private void scheduleResets() {
-    if (!resetScheduled && (streams.size() > 0 || !unsentCalls.isEmpty())) {
+    if (!resetScheduled && (openStreams.size() > 0 || !unsentCalls.isEmpty())) {
       resetScheduled = true;
       loop.schedule(RESET_INTERVAL_NANOS, this::resetExpiredStreams);
     }
@@ -233,13 +314,14 @@ final class Http2ClientSession extends Http2Session<Http2ClientSession.Exchange>
       return;
     }
     long cutoffNanos = loop.nanoTime() - RESET_INTERVAL_NANOS;
-    for (Exchange oldest = streams.findOldest();
-        oldest != null
-            && cutoffNanos - oldest.call.sentAtNanos() >= oldest.call.timeoutNanos()
-            && !isCallPending.test(oldest.call.callId());
-        oldest = streams.findOldest()) {
-      streams.close(oldest.id);
-      writer.writeReset(oldest.id, Http2Error.CANCEL);
+    while (openStreams.size() > 0) {
+      int streamId = openStreams.getOldestId();
+      if (cutoffNanos - openStreams.getExpiryNanos(streamId) < 0
+          || isCallPending.test(openStreams.getCallId(streamId))) {
+        break;
+      }
+      closeStream(streamId);
+      writer.writeReset(streamId, Http2Error.CANCEL);
     }
     writeUnsentCalls();
     batcher.closeIfStalled();

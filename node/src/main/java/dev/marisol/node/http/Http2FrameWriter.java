@@ -29,7 +29,7 @@ final class Http2FrameWriter {
   private static final AsciiString PATH = Http2Headers.PseudoHeaderName.PATH.value();
 
   /** A literal field that is not indexed, named by the static table's entry 28. */
-  private static final int CONTENT_LENGTH_PREFIX = 0x0f0d;
+  static final int CONTENT_LENGTH_PREFIX = 0x0f0d;
 
   private static final int MAX_CACHED_BLOCKS = 8;
 

@@ -66,7 +66,7 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
   abstract void onData(int streamId, ByteBuf data, boolean endOfStream) throws Http2Exception;
 
   /** Called after either end has reset {@code stream}. */
-  abstract void onReset(S stream, long errorCode);
+  void onReset(S stream, long errorCode) {}
 
   void onPingAck() {}
 
@@ -140,7 +140,8 @@ abstract class Http2Session<S extends Http2Stream> extends ByteToMessageDecoder 
     return decoder;
   }
 
-  private void closeAfterReset(int streamId, long errorCode) {
+  /** Called after either end has reset the stream {@code streamId}, which may be closed already. */
+  void closeAfterReset(int streamId, long errorCode) {
     S stream = streams.close(streamId);
     if (stream != null) {
       onReset(stream, errorCode);

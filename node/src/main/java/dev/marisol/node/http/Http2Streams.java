@@ -40,7 +40,6 @@ final class Http2Streams<S extends Http2Stream> {
   private int initialStreamWindow = DEFAULT_WINDOW_SIZE;
   private boolean hasWindowChanged;
   private int lastStreamId;
-  private int minOpenStreamId = 1;
   private int maxBlockedCount;
   private long blockedBodyBytes;
   private long sentMessageCount;
@@ -68,14 +67,6 @@ final class Http2Streams<S extends Http2Stream> {
 
   @Nullable S find(int streamId) {
     return streamsById.get(streamId);
-  }
-
-  /** Takes amortized constant time for a client, whose stream ids are consecutive odd numbers. */
-  @Nullable S findOldest() {
-    while (minOpenStreamId < lastStreamId && !streamsById.containsKey(minOpenStreamId)) {
-      minOpenStreamId += 2;
-    }
-    return streamsById.get(minOpenStreamId);
   }
 
   int size() {
@@ -112,7 +103,9 @@ final class Http2Streams<S extends Http2Stream> {
     return byteCount <= Math.min(connectionWindow, initialStreamWindow);
   }
 
-  /** Accounts for a new stream that the caller answers at once, without opening it. */
+  /**
+   * Accounts for a new stream whose whole message the caller writes at once, without opening it.
+   */
   void recordWholeStream(int streamId, int bodyByteCount) {
     lastStreamId = streamId;
     connectionWindow -= bodyByteCount;

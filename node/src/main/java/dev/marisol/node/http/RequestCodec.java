@@ -1,6 +1,7 @@
 package dev.marisol.node.http;
 
 import static dev.marisol.node.http.ProblemException.createMalformed;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.marisol.controls.ContextHeaders;
@@ -27,6 +28,7 @@ final class RequestCodec {
   static final AsciiString SENT_HEADER = AsciiString.cached("request-sent-ms");
   static final AsciiString RETRY_HEADER = AsciiString.cached("retry-attempt");
 
+  static final String RETRY_VALUE = "1";
   static final String HEALTH_PATH = "/healthz";
 
   private static final String CAPACITY_PATH = "/v1/capacity";
@@ -50,20 +52,19 @@ final class RequestCodec {
   }
 
   Request encode(Message message, long sentAtNanos, long timeoutNanos, boolean isRetry) {
-    String timeoutMillis = Long.toString(ResponseCodec.roundUpToMillis(timeoutNanos));
-    String sentMillis = Long.toString(NANOSECONDS.toMillis(sentAtNanos) & SENT_MILLIS_MASK);
-    String retryAttempt = isRetry ? "1" : null;
-    if (message instanceof BookSeat booking) {
-      return new Request(
-          "PUT",
-          formatPath(booking),
-          timeoutMillis,
-          sentMillis,
-          retryAttempt,
-          encodeBooking(booking));
-    }
+    byte[] body = encodeBody(message);
     return new Request(
-        "GET", formatPath(message), timeoutMillis, sentMillis, retryAttempt, Request.NO_BODY);
+        body.length > 0 ? "PUT" : "GET",
+        formatPath(message),
+        Long.toString(ResponseCodec.roundUpToMillis(timeoutNanos)),
+        Long.toString(toSentMillis(sentAtNanos)),
+        isRetry ? RETRY_VALUE : null,
+        body);
+  }
+
+  /** Returns the value of {@code Request-Sent-Ms}. */
+  static long toSentMillis(long sentAtNanos) {
+    return NANOSECONDS.toMillis(sentAtNanos) & SENT_MILLIS_MASK;
   }
 
   /**
@@ -135,7 +136,7 @@ final class RequestCodec {
     }
   }
 
-  private String formatPath(Message message) {
+  String formatPath(Message message) {
     if (message instanceof ReadAvailability read) {
       return formatKeyPath(read, AVAILABILITY_SUFFIX, "");
     } else if (message instanceof BookSeat booking) {
@@ -156,14 +157,13 @@ final class RequestCodec {
     return TRAINS_PREFIX + train + DAYS_PREFIX + day + resource + id;
   }
 
-  private static byte[] encodeBooking(BookSeat booking) {
-    return JsonObject.write(
-        json -> {
-          json.writeNumberField("rider", booking.rider());
-          if (booking.seat() != BookSeat.ANY_SEAT) {
-            json.writeNumberField("seat", booking.seat());
-          }
-        });
+  /** Returns the body of a request, which is empty unless it is a booking. */
+  static byte[] encodeBody(Message message) {
+    if (!(message instanceof BookSeat booking)) {
+      return Request.NO_BODY;
+    }
+    String seat = booking.seat() == BookSeat.ANY_SEAT ? "" : ",\"seat\":" + booking.seat();
+    return ("{\"rider\":" + booking.rider() + seat + "}").getBytes(US_ASCII);
   }
 
   private BookSeat decodeBooking(int key, String bookingId, byte[] body) throws ProblemException {

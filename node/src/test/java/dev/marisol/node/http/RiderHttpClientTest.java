@@ -31,6 +31,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Scanner;
@@ -130,6 +131,74 @@ class RiderHttpClientTest implements ReplyHandler {
         .isInstanceOfSatisfying(
             MalformedReply.class,
             reply -> assertThat(reply.description()).contains(expectedReason.replace("'", "\\\"")));
+  }
+
+  /** The same header block means 200, and after a change of the HPACK table 503. */
+  @Test
+  void decodesARepeatedHeaderBlockAgainAfterTheTableHasChanged() throws Exception {
+    String availability =
+        formatHex("{'train':1,'day':2,'seats':12,'available':12,'sold':'0000','age_ms':0}");
+    String shed = HexFormat.of().formatHex(ResponseCodec.encodeProblem(Refusal.SHED).body());
+    String repeatedBlock = "be0f0d0131";
+    Message answer = new Availability(SeatMap.createEmpty(12), 0);
+
+    assertThat(
+            exchangeFrames(
+                formatResponse(1, "4803" + formatHex("200"), availability),
+                formatResponse(3, repeatedBlock, availability),
+                formatResponse(5, repeatedBlock, availability),
+                formatResponse(7, "4803" + formatHex("503"), shed),
+                formatResponse(9, repeatedBlock, shed),
+                formatFrame("0104", 11, repeatedBlock)
+                    + formatFrame("0000", 11, shed.substring(0, 10))
+                    + formatFrame("0001", 11, shed.substring(10))))
+        .containsExactly(answer, answer, answer, Refusal.SHED, Refusal.SHED, Refusal.SHED);
+  }
+
+  @Test
+  void takesOnlyACancelledAnswerForAStaleOne() throws Exception {
+    String cancel = "00000008";
+    List<Object> replies =
+        exchangeFrames(
+            formatFrame("0104", 1, "88") + formatFrame("0300", 1, cancel),
+            formatFrame("0300", 3, cancel),
+            formatFrame("0104", 5, "88") + formatFrame("0300", 5, "00000002"));
+
+    assertThat(replies.get(0)).isEqualTo(Refusal.STALE);
+    assertThat(replies.subList(1, 3)).hasOnlyElementsOfType(MalformedReply.class);
+  }
+
+  /** Sends one read for each of {@code responses}, which a plain socket writes byte by byte. */
+  private List<Object> exchangeFrames(String... responses) throws Exception {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var address = (InetSocketAddress) listener.getLocalSocketAddress();
+      client = new RiderHttpClient(gateway.loop, address, INVENTORY, TestGateway.SHADOW_TRAINS);
+      sendCalls(READ, responses.length, TIMEOUT_NANOS);
+      try (Socket server = listener.accept()) {
+        server.setTcpNoDelay(true);
+        String frames = formatFrame("0400", 0, "") + String.join("", responses);
+        for (byte value : HexFormat.of().parseHex(frames)) {
+          server.getOutputStream().write(value);
+        }
+        List<Object> replies = new ArrayList<>();
+        while (replies.size() < responses.length) {
+          replies.add(outcomes.take());
+        }
+        return replies;
+      }
+    }
+  }
+
+  private static String formatResponse(int streamId, String headerBlock, String body) {
+    return formatFrame("0104", streamId, headerBlock) + formatFrame("0001", streamId, body);
+  }
+
+  private static String formatFrame(String typeAndFlags, int streamId, String payload) {
+    return "%06x%s%08x%s".formatted(payload.length() / 2, typeAndFlags, streamId, payload);
+  }
+
+  private static String formatHex(String text) {
+    return HexFormat.of().formatHex(text.replace('\'', '"').getBytes(UTF_8));
   }
 
   @Test
