@@ -31,6 +31,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 ## Speed and cost
 
 - [What the fixes since 0.3.0 cost the default run](cost-of-the-fixes.md)
+- [The path of a request in the generator](generator-request-path.md)
+- [A seeded stream for each group of keys](arrival-streams.md)
 - [Millions of keys made a run invalid](key-tables-stalled-generator.md)
 - [The memory of long-lived nodes](node-memory.md)
 - [A run near a million requests/s did not finish](overloaded-run-ends-late.md)

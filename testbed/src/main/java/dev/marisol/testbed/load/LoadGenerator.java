@@ -76,7 +76,7 @@ public final class LoadGenerator {
     context =
         new LoadPeriod.Context(
             loop,
-            routes.redirectClients(gateways),
+            List.copyOf(gateways),
             routes,
             scenario,
             policy,

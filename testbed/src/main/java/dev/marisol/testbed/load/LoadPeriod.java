@@ -50,7 +50,12 @@ final class LoadPeriod {
     sender =
         new OpenLoopSender(
             context.loop(), stream, context::isOwnArrival, originNanos, this::sendRequest);
-    poller = new CapacityPoller(context.loop(), context.gateways(), history, originNanos);
+    poller =
+        new CapacityPoller(
+            context.loop(),
+            context.routes().redirectClients(context.gateways()),
+            history,
+            originNanos);
     isChain = context.scenario().service() == null;
     pollsCapacity =
         isChain && context.partition().generatorIndex() == 0 && context.share().loopIndex() == 0;

@@ -77,6 +77,10 @@ final class OpenLoopSender {
     if (elapsedNanos >= endNanos
         && (dueNanos >= endNanos || elapsedNanos - dueNanos > MAX_FINAL_BACKLOG_NANOS)) {
       onEnded.run();
+    } else if (dueNanos <= elapsedNanos) {
+      // A timer would wait for the loop's next scheduled poll, which limits the rate to one batch
+      // per poll.
+      loop.executeAfterPoll(sendTask);
     } else {
       long wakeNanos = originNanos + Math.min(dueNanos, endNanos);
       loop.schedule(Math.max(0, wakeNanos - loop.nanoTime()), sendTask);

@@ -42,7 +42,7 @@ final class ReadBackPhase {
     scenario = context.scenario();
     this.history = history;
     this.originNanos = originNanos;
-    List<Caller> gateways = context.gateways();
+    List<Caller> gateways = context.routes().redirectClients(context.gateways());
     KeyPartition partition = context.partition();
     int shardCount = scenario.topology().storeShards();
     int fairWindow = MAX_OPEN_READS / shardCount / partition.generatorCount();

@@ -28,8 +28,10 @@ final class RiderClient {
   /** A later retry may reach the store in another window of the bound than its request. */
   private static final long MAX_UNMARKED_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final RequestContext RETRY_CONTEXT = RequestContext.DEFAULT.asRetry();
+
   private final EventLoop loop;
-  private final List<Caller> gateways;
+  private final Caller[] gateways;
   private final RiderRoutes routes;
   private final Scenario scenario;
   private final RiderPolicy policy;
@@ -55,7 +57,7 @@ final class RiderClient {
   /** Creates a client whose recorded times count from {@code originNanos}. */
   RiderClient(LoadPeriod.Context context, RiderHistoryWriter history, long originNanos) {
     loop = context.loop();
-    gateways = context.gateways();
+    gateways = context.gateways().toArray(Caller[]::new);
     routes = context.routes();
     scenario = context.scenario();
     policy = context.policy();
@@ -97,6 +99,10 @@ final class RiderClient {
     private int attemptCount;
     private int openCount;
     private @Nullable Timer nextAttempt;
+
+    /** An attempt that has ended, whose object the next one reuses. */
+    private @Nullable OpenAttempt endedAttempt;
+
     private boolean mayHaveReachedStore;
     private boolean answered;
     private boolean counted;
@@ -116,17 +122,18 @@ final class RiderClient {
     }
 
     void sendAttempt() {
+      long nowNanos = loop.nanoTime();
       boolean isRetry =
           mayHaveReachedStore
               || openCount > 0
               || (attemptCount > 0
-                  && loop.nanoTime() - originNanos - arrival.timeNanos() > MAX_UNMARKED_AGE_NANOS);
-      OpenAttempt attempt = new OpenAttempt(policy.cooperative() && isRetry);
+                  && nowNanos - originNanos - arrival.timeNanos() > MAX_UNMARKED_AGE_NANOS);
+      OpenAttempt attempt = endedAttempt != null ? endedAttempt : new OpenAttempt();
+      endedAttempt = null;
       openCount++;
       openAttemptCount++;
-      attempt.callNextGateway();
-      scheduleAttempt(
-          policy.getHedgeDelayNanos(attemptCount, getRemainingNanos(attempt.sendNanos)));
+      attempt.start(policy.cooperative() && isRetry, nowNanos);
+      scheduleAttempt(policy.getHedgeDelayNanos(attemptCount, getRemainingNanos(nowNanos)));
     }
 
     private void scheduleAttempt(long delayNanos) {
@@ -159,7 +166,6 @@ final class RiderClient {
       }
       if (attempt.outcome().isAnswer() && slackNanos >= 0) {
         counted = true;
-
         answeredCount++;
       } else if (attempt.last() || slackNanos < 0) {
         counted = true;
@@ -172,36 +178,44 @@ final class RiderClient {
     }
 
     private final class OpenAttempt implements ReplyHandler {
-      private final int attemptIndex = attemptCount++;
-      private final long sendNanos = loop.nanoTime();
-      private final RequestContext context;
+      private int attemptIndex;
+      private long sendNanos;
+      private boolean isMarkedRetry;
       private int gateway;
       private int connectCount;
-      private @Nullable List<Integer> route;
 
-      OpenAttempt(boolean isRetry) {
-        context = isRetry ? RequestContext.DEFAULT.asRetry() : RequestContext.DEFAULT;
+      void start(boolean isRetry, long nowNanos) {
+        attemptIndex = attemptCount++;
+        sendNanos = nowNanos;
+        isMarkedRetry = isRetry;
+        connectCount = 0;
+        callNextGateway();
       }
 
-      void callNextGateway() {
+      private void callNextGateway() {
         nextGateway = routes.findServingGateway(nextGateway);
         gateway = nextGateway;
         connectCount++;
         if (policy.failover()) {
           advanceGateway();
         }
-        gateways.get(gateway).call(message, context, policy.timeoutNanos(), this);
+        RequestContext context = isMarkedRetry ? RETRY_CONTEXT : RequestContext.DEFAULT;
+        gateways[gateway].call(message, context, policy.timeoutNanos(), this);
       }
 
       @Override
       public void onReply(Message received) {
         Message reply = RoutedRefusal.removeRoute(received);
-        route = received instanceof RoutedRefusal routed ? routed.bookingNodes() : null;
+        List<Integer> route =
+            received instanceof RoutedRefusal routed ? routed.bookingNodes() : null;
         mayHaveReachedStore |= reply != Refusal.NOT_FORWARDED;
         synchronized (history) {
           long endNanos = loop.nanoTime();
           endAttempt(
-              classifier.classifyReply(arrival, reply, endNanos - sendNanos), reply, endNanos);
+              classifier.classifyReply(arrival, reply, endNanos - sendNanos),
+              reply,
+              route,
+              endNanos);
         }
       }
 
@@ -215,11 +229,12 @@ final class RiderClient {
         }
         mayHaveReachedStore |= failure != CallFailure.NOT_SENT;
         synchronized (history) {
-          endAttempt(ReplyClassifier.classifyFailure(failure), null, loop.nanoTime());
+          endAttempt(ReplyClassifier.classifyFailure(failure), null, null, loop.nanoTime());
         }
       }
 
-      private void endAttempt(Outcome outcome, @Nullable Message reply, long endNanos) {
+      private void endAttempt(
+          Outcome outcome, @Nullable Message reply, @Nullable List<Integer> route, long endNanos) {
         openCount--;
         openAttemptCount--;
         answered |= outcome.isAnswer();
@@ -256,6 +271,8 @@ final class RiderClient {
         countOutcome(ended);
         if (last) {
           openRequestCount--;
+        } else {
+          endedAttempt = this;
         }
       }
     }

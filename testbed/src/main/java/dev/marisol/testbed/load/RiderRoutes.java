@@ -29,6 +29,9 @@ final class RiderRoutes {
   /** The gateways that get traffic, in ascending order. */
   private int[] servingGateways;
 
+  /** By gateway, the result of a binary search for it in {@link #servingGateways}. */
+  private int[] positions;
+
   RiderRoutes(Topology topology) {
     this.topology = topology;
     initialStarts = new long[topology.gateways() + 1];
@@ -66,8 +69,8 @@ final class RiderRoutes {
    */
   int selectNextGateway(Arrival arrival, int gateway) {
     int count = servingGateways.length;
-    int first = Arrays.binarySearch(servingGateways, selectFirstGateway(arrival));
-    int current = Arrays.binarySearch(servingGateways, gateway);
+    int first = positions[selectFirstGateway(arrival)];
+    int current = positions[gateway];
     if (count == 1 || current < 0) {
       return servingGateways[first];
     }
@@ -80,7 +83,7 @@ final class RiderRoutes {
 
   /** Returns {@code gateway} if it gets traffic, and otherwise one that does. */
   int findServingGateway(int gateway) {
-    int position = Arrays.binarySearch(servingGateways, gateway);
+    int position = positions[gateway];
     return position >= 0 ? gateway : servingGateways[(-position - 1) % servingGateways.length];
   }
 
@@ -101,5 +104,9 @@ final class RiderRoutes {
     gateways = new RangeTable(membership.gateways().ranges());
     servingGateways =
         membership.gateways().ranges().listOwners().stream().mapToInt(index -> index).toArray();
+    positions =
+        IntStream.range(0, topology.countSlots(Tier.GATEWAY))
+            .map(gateway -> Arrays.binarySearch(servingGateways, gateway))
+            .toArray();
   }
 }

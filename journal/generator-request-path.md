@@ -1,0 +1,61 @@
+# The path of a request in the generator
+
+## Problem
+
+A generator took 8 to 9 µs and 4 KB per request, where h2load takes 2.6 µs. Every run at 450,000 requests/s was invalid because one fell behind.
+
+## Roofline
+
+For one read over h2c with 600 seats, on a core of about 2.5 GHz. The cycles are estimates.
+
+| work that cannot be avoided | bytes | cycles |
+|---|--:|--:|
+| Draw an arrival, a key and a gateway | | 150 |
+| Write a HEADERS frame | 53 | 150 |
+| Read two frames, check the body, and convert 150 hexadecimal digits | 245 | 400 |
+| Find the key's previous bitmap and compare: two cache misses | 75 | 500 |
+| Write the record | 25 | 150 |
+| Read the clock at the send and at the end, 45 ns each here | | 230 |
+| The kernel: 0.02 to 0.04 reads and writes, and 0.01 to 0.04 wake-ups | 300 | 900 |
+| Sum | | 2,500, or 1 µs |
+
+System calls do not grow with the rate: a generator has one read and one write per gateway and poll. An attempt that times out has no reply, but a reset of 13 bytes and
+state that has left the CPU's caches a second later. That is about 0.7 µs, or 3 µs for a request with three retries.
+
+## Method
+
+`benchmarks/generator-cost` runs one real generator process against the project's HTTP server, whose handler answers at once or never. It reports the CPU time of the whole process, and the bytes that
+its threads allocate. The machine had 32 Xeon vCPUs, a load average of 60 to 200 from other work, and 12% steal time. So wall time and lag meant nothing, CPU time is higher than on a quiet machine, and
+differences under about 0.5 µs are noise. The allocated bytes repeat within 1%.
+
+## What each change gains
+
+Each row adds one change to the row above, and is one run. All of them ran with the streams of [arrival-streams.md](arrival-streams.md), which draw no other generator's arrivals.
+
+| change | answered, 50,000/s | | every attempt times out, 25,000/s | |
+|---|--:|--:|--:|--:|
+| None | 7.7 µs | 2,887 B | 21 to 23 µs | 5,930 B |
+| Own HPACK encoder, cached status, and streams in a ring | 5.7 | 1,250 | 12.6 | 2,633 |
+| Hexadecimal digits eight at a time | 5.7 | 1,252 | | |
+| Hedges and retries in a `FixedDelayQueue`, and a reused attempt object | 5.0 | 1,179 | 12.6 | 2,099 |
+| The same at 150,000/s, after the fix of the sender below | 3.7 | 1,169 | | |
+
+- **The sender had a ceiling that was not CPU.** After a batch of 256 overdue arrivals it set a timer of zero, but a busy loop runs timers only at its next scheduled poll, up to 3 ms later. Asked for 150,000/s, a
+  generator sent 105,000/s with 0.44 cores. It now continues right after a poll, and keeps the rate. A generator that had stalled could catch up only at that ceiling, too.
+- **The encoder** keeps the dynamic table, since literal names would move the cost to the gateway. The path is no longer Huffman-coded: a request has 10 more bytes, and the gateway skips one decoding, which an outside client still causes.
+- **The hexadecimal conversion** showed no gain above the noise, against my guess of 1 µs. It is kept for its lower operation count, and the gateway's encoder shares it.
+- **The timer queue** keeps exact times, but timers that are due in the same microsecond run in another order. That changed one of 14 simulated histories, in which riders hedged. So it is held back with the
+  new streams, and hedges and retries still take a timer of the loop, in logarithmic time. A timing wheel would round the times as well.
+
+## Rejected
+
+| option | why not |
+|---|---|
+| One clock reading per batch | It would save about 0.1 µs. But an earlier send time hides generator lag, and loosens the check that a read shows every booking acknowledged before `send - age` |
+| A client of its own in place of `RpcClient`, with no object per call | It would repeat the logic of timeouts and reconnects. Collection fell from 13% to 3% of a collapse without it |
+| The JIT's default trap limits | 3.2 µs against 3.7 in one run. They were set to 0 because a fault then discards the compiled path; see [jvm-options.md](jvm-options.md) |
+| Transparent huge pages | 3.68 µs against 3.71 |
+
+## What remains
+
+The path is at 3.7 times its roofline on this machine. Of its profile, 16% is Netty's reader of DATA frames with the delivery inlined in it, 13% the body's check, 12% the history's comparison of bitmaps, 9% the kernel and 8% the request.
