@@ -95,6 +95,7 @@ paths:
                 required: [status]
                 properties:
                   status: {type: string, enum: [ok]}
+        "503": {$ref: "#/components/responses/NotExecuted"}
 components:
   parameters:
     Train: {name: train, in: path, required: true, schema: {type: integer, minimum: 0}}

@@ -21,10 +21,23 @@ public final class RiderApi implements HttpHandler {
       Response.createJson(
           HttpResponseStatus.OK, JsonObject.write(json -> json.writeStringField("status", "ok")));
 
+  private static final Response DRAINING =
+      Problem.UNAVAILABLE.createResponse("this gateway is being stopped");
+
+  /** How far the gateway is in a graceful stop. */
+  public enum State {
+    SERVING,
+    /** Health checks fail, and requests are still served. */
+    LEAVING,
+    /** New requests get a 503 too, and are not executed. */
+    REFUSING
+  }
+
   private final RiderHandler gateway;
   private final RequestHandler http1Gateway;
   private final RequestCodec requestCodec;
   private final ResponseCodec responseCodec;
+  private State state = State.SERVING;
   private boolean isWarmingUp;
   private int unansweredCount;
 
@@ -38,6 +51,10 @@ public final class RiderApi implements HttpHandler {
   /** During a warm-up the shadow trains exist, and requests for the real ones are refused. */
   public void setWarmUp(boolean enabled) {
     isWarmingUp = enabled;
+  }
+
+  public void setState(State newState) {
+    state = newState;
   }
 
   @Override
@@ -71,13 +88,13 @@ public final class RiderApi implements HttpHandler {
     try {
       if (request.getPath().equals(RequestCodec.HEALTH_PATH)) {
         RequestCodec.requireRead(request, "GET, HEAD");
-        responder.accept(HEALTHY);
+        responder.accept(state == State.SERVING ? HEALTHY : DRAINING);
         return;
       }
       forwardRequest(
           requestCodec.decode(request, isWarmingUp),
           RequestCodec.decodeContext(request, startNanos),
-          handler,
+          state == State.REFUSING ? RiderApi::refuseRequest : handler,
           responder);
     } catch (ProblemException exception) {
       if (exception.getResponse().status().codeClass() == HttpStatusClass.CLIENT_ERROR) {
@@ -85,6 +102,10 @@ public final class RiderApi implements HttpHandler {
       }
       responder.accept(exception.getResponse());
     }
+  }
+
+  private static void refuseRequest(Message request, RequestContext context, Responder responder) {
+    responder.reply(Refusal.NOT_FORWARDED);
   }
 
   private void shedRequest(Message request, RequestContext context, Responder responder) {

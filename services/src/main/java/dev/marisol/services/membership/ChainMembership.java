@@ -1,5 +1,7 @@
 package dev.marisol.services.membership;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.marisol.services.settings.Placement;
 import dev.marisol.services.settings.Tier;
 import dev.marisol.services.settings.Topology;
@@ -21,6 +23,9 @@ public record ChainMembership(
 
   /** The tiers whose nodes can change. */
   public static final List<Tier> TIERS = List.of(Tier.GATEWAY, Tier.BOOKING, Tier.CACHE);
+
+  /** The time that the callers on every host get to adopt a version, before a node relies on it. */
+  public static final long ADOPTION_NANOS = MILLISECONDS.toNanos(500);
 
   /** Returns version 0, in which every key is where {@link Placement} puts it. */
   public static ChainMembership createInitial(Topology topology) {

@@ -203,7 +203,10 @@ public final class ClusterScaler {
 
   /** No request is of use to its rider after the rider's timeout. */
   private CompletableFuture<Void> stopNodes(List<Integer> nodes) {
-    return Futures.sleep(loop, Math.min(MAX_GRACE_NANOS, settings.riderTimeoutNanos()))
+    return Futures.sleep(
+            loop,
+            ChainMembership.ADOPTION_NANOS
+                + Math.min(MAX_GRACE_NANOS, settings.riderTimeoutNanos()))
         .thenCompose(elapsed -> Futures.runAll(nodes, processes::stopNode));
   }
 

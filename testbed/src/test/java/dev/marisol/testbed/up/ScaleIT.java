@@ -7,6 +7,10 @@ import dev.marisol.testbed.MarisolProcess;
 import dev.marisol.testbed.cluster.ClusterFile;
 import dev.marisol.testbed.run.JsonFiles;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(240)
 @EnabledOnOs(OS.LINUX)
 class ScaleIT {
+  private static final int CONNECTION_FAILED = -1;
+
   private final List<MarisolProcess> runners = new ArrayList<>();
   @AutoClose private final PortLease ports = new PortLease();
   private final int basePort = ports.acquirePorts(63);
@@ -64,6 +70,10 @@ class ScaleIT {
     second.injectFault(0, "drain booking-0 --duration 1s --wait");
     first.runCommand(0, "scale", "gateway", "2");
     assertThat(readClusterFile(first).gateways()).hasSize(2);
+    assertThat(listStatusesOfADrainedGateway(first))
+        .startsWith(200)
+        .contains(503)
+        .endsWith(CONNECTION_FAILED);
     second.runCommand(0, "scale", "cache", "1");
     first.waitForStatus("^(?!.*cache-[12])(?=.*booking-1 +\\d+ +up)(?=.*gateway-1 +\\d+ +up)");
     isDone.set(true);
@@ -84,6 +94,31 @@ class ScaleIT {
     runners.set(2, startHost(2));
     runners.get(2).waitForOutput("Serving");
     getHost(2).waitForStatus("^(?!.*booking-2).*booking-3 +\\d+ +up");
+  }
+
+  /** Drains gateway-1 while a client that ignores the membership keeps reading from it. */
+  private static List<Integer> listStatusesOfADrainedGateway(LiveChain host) throws Exception {
+    HttpClient client = GatewayClient.createHttpClient();
+    String url = readClusterFile(host).gateways().get(1) + "/v1/trains/0/days/0/availability";
+    FutureTask<String> drain =
+        new FutureTask<>(() -> host.injectFault(0, "drain gateway-1 --duration 3s --wait"));
+    List<Integer> statuses = new ArrayList<>();
+    try {
+      while (true) {
+        statuses.add(
+            client
+                .send(HttpRequest.newBuilder(URI.create(url)).build(), BodyHandlers.discarding())
+                .statusCode());
+        if (statuses.size() == 1) {
+          new Thread(drain).start();
+        }
+        Thread.sleep(50);
+      }
+    } catch (IOException stopped) {
+      statuses.add(CONNECTION_FAILED);
+    }
+    drain.get();
+    return statuses;
   }
 
   /** Returns the number of the first booking that it has not made. */
