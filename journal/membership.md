@@ -72,3 +72,24 @@ capacity follow the members.
 A caller's subset can be derived from the value with no further state: the owners of the ranges that overlap its own
 (`HashRanges.listOverlaps`), which is how a booking node already picks the cache nodes to connect to. Gateways have ranges too, of
 riders. If riders' requests were sent to the gateway that owns their key, the same overlap would bound the booking nodes of a gateway.
+
+## On several hosts
+
+In a run, every host executes the same actions. Two agreements per change suffice: which of the candidate slots have a host, and that the new
+processes have started. With `up`, the host that gets `marisol scale` chooses the ranges, and they travel in the hosts' reports, where the highest
+version wins. Sending only the count was rejected: a host that missed one change would compute other ranges for good.
+
+A spare has a fixed host. Moving a spare off a lost host would need an agreement on its address, while skipping it needs none. So the members of a
+tier are a set, and their names may have gaps.
+
+## Not built
+
+- **A run that has lost a host** has only as many spares as its largest count, so a tier stays short by the spares of that host. Give the run's topology
+  `count / (hosts - 1)` further spares per tier. The generators read the topology from the scenario's text, so `GeneratorLaunch` must carry the spares too.
+- **A host at a new address** cannot join: the host list is part of the token, and fixes the ports. The steps are: derive the token from the secret and the scenario alone;
+  let `--hosts` of the new host be the old list plus itself, with ports that do not depend on the list's length; send the list as one more value
+  whose highest version wins; add the new host to `HostLinks` and to `RepairSettings`; and give `TierRanges` the host of each added node, which
+  the runners pass on with `SetAddress` as they do for replicas.
+- **The autoscaler with `up --hosts`** needs one decider. The lowest host that replies has every node's samples, and could call `LiveScaling.scaleTier`.
+- **Sizes across restarts of `up`.** Write the `TierRanges` beside `repairs.json`.
+- **`search` draws no drains or resizes**, since a further fault type would change the incident of every seed. Draw them from a separate random stream, behind an option.

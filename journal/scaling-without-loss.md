@@ -54,7 +54,14 @@ flush of all caches it lost 21,726 requests, against 21,223 without the change.
 
 A near cache may hold a quarter of the entries that the cache nodes report for its range, and keeps the highest report. During a move both
 nodes report the copied entries, so the quota would have risen with every step. It is now carried over in proportion to the node's share of the
-hashes, and reports are ignored for 1 s after a change of the cache tier.
+hashes, and reports are ignored for 1 s after a change of the cache tier. In one run on three hosts the near caches still ended 12% above the quarter
+after overlapping drains. The likely cause is a report that arrived before its booking node had the new version; that was not traced.
+
+## Stopping a gateway
+
+The generators follow the membership, but k6 or curl do not, and a kill then leaves their bookings with an unknown outcome. Closing the listener and sending
+GOAWAY is the usual answer. It would have touched the admission of connections and both HTTP versions. Instead a gateway that has left fails its health
+check, and 0.5 s later refuses each new request with a 503, which already means "not executed". One rider timeout later nothing is in flight.
 
 ## The autoscaler
 
