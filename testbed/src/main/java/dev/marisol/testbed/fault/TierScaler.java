@@ -93,6 +93,15 @@ final class TierScaler {
     Set<Integer> owners = homeRanges.listOwners();
     if (owners.size() == 1 || !drainedNodes.containsAll(owners)) {
       target = homeRanges.removeOwners(drainedNodes);
+    } else {
+      // Every node is drained. Those that the last target kept stay, unless they have no keys yet,
+      // since such a node is already on its way to a stop.
+      Set<Integer> stopping = target.listOwners();
+      stopping.removeAll(members.listMembers());
+      target =
+          stopping.equals(target.listOwners())
+              ? members.nextRanges()
+              : target.removeOwners(stopping);
     }
     if (!isMoving) {
       prepareStep(members.ranges());

@@ -64,6 +64,11 @@ class ClusterScalerTest {
   }
 
   @Example
+  void nodeThatIsDrainedAgainBeforeItHasKeysGetsNoneWhenEveryOtherIsDrainedToo() {
+    overlappingChangesFinishAndGiveKeysOnlyToRunningNodes(226748, /* startsSlowly= */ false);
+  }
+
+  @Example
   void skipsTheSlotsOfALostHost() {
     Host host = new Host(ControlSet.ON, Set.of(SLOTS.get(3), SLOTS.get(6)));
 
