@@ -24,6 +24,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node on real sockets and files. Events and metrics are rendered on a separate reporting loop,
@@ -52,6 +53,7 @@ final class NodeProcess implements NodeCommand.Handler {
       NettyEventLoop.start("reporting", PollSchedule.IMMEDIATE);
   private final RunningNode node;
   private final RiderApi riderApi;
+  private final @Nullable GatewayDrain drain;
 
   /** Confined to {@link #loop}. */
   private boolean publishesMarks;
@@ -74,6 +76,10 @@ final class NodeProcess implements NodeCommand.Handler {
     node = loop.callAndWait(() -> startNode(environment));
     riderApi =
         new RiderApi(launch.settings().inventory(), ShadowTrains.deriveFrom(launch.token()), node);
+    drain =
+        tier == Tier.GATEWAY
+            ? new GatewayDrain(topology.getTierIndex(launch.nodeIndex()), loop, riderApi)
+            : null;
   }
 
   /** Starts a node, and returns once it listens. {@code events} is called on one thread. */
@@ -116,7 +122,13 @@ final class NodeProcess implements NodeCommand.Handler {
 
   @Override
   public void setMembership(NodeCommand.SetMembership command) {
-    loop.runAndWait(() -> node.setMembership(command.membership()));
+    loop.runAndWait(
+        () -> {
+          node.setMembership(command.membership());
+          if (drain != null) {
+            drain.setMembership(command.membership());
+          }
+        });
   }
 
   @Override
