@@ -36,9 +36,12 @@ client's. The cause was routing. After the surge, the gateways sent everything t
 So refusals cannot be relied on behind a load balancer, but credit can: it is earned wherever the requests go. A delayed attempt must now fit what a window earns *without* refusals, at the lower quartile of
 the last 12 busy seconds. With the 120 s of the baseline, a lasting rise behind a slow link would be shed for 90 s, which an earlier release had done. With 12 s it is 9 s. Refusals remain as the reserve for the end of a longer surge.
 
+At first that applied to every wait of over 50 ms. A thirtyfold rise behind a link of 120 ms then lost 1,829 bookings (`slowLinkAfterARiseInTheRateLosesNoBooking`). Gateways avoid a node only for long waits,
+so it now applies from 0.2 s on.
+
 ## Results
 
-The real surge gave 0.96, 0.991, 1.006, 1.038 in consecutive runs.
+The real surge gave 0.96, 0.99, 1.01, 1.04, 1.04 and 1.06 in six consecutive runs.
 
 Simulated once each. The first figure is of 0.4.0, which charged no CPU.
 
@@ -58,6 +61,8 @@ Two expected failures of `BrokenPromisesTest` now pass: retries at 2 bookings/s,
 - A client that sends only large batches earns few retries or none, since the literal bound has no room for them. So that it still learns an outcome, `RepeatClassifier` no longer asks whether the
   booking node is quiet. A repeat after the rider's timeout is a new request.
 - A node that knows no rate, or has been silent for 10 s, repays a backlog from 2 s after it. That missed a `recovery_window` of 3 s in three of the simulated pauses.
+- Behind 707 ms on the store's links, more retries are granted, and about 240 of them are refused late as stale. `readsThatASlowStoreLinkMakesStaleAreRefusedInTime`, which had passed since
+  simulations charge CPU, is an expected failure again, as in 0.4.0.
 - A steady 100 bookings/s behind a link of over 400 ms can have a few shed, when chance puts more in transit than a window earns.
 
 ## Left

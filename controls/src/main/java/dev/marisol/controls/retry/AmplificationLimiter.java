@@ -23,7 +23,8 @@ import java.util.Arrays;
  * <table>
  *   <caption>The debt limits</caption>
  *   <tr><td>First attempt<td>1.5 times what the rest of the window earns at the recent rate
- *   <tr><td>Delayed first attempt<td>Also what a window repays at the {@link BaselineRate}
+ *   <tr><td>Delayed first attempt<td>Also what refusals repay at the {@link BaselineRate}
+ *   <tr><td>One delayed by over 2% of a window<td>Also what a window earns without refusals
  *   <tr><td>Retry<td>Also what the last 3% of a window has earned
  * </table>
  *
@@ -58,6 +59,13 @@ public final class AmplificationLimiter {
    * before a fall of the rate is known, and the rest of the margin is for chance.
    */
   private static final double REFUSABLE_SHARE = 0.65;
+
+  /**
+   * A load balancer avoids a process whose requests wait longer than this, which leaves it no
+   * requests to refuse. Their credit still counts, wherever they go. So the debt of such a wait
+   * must fit what a window earns without refusals.
+   */
+  private static final int LONG_DELAY_BUCKET_COUNT = BUCKET_COUNT / 50;
 
   /** Retries may borrow the credit of this many buckets, which pays for the burst of a failover. */
   private static final int BORROWED_BUCKET_COUNT = BUCKET_COUNT * 3 / 100;
@@ -109,9 +117,13 @@ public final class AmplificationLimiter {
   /** Until this time, every first attempt counts as delayed. */
   private long backlogEndNanos;
 
+  /** Until this time, every first attempt counts as having had a long delay. */
+  private long longBacklogEndNanos;
+
   // How many attempts of each kind fitted every window at the latest scan, less the attempts since.
   private double promptHeadroom;
   private double delayedHeadroom;
+  private double longDelayHeadroom;
   private double retryHeadroom;
 
   /**
@@ -134,6 +146,7 @@ public final class AmplificationLimiter {
     this.baselineRate = new BaselineRate(clock);
     this.newestStartNanos = clock.nanoTime();
     this.backlogEndNanos = newestStartNanos;
+    this.longBacklogEndNanos = newestStartNanos;
     Arrays.setAll(buckets, index -> new Bucket());
   }
 
@@ -173,6 +186,9 @@ public final class AmplificationLimiter {
     if (ageNanos > maxPromptNanos) {
       backlogEndNanos = nowNanos + maxPromptNanos;
     }
+    if (ageNanos > LONG_DELAY_BUCKET_COUNT * bucketNanos) {
+      longBacklogEndNanos = backlogEndNanos;
+    }
     if (getFirstAttemptHeadroom() < 1) {
       scanForFirstAttempts();
     }
@@ -198,10 +214,10 @@ public final class AmplificationLimiter {
     if (retryHeadroom < 1) {
       return false;
     }
-    if (delayedHeadroom < 1) {
+    if (longDelayHeadroom < 1) {
       scanForFirstAttempts();
     }
-    if (delayedHeadroom < 1) {
+    if (longDelayHeadroom < 1) {
       return false;
     }
     addAttempts(1);
@@ -238,6 +254,9 @@ public final class AmplificationLimiter {
   }
 
   private double getFirstAttemptHeadroom() {
+    if (nowNanos - longBacklogEndNanos < 0) {
+      return longDelayHeadroom;
+    }
     return isInBacklog() ? delayedHeadroom : promptHeadroom;
   }
 
@@ -258,6 +277,7 @@ public final class AmplificationLimiter {
   private void reduceHeadroom(double attemptCount) {
     promptHeadroom -= attemptCount;
     delayedHeadroom -= attemptCount;
+    longDelayHeadroom -= attemptCount;
     retryHeadroom -= attemptCount;
   }
 
@@ -293,14 +313,12 @@ public final class AmplificationLimiter {
       requestCount += bucket.requestCount;
       attemptCount += bucket.promptAttemptCount;
     }
-    // A load balancer can move requests to another process, where their refusal repays nothing
-    // here, but their credit still counts. So refusals are only the reserve for a long surge's end.
-    double repaymentPerSecond =
-        Math.min(
-            retryRatio * baselineRate.getRecentRate(), REFUSABLE_SHARE * baselineRate.getRate());
-    double repayableDebt =
-        BUCKET_COUNT * (repaymentPerSecond * (double) bucketNanos / 1e9 + hitsPerBucket);
-    delayedHeadroom = Math.min(promptHeadroom, repayableDebt - maxDebt);
+    double windowSeconds = BUCKET_COUNT * (double) bucketNanos / 1e9;
+    double unpaidDebt = maxDebt - BUCKET_COUNT * hitsPerBucket;
+    double refusableCount = REFUSABLE_SHARE * baselineRate.getRate() * windowSeconds;
+    double earnedCredit = retryRatio * baselineRate.getRecentRate() * windowSeconds;
+    delayedHeadroom = Math.min(promptHeadroom, refusableCount - unpaidDebt);
+    longDelayHeadroom = Math.min(delayedHeadroom, earnedCredit - unpaidDebt);
   }
 
   /**
@@ -383,6 +401,7 @@ public final class AmplificationLimiter {
     }
     promptHeadroom = 0;
     delayedHeadroom = 0;
+    longDelayHeadroom = 0;
     retryHeadroom = 0;
   }
 }

@@ -209,12 +209,24 @@ class AmplificationLimiterTest {
   }
 
   @Test
+  void steepRiseBehindASlightlySlowLinkLosesNothing() {
+    Load load = new Load();
+    load.runSteadily(2 * WINDOW_STEP_COUNT, 1, /* isFailing= */ false);
+    while (load.step < 4 * WINDOW_STEP_COUNT) {
+      load.sendRequests(30, 12);
+      load.advanceSteps(1);
+    }
+
+    assertThat(load.refusalCount).isZero();
+  }
+
+  @Test
   void lastingRiseBehindASlowLinkLosesNothingAfterOneWindow() {
     Load load = new Load();
     load.runSteadily(2 * WINDOW_STEP_COUNT, 1, /* isFailing= */ false);
     while (load.step < 4 * WINDOW_STEP_COUNT) {
       load.refusalCount = load.step < 3 * WINDOW_STEP_COUNT + 100 ? 0 : load.refusalCount;
-      load.sendRequests(30, 12);
+      load.sendRequests(3, 40);
       load.advanceSteps(1);
     }
 

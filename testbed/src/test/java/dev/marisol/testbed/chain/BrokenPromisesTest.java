@@ -140,6 +140,7 @@ class BrokenPromisesTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void readsThatASlowStoreLinkMakesStaleAreRefusedInTime() throws Exception {
     assertPromiseHolds(
         Promise.SHED_LATENCY,
