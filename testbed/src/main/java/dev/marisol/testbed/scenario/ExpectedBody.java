@@ -114,10 +114,11 @@ public record ExpectedBody(
         .map(condition -> "it fails expect.json." + conditions.indexOf(condition));
   }
 
-  /** The reply to a batch of operations is an array of replies. */
+  /** The reply to a batch is an array of replies. Some servers send one error as a plain text. */
   private static boolean hasGraphQlErrors(JsonNode reply) {
+    JsonNode errors = reply.path("errors");
     return reply.isArray()
         ? reply.valueStream().anyMatch(ExpectedBody::hasGraphQlErrors)
-        : !reply.path("errors").isEmpty();
+        : !errors.isEmpty() || (errors.isTextual() && !errors.asText().isEmpty());
   }
 }

@@ -124,6 +124,8 @@ class ServiceReaderTest {
           path: /, method: POST, body: 'mutation M($a: ID) { buy }'       | {"errors": [{}]}          | GraphQL errors
           path: /, expect: {graphql: true}                                | {"errors": [{}]}          | GraphQL errors
           path: /graphql, method: POST                                    | {"errors": []}            |
+          path: /graphql, method: POST                                    | {"errors": null}          |
+          path: /graphql, method: POST                                    | {"errors": "throttled"}   | GraphQL errors
           path: /graphql, method: POST                                    | {"data": {"errors": [1]}} |
           path: /graphql, method: POST, expect: {graphql: false}          | {"errors": [{}]}          |
           path: /search, method: POST, body: '{"query":"{key}"}'          | {"errors": [{}]}          |
