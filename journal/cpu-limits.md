@@ -1,5 +1,7 @@
 # CPU limits, real and simulated
 
+The model is now always on, with other costs and a margin: see [cpu-margin.md](cpu-margin.md).
+
 **Problem.** The controls were tuned where CPU was free. A simulated node never ran out of it, and a real run that did
 was `invalid`, so nothing showed that a gateway with controls on stays collapsed once refusals fill its core.
 

@@ -30,6 +30,54 @@ The repeat's verdict is an event of the first run's log, and the checker applies
 repeat has an unfinished log. A separate file would have left a directory that passes. The log is still open when the runner decides on a repeat, so it cannot ask the checker for the first verdict.
 It skips the dearer repeat only after 8 final seconds under 50% goodput.
 
+## Which costs to ship
+
+The first costs were from an AMD EPYC. The guess was that a 2.1 GHz Xeon would be slower throughout, so that one factor would do. One calibration on a busy host showed otherwise:
+
+| µs | EPYC | Xeon | shipped |
+|---|--:|--:|--:|
+| A wake-up | 123 | 51 | 122 |
+| A read at a gateway | 15.7 | 15.8 | 16.9 |
+| A read at a booking node, with one call | 8.0 | 13.3 | 13.2 |
+| A request's extra cost over HTTP/1.1 | 39 | 19 | 39 |
+| Predicted over measured on the Xeon: least, first decile, median | 0.44, 0.75, 1.18 | 0.57, 0.75, 1.01 | 0.64, 0.90, 1.23 |
+
+| option | why not |
+|---|---|
+| The Xeon's costs | They understate a lightly loaded node of the EPYC by more than the margin. The CPU limits of the stored incidents and of the tests would become milder |
+| Time a short benchmark before each simulation | The same seed would no longer give the same record, and no one factor relates these two machines. Not built |
+| Read the last calibration from the home directory | A result would depend on a file that nothing names. Not built |
+| **Fit to the higher use of the two in each workload, and take a file from `MARISOL_CPU_COSTS`** | Chosen |
+
+The fit used `CostFit` on the Xeon's `observations.json`, with each `cores` raised to what the EPYC's costs predict. The EPYC's own measurements were not kept.
+Five more chain tests failed with these costs. Three set a CPU limit that was chosen for the earlier costs, and two lost 3 requests instead of 0 and 51 bookings instead of at most 40.
+The chain's tests now keep the earlier costs, so those five results are open weaknesses of the controls on a slower processor, and no test shows them.
+`collapsesWithTheCpuAtWhichRealProcessesCollapsed`, which was expected to fail, passes.
+
+## Against real processes
+
+The chain of the problem above, with controls off. Loads are before its scale of 1.3. Each cell is one run.
+
+| requests/s | real, on 8 cores | simulated at full size | simulated at a fifth, with `cpu_scale` |
+|--:|---|---|---|
+| 10,000 and 10,312 | recovered (10,312) | recovered (10,000) | recovered (10,000) |
+| 11,468 | collapsed | | |
+| 12,600 and 12,625 | collapsed | at 0% goodput to its end | collapsed |
+| 17,250, 26,500 and 45,000 | collapsed | | collapsed at 16,000 and 20,000 |
+
+SWEEP
+
+Of [60 new incidents](../docs/simulation.md#agreement-with-real-processes), 57 agree. The first 48 had only one real collapse at a CPU limit, so 12 more were drawn from that group before any of the group was simulated. Those hold the one false pass, seed 9300058.
+There a booking node with 0.47 cores gets a paused gateway's backlog at once. The simulation recovers with 1.25 times the costs and collapses with 1.56 times. The calibration shows the same gap: a booking node that works in large batches uses
+0.279 cores, and the costs predict 0.191. The likely cause is the collector, which copies a backlog and is not modelled. That was not tested, and the costs were not changed to fit this seed.
+
+## What it costs
+
+With start-up, `cache-restart` with controls on took 7% and 11% more CPU than with free computation, at scales 0.02 and 0.2, in one run each on a busy host.
+
+A collapse that is bound by CPU was far dearer than its measured period: its backlog drained at the speed of a core, timed out again at every tier, and was retried. `gateway-cpu` ended at 46 s and drained until 109 s.
+Work is now free after the last measured request. The losses are identical, and two collapses took 17.0 CPU seconds instead of 26.3, and 23.2 instead of 29.3, with start-up.
+
 ## What the tests had hidden
 
 These chain tests passed only while nodes took no time and did not poll in batches. Real nodes do both.

@@ -46,3 +46,25 @@ In seed 1000011 the store stays 100% busy without the named causes, with no aban
 load itself as a further cause if the missing entries take the store longer than the recovery window. On the first 15 collapses from seed 1000000, that time was
 7.7 s for this seed, under its 20 s window, and 9.8, 17.9 and 30.3 s for three whose explanations already suffice. No threshold separates them, so the change was dropped.
 The record of a collapse does not show how fast the cache would fill without it.
+
+## The refill, estimated from the keys
+
+That attempt counted the entries that were missing at the end of the run, over the store's whole capacity. But the run without the causes refills from the flush on, bookings take their share, and only the popular keys have to return.
+The record has what a fluid model needs: each key's request count, the healthy demand and the capacity. `RefillTime` integrates it until the shard serves 90% of its demand. The refill is a cause if that takes over half of the recovery window,
+since the model leaves out the repeated queries for a key whose fill is queued. It is no loop and nothing removes it, so the counterfactual gives the run twice the estimate to recover in. That is a weaker test than a fixed window: it checks the stated time.
+
+COUNTER
+
+## Out of CPU at 0.8 times the capacity
+
+The capacity of a node without CPU to spare was the most that it had served, or its healthy rate over its healthy utilization. A backlog makes each request dearer, so both overstate it. The demand then looked too small to overload the node, and retries were not named.
+A node that is out of CPU now has at most the capacity of its demand. Using what it serves at the end was rejected earlier, because a gateway that only accepts connections serves nearly nothing, and the load itself would be blamed.
+
+## A collapse with no saturated resource
+
+Once nodes took time, a real and a simulated chain collapsed with every node under 95% busy, and got no cause. Each call held a slot of the booking pool for several milliseconds, and 16 attempts per request exhausted it.
+A pool whose wait exceeds its caller's timeout is now the bottleneck if nothing else is. And a bottleneck whose visible demand is under its capacity, because the rest waits in earlier tiers for a long timeout, is blamed on whatever raises that demand.
+
+## Actions
+
+An action is a step like a fault, and so is its end, because the end of a throttle is a trigger. An episode of loss says how many of its requests arrived during an action.
