@@ -65,7 +65,8 @@ The chain of the problem above, with controls off. Loads are before its scale of
 | 12,600 and 12,625 | collapsed | at 0% goodput to its end | collapsed |
 | 17,250, 26,500 and 45,000 | collapsed | | collapsed at 16,000 and 20,000 |
 
-SWEEP
+A sweep at a tenth of the size, with one seed, gives a safe load of 6,600 requests/s. Its map is not monotonic: it recovers again near 10,000. The likely reason is that booking nodes get the C2 compiler from 9,230 requests/s on.
+That sweep found no hidden capacity, even at 39 requests/s. Simulated sockets hold an unbounded backlog, which may be why. Real processes were not run there.
 
 Of [60 new incidents](../docs/simulation.md#agreement-with-real-processes), 57 agree. The first 48 had only one real collapse at a CPU limit, so 12 more were drawn from that group before any of the group was simulated. Those hold the one false pass, seed 9300058.
 There a booking node with 0.47 cores gets a paused gateway's backlog at once. The simulation recovers with 1.25 times the costs and collapses with 1.56 times. The calibration shows the same gap: a booking node that works in large batches uses

@@ -53,7 +53,10 @@ That attempt counted the entries that were missing at the end of the run, over t
 The record has what a fluid model needs: each key's request count, the healthy demand and the capacity. `RefillTime` integrates it until the shard serves 90% of its demand. The refill is a cause if that takes over half of the recovery window,
 since the model leaves out the repeated queries for a key whose fill is queued. It is no loop and nothing removes it, so the counterfactual gives the run twice the estimate to recover in. That is a weaker test than a fixed window: it checks the stated time.
 
-COUNTER
+For seed 1000011 the estimate is 21 s, and the run without the other causes recovered after 20.5 s. Of 40 collapses from `-Dexplanation.firstSeed=2000000`, which nothing was tuned on, 39 recovered without the named causes.
+The other, seed 2000040, is invalid without them, because its TTL of an hour could still bring a relapse. With the named controls, 38 recovered in the fixed window: not that seed, and not 2000053, whose refill takes 66 s against an estimate of 83 s.
+
+The refill was named in 6 of the 40, and only that one needed it. The other five recovered within 0 to 11 s, against estimates of 11 to 26 s. So the estimate errs high, and sufficiency cost some precision.
 
 ## Out of CPU at 0.8 times the capacity
 

@@ -37,27 +37,7 @@ record Demand(
   /** A smaller increase of the demand is within the error of its estimate. */
   private static final double MIN_INCREASE = 1.1;
 
-  /**
-   * The capacity of a process is not fixed: a backlog makes each request dearer. One that is out of
-   * CPU, or of slots in its pool, shows that its capacity is now at most the demand, whatever it
-   * served before.
-   */
   static Demand measureDemand(
-      Resource resource, RunEvents events, Traffic traffic, ShardTraffic shards) {
-    Demand demand = estimateDemand(resource, events, traffic, shards);
-    Interval last = events.getFinalPeriod().trimLastSample();
-    return resource.isOutOfCpu(last) || resource.isLimitedByPool(last)
-        ? new Demand(
-            Math.min(demand.capacity, demand.getTotalRate()),
-            demand.healthyRate,
-            demand.originalRate,
-            demand.eventualRate,
-            demand.retryFactor,
-            demand.connectionRate)
-        : demand;
-  }
-
-  private static Demand estimateDemand(
       Resource resource, RunEvents events, Traffic traffic, ShardTraffic shards) {
     Interval before = events.getPreTriggerPeriod().trimLastSample();
     Interval last = events.getFinalPeriod().trimLastSample();
@@ -155,6 +135,17 @@ record Demand(
         .mapToObj(time -> new Interval(time, time + Nanos.SECOND))
         .mapToDouble(second -> resource.getRate(SampledMetric.SERVED, second))
         .reduce(resource.getCapacity(before), Math::max);
+  }
+
+  /** Returns this demand on a resource that has shown that it cannot serve more than all of it. */
+  Demand limitCapacityToDemand() {
+    return new Demand(
+        Math.min(capacity, getTotalRate()),
+        healthyRate,
+        originalRate,
+        eventualRate,
+        retryFactor,
+        connectionRate);
   }
 
   double getTotalRate() {

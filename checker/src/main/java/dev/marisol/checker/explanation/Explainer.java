@@ -31,7 +31,7 @@ public final class Explainer {
   private static final int MAX_TRIGGERS_NAMED = 3;
   private static final double MIN_SUSTAINING_REFUSED_SHARE = 0.5;
 
-  /** The estimate leaves out the queries for a key whose fill is queued, so it can be this low. */
+  /** The estimate leaves out the queries for a key whose fill is queued, so it gets a margin. */
   private static final double MIN_SLOW_REFILL_WINDOW_SHARE = 0.5;
 
   /** Times are printed in tenths of a second, within which a cause stays before its findings. */
@@ -79,14 +79,14 @@ public final class Explainer {
         .filter(resource -> resource.isOutOfCpu(last))
         .forEach(resource -> steps.add(describeCpu(resource, last)));
     bottlenecks.stream()
-        .filter(resource -> resource.isLimitedByPool(last))
+        .filter(resource -> isPoolBottleneck(resource, last))
         .forEach(resource -> steps.add(describePool(resource, last)));
     steps.add(describeDemand(overload));
     if (overload.causes().contains(OverloadCause.SLOW_REFILL)) {
       steps.add(
           createStep(
               events.endNanos(),
-              "Even without retries and lost fills, the emptied cache would overload the store for about %.0f s.",
+              "Even without retries and lost fills, the emptied cache could overload the store for up to about %.0f s.",
               overload.refillSeconds()));
     }
     if (!overload.causes().isEmpty()) {
@@ -119,9 +119,26 @@ public final class Explainer {
                 .thenComparingDouble(resource -> resource.getQueueDelayNanos(last)));
   }
 
+  private boolean isPoolBottleneck(Resource resource, Interval last) {
+    return resource.isLimitedByPool(last)
+        && findBottlenecks(last).stream().allMatch(each -> each.isLimitedByPool(last));
+  }
+
+  /**
+   * The capacity of a process is not fixed: a backlog makes each request dearer. One that is out of
+   * CPU, or of slots in its pool, shows that its capacity is now at most the demand, whatever it
+   * served before.
+   */
+  private Demand measureDemand(Resource resource, Interval last) {
+    Demand demand = Demand.measureDemand(resource, events, traffic, shards);
+    return resource.isOutOfCpu(last) || isPoolBottleneck(resource, last)
+        ? demand.limitCapacityToDemand()
+        : demand;
+  }
+
   private Explanation.Overload measureOverload(List<Resource> bottlenecks, Interval last) {
     Resource resource = bottlenecks.get(0);
-    Demand demand = Demand.measureDemand(resource, events, traffic, shards);
+    Demand demand = measureDemand(resource, last);
     double abandonedShare = resource.getAbandonedShare(last);
     Set<OverloadCause> causes = EnumSet.noneOf(OverloadCause.class);
     for (Resource each : bottlenecks) {
@@ -133,10 +150,7 @@ public final class Explainer {
         demand.computeShares(),
         abandonedShare,
         bottlenecks.stream()
-            .mapToDouble(
-                each ->
-                    refillTime.estimateSeconds(
-                        each, Demand.measureDemand(each, events, traffic, shards)))
+            .mapToDouble(each -> refillTime.estimateSeconds(each, measureDemand(each, last)))
             .max()
             .orElseThrow(),
         List.copyOf(causes),
@@ -151,7 +165,7 @@ public final class Explainer {
    * Abandoned work is a cause if there is no other, or if the backlog alone would prevent recovery.
    */
   private List<OverloadCause> findCauses(Resource resource, Interval last) {
-    Demand demand = Demand.measureDemand(resource, events, traffic, shards);
+    Demand demand = measureDemand(resource, last);
     List<OverloadCause> causes = new ArrayList<>(demand.findCauses());
     // The backlog may be in the pool of an earlier tier.
     double backlogNanos =
@@ -193,8 +207,7 @@ public final class Explainer {
   private Explanation.Step describePool(Resource resource, Interval last) {
     return createStep(
         events.endNanos(),
-        "Requests waited %.1f s for a slot in the pool of %s, which was %.0f%% busy.",
-        Nanos.toSeconds(resource.getQueueDelayNanos(last)),
+        "Requests timed out while they waited for a slot in the pool of %s, which was only %.0f%% busy.",
         resource.name(),
         100 * resource.getUtilization(last));
   }
