@@ -140,6 +140,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A shortened ledger was never repaired after a failed write](store-shortened-ledger.md)
 - [Catching up flooded a slow link](store-slow-link-catch-up.md)
 - [Slow disks and links on a whole shard](store-slow-replication.md)
+- [Slow syncs of a leader and its follower fell out of phase](store-slow-syncs-out-of-phase.md)
 - [One stale route sent a replacement back to its gate without end](store-stale-route-of-five.md)
 - [One killed replica and one restart stopped a shard](store-stopped-replica.md)
 - [A single replica could not tell a torn write from lost bookings](store-sync-mark.md)

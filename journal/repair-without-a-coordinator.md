@@ -34,3 +34,15 @@ The replica keeps its node index, so clients, faults, metrics and the checker ne
 
 A host saves a learner's generation before it starts it, since the shard may need that learner after a restart of the whole chain. If the host is lost between the commit and its next report, the shard repairs that
 member again after the delay. If a second replica of three restarts within that delay, the shard waits for the lost host, and a new machine under that host's name does not help without its `repairs.json`.
+
+## Measured
+
+All on real processes that shared three cores of a busy machine.
+
+| run | result |
+|---|---|
+| Each replica of one shard is killed in turn, at 900 requests/s with a delay of 2 s | No request lost, and every promise holds. One run |
+| Six hosts on loopback in three zones, at 200 requests/s with a delay of 5 s. One zone is killed, and 35 s later one more host | None of 15,097 requests lost, and the safety promises hold. One run, `invalid` for lack of CPU |
+| A replica with 5 million bookings is killed, at 200 requests/s of which half are bookings | It has recovered 21.3, 20.0 and 21.7 s after the delay, and no request failed |
+
+The learner first waited as long as a batch had taken including its own work, which gave 39.0, 37.0 and 33.5 s. The source is idle during that work, so only the round trip counts now.

@@ -35,6 +35,19 @@ final class CommitLatencyEstimator {
     private final long startNanos = clock.nanoTime();
     private final long syncWaitNanos = remainingSyncNanos.getAsLong();
 
+    /** How much longer than {@link #syncWaitNanos} the sync in progress turned out to take. */
+    private volatile long extraWaitNanos;
+
+    /**
+     * Called on the replication loop when it takes the entry. The first sync of a disk that has
+     * become slow was expected to be short, and would otherwise count as part of this commit's own
+     * time.
+     */
+    void recordProposal(long lastSyncNanos) {
+      extraWaitNanos =
+          Math.max(0, Math.min(clock.nanoTime() - startNanos, lastSyncNanos) - syncWaitNanos);
+    }
+
     void finish() {
       updateRate();
       weightedCommitCount++;
@@ -49,7 +62,12 @@ final class CommitLatencyEstimator {
     }
 
     private long getLatencyNanos() {
-      return clock.nanoTime() - startNanos - syncWaitNanos;
+      return clock.nanoTime() - startNanos - syncWaitNanos - extraWaitNanos;
+    }
+
+    /** Its own sync is expected to be as slow as the one that it waited for. */
+    private long predictOwnLatencyNanos() {
+      return Math.max(getLatencyNanos(), extraWaitNanos);
     }
   }
 
@@ -94,7 +112,7 @@ final class CommitLatencyEstimator {
 
   long predictLatencyNanos() {
     long overdueNanos =
-        pendingCommits.isEmpty() ? 0 : pendingCommits.iterator().next().getLatencyNanos();
+        pendingCommits.isEmpty() ? 0 : pendingCommits.iterator().next().predictOwnLatencyNanos();
     return remainingSyncNanos.getAsLong() + Math.max(batchLatencyNanos, overdueNanos);
   }
 }

@@ -141,7 +141,11 @@ final class LeaderQueries {
                   query.sendReply(result);
                   finishCommit(commit);
                 });
-    replicationLoop.execute(() -> leader.bookSeat(request, onResult));
+    replicationLoop.execute(
+        () -> {
+          commit.recordProposal(leader.getLastSyncNanos());
+          leader.bookSeat(request, onResult);
+        });
   }
 
   /** While bookings may be refused, empty entries show when commits are fast again. */

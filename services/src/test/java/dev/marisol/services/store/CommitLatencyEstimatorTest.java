@@ -23,6 +23,17 @@ class CommitLatencyEstimatorTest {
   }
 
   @Test
+  void waitForUnexpectedlySlowSyncIsNotPartOfCommit() {
+    startCommits(1);
+    nowNanos += MILLISECONDS.toNanos(400);
+    commits.element().recordProposal(MILLISECONDS.toNanos(400));
+    assertThat(estimator.predictLatencyNanos()).isEqualTo(MILLISECONDS.toNanos(400));
+
+    finishCommitAfter(410);
+    assertThat(estimator.predictLatencyNanos()).isEqualTo(MILLISECONDS.toNanos(410));
+  }
+
+  @Test
   void lastingQueueIsPredictedAtItsRateOfCommits() {
     startCommits(200);
     for (int count = 0; count < 100; count++) {

@@ -104,6 +104,9 @@ final class Followers {
   private boolean isPipelineScheduled;
   private boolean isBatching;
 
+  /** Present while entries wait for the next batch. See {@link #holdEntries}. */
+  private @Nullable Timer holdTimer;
+
   /** The log holds no entry up to this index in memory. */
   private long truncatedIndex;
 
@@ -221,7 +224,7 @@ final class Followers {
               ? follower.pendingEntriesRequest != 0
                   && (hasRecentQuorum || sentCount >= CATCH_UP_BATCH_SIZE)
               : isLagging && sentCount >= CATCH_UP_BATCH_SIZE && follower.pendingBatchRequest != 0;
-      if (!isBlocked) {
+      if (!isBlocked && (holdTimer == null || sentCount == 0)) {
         follower.lastSentIndex = request.getPreviousLogIndex() + sentCount;
         sendRequest(
             follower,
@@ -255,8 +258,27 @@ final class Followers {
     }
   }
 
+  /**
+   * Sends no entries until the next batch, or for {@code maxNanos}. After a slow sync, a follower
+   * that began to sync a few earlier entries would finish that batch one whole sync after the
+   * leader, and every later batch too.
+   */
+  void holdEntries(long maxNanos) {
+    endHold();
+    holdTimer =
+        context
+            .loop()
+            .schedule(
+                maxNanos,
+                () -> {
+                  holdTimer = null;
+                  sendHeldEntries();
+                });
+  }
+
   /** Sends every follower all the entries that {@code appends} adds in one request. */
   void sendAsOneRequest(Runnable appends) {
+    endHold();
     isBatching = true;
     appends.run();
     isBatching = false;
@@ -286,6 +308,13 @@ final class Followers {
         follower.pendingEntriesRequest = 0;
         resendEntries(follower);
       }
+    }
+  }
+
+  private void endHold() {
+    if (holdTimer != null) {
+      holdTimer.cancel();
+      holdTimer = null;
     }
   }
 

@@ -26,8 +26,8 @@ import java.util.function.Consumer;
  * that was stopped a moment ago, and it passes the start-up gate like one.
  *
  * <p>The copy is paced in two ways. A {@link CatchUpWindow} bounds how long one batch occupies the
- * source's link, and the learner then waits as long as the batch took. So the copy uses at most
- * half of the time of the source's replication loop and link.
+ * source's link, and the learner then waits for as long as the round trip took. So the copy uses at
+ * most half of the time of the source's replication loop and link.
  */
 final class Learner {
   private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -105,7 +105,9 @@ final class Learner {
       } else {
         saveBatch(batch);
         window.recordRoundTrip(batch.bookings().size(), roundTripNanos, 0);
-        scheduleNextRequest(batch, context.loop().nanoTime() - sentNanos);
+        // The time that saving took counts toward the wait, since the source was idle meanwhile.
+        long elapsedNanos = context.loop().nanoTime() - sentNanos;
+        scheduleNextRequest(batch, Math.max(0, 2 * roundTripNanos - elapsedNanos));
       }
     } catch (IOException failure) {
       onWriteFailure.accept(failure);
@@ -164,7 +166,7 @@ final class Learner {
   }
 
   /** Leaves the leader once, for a follower. A source without a leader cannot have it admitted. */
-  private void scheduleNextRequest(CopyBatch batch, long batchNanos) {
+  private void scheduleNextRequest(CopyBatch batch, long waitNanos) {
     isCaughtUp = hasBookingsOf(batch.snapshot());
     if (isCaughtUp && batch.leaderReplica() == StoreMessage.NO_LEADER) {
       selectNextSource();
@@ -172,7 +174,7 @@ final class Learner {
       hasAvoidedLeader = true;
       selectNextSource();
     }
-    long delayNanos = isCaughtUp ? Math.max(batchNanos, ReplicaTiming.TICK_NANOS) : batchNanos;
+    long delayNanos = isCaughtUp ? Math.max(waitNanos, ReplicaTiming.TICK_NANOS) : waitNanos;
     context.loop().schedule(delayNanos, this::sendRequest);
   }
 

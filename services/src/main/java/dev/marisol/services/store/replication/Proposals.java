@@ -1,5 +1,6 @@
 package dev.marisol.services.store.replication;
 
+import dev.marisol.controls.Timer;
 import dev.marisol.services.protocol.Refusal;
 import dev.marisol.services.protocol.StoreMessage.NotLeader;
 import io.microraft.impl.RaftNodeImpl;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends a leader's operations to its log. It holds them during a leadership transfer, and briefly
@@ -25,6 +27,7 @@ final class Proposals {
   private final LeadershipTransfer transfer;
   private final Executor sessionExecutor;
   private final List<Proposal> heldProposals = new ArrayList<>();
+  private @Nullable Timer batchTimer;
 
   Proposals(
       RaftNodeImpl node,
@@ -55,6 +58,18 @@ final class Proposals {
     }
   }
 
+  /** Called when a leader has synced its log. */
+  void onLogSynced() {
+    if (context.countTicks(store.getLastSyncNanos()) > 0) {
+      long pauseNanos = store.getLastSyncNanos() / SYNC_TO_PAUSE_RATIO;
+      followers.holdEntries(2 * pauseNanos);
+      // The pause of proposals that arrived just before the sync has passed during it.
+      if (!heldProposals.isEmpty()) {
+        scheduleBatch(pauseNanos);
+      }
+    }
+  }
+
   /** Must be called when the replica stops serving. */
   void refuseProposals(NotLeader redirect) {
     heldProposals.forEach(proposal -> proposal.onResult().accept(redirect));
@@ -62,7 +77,11 @@ final class Proposals {
   }
 
   private void scheduleBatch(long delayNanos) {
-    context.loop().schedule(delayNanos, () -> sessionExecutor.execute(this::appendBatch));
+    if (batchTimer != null) {
+      batchTimer.cancel();
+    }
+    batchTimer =
+        context.loop().schedule(delayNanos, () -> sessionExecutor.execute(this::appendBatch));
   }
 
   private void appendBatch() {

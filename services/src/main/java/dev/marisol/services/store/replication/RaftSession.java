@@ -324,9 +324,13 @@ final class RaftSession implements Leader {
    * the ledger directly and a simulated sync ends only with its task.
    */
   private void flushLog() throws IOException {
+    boolean wasSynced = directory.getLog().isSynced();
     store.flush();
     router.onLogFlushed();
     if (followers.isLeading()) {
+      if (!wasSynced) {
+        proposals.onLogSynced();
+      }
       LeaderState leaderState = node.state().leaderState();
       leaderState.flushTaskSubmitted(false);
       leaderState.flushedLogIndex(node.state().log().lastLogOrSnapshotIndex());

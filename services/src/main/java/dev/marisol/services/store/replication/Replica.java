@@ -212,6 +212,7 @@ public final class Replica {
         reportConflict(learner.getConflict());
       }
     } else if (learner != null) {
+      lastHealthyNanos = context.loop().nanoTime();
       createGateOrLearner();
     } else if (gate == null) {
       reloadDirectory();
