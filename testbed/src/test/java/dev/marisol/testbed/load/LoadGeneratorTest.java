@@ -331,6 +331,28 @@ class LoadGeneratorTest {
     assertThat(fixture.generator.getCounts()).isEqualTo(LoadCounts.NONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5000, 64", "100000, 112", "1000000, 512"})
+  void readBackKeepsMoreReadsOpenOnALargerStore(int capacity, int expectedOpenCount)
+      throws IOException {
+    String yaml =
+        "{workload: {rate: 3000, booking_share: 1}, topology: {store_shards: 1},"
+            + " store: {capacity: %d}}";
+    Fixture fixture = new Fixture(yaml.formatted(capacity), "on");
+    fixture.gateways.script = replyWith(SOLD_OUT);
+    fixture.measureOneSecond();
+    fixture.gateways.script =
+        (call, handler) ->
+            handler.onReply(
+                call.request() instanceof RiderRequest.ReadBooking
+                    ? BookingResult.withoutBooking(BookingResult.Status.NOT_FOUND)
+                    : new Availability(SeatMap.createEmpty(600), 0));
+
+    fixture.runStep(fixture.generator::readBack);
+
+    assertThat(fixture.gateways.maxOpenCount).isEqualTo(expectedOpenCount);
+  }
+
   @Test
   void readBackResolvesEveryBookingOfLiveShardsPastADeadGateway() throws IOException {
     Fixture fixture = new Fixture(BOOKINGS, "on");
