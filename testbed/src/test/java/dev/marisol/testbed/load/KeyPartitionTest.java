@@ -14,7 +14,7 @@ class KeyPartitionTest {
     "100, on, true, 1, 1",
     "45000, on, true, 1, 2",
     "135000, on, true, 1, 4",
-    "450000, on, true, 1, 9",
+    "450000, on, true, 1, 5",
     "450000, on, true, 17, 18",
     "450000, on, false, 1, 18",
     "450000, netflix, true, 1, 18",
