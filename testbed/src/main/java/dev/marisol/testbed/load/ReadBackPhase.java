@@ -40,7 +40,10 @@ final class ReadBackPhase {
 
   private final EventLoop loop;
   private final Scenario scenario;
+
+  /** Locked for each record, since the loops of a generator share it. */
   private final RiderHistoryWriter history;
+
   private final long originNanos;
   private final List<PacedReader> readersByShard = new ArrayList<>();
   private final Int2IntOpenHashMap bookingCountsByKey = new Int2IntOpenHashMap();
@@ -53,7 +56,10 @@ final class ReadBackPhase {
     List<Caller> gateways = context.routes().redirectClients(context.gateways());
     KeyPartition partition = context.partition();
     int shardCount = scenario.topology().storeShards();
-    int windowCount = Math.max(shardCount * partition.generatorCount(), MIN_WINDOW_COUNT);
+    int windowCount =
+        Math.max(
+            shardCount * partition.generatorCount() * context.share().loopCount(),
+            MIN_WINDOW_COUNT);
     int maxWindow = Math.max(countOpenReads(scenario.store()) / windowCount, MIN_SHARD_WINDOW);
     for (int shard = 0; shard < shardCount; shard++) {
       int gateway = (shard + partition.generatorIndex()) % gateways.size();
@@ -111,12 +117,14 @@ final class ReadBackPhase {
       if (!(reply instanceof BookingResult result)) {
         return false;
       }
-      switch (result.status()) {
-        case EXISTING ->
-            history.writeReadBack(new ReadBack(requestId, result.seat(), result.rider()));
-        case NOT_FOUND -> history.writeReadBack(ReadBack.createAbsent(requestId));
-        default -> {
-          return false;
+      synchronized (history) {
+        switch (result.status()) {
+          case EXISTING ->
+              history.writeReadBack(new ReadBack(requestId, result.seat(), result.rider()));
+          case NOT_FOUND -> history.writeReadBack(ReadBack.createAbsent(requestId));
+          default -> {
+            return false;
+          }
         }
       }
       return true;
@@ -137,10 +145,14 @@ final class ReadBackPhase {
 
     @Override
     public boolean tryRecord(Message reply, int gateway, long sendNanos) {
-      long endNanos = loop.nanoTime();
-      if (!(reply instanceof Availability availability)) {
-        return false;
+      synchronized (history) {
+        return reply instanceof Availability availability
+            && tryRecord(availability, gateway, sendNanos, loop.nanoTime());
       }
+    }
+
+    private boolean tryRecord(
+        Availability availability, int gateway, long sendNanos, long endNanos) {
       Outcome outcome =
           ReplyClassifier.fromScenario(scenario)
               .classifyAvailability(availability, endNanos - sendNanos);

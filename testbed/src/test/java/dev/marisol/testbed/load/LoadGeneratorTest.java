@@ -182,14 +182,14 @@ class LoadGeneratorTest {
         .allMatch(attempts -> attempts.size() == attemptCount);
   }
 
-  /** Removing two thirds of the riders must not change what the others send, or when. */
+  /** Removing any two thirds of the riders must not change what the others send, or when. */
   @ParameterizedTest
   @CsvSource({"on, 1", "on, 2", "on, 3", "on-without-failover, 4", "off, 5"})
   void ridersShareNoState(String controls, int seed) throws IOException {
     String yaml = BOOKINGS + "\nrider: {timeout: 2s, backoff: {initial: 10ms}}\nseed: " + seed;
     List<List<Call>> callsByRun = new ArrayList<>();
-    KeyPartition third = new KeyPartition(0, 3);
-    for (KeyPartition partition : List.of(KeyPartition.ALL_KEYS, third)) {
+    for (int index = -1; index < 3; index++) {
+      KeyPartition partition = index < 0 ? KeyPartition.ALL_KEYS : new KeyPartition(index, 3);
       Fixture fixture = new Fixture(yaml, controls, partition);
       List<BiConsumer<Call, ReplyHandler>> scripts = new ArrayList<>(List.of(replyWith(SOLD_OUT)));
       Stream.of(Refusal.values()).map(ScriptedGateways::replyWith).forEach(scripts::add);
@@ -206,12 +206,11 @@ class LoadGeneratorTest {
                   .get(new SplittableRandom(call.timeNanos()).nextInt(scripts.size()))
                   .accept(call, handler);
       fixture.measureOneSecond();
-      callsByRun.add(
-          fixture.gateways.calls.stream()
-              .filter(call -> third.contains(call.request().key()))
-              .toList());
+      callsByRun.add(fixture.gateways.calls);
     }
-    assertThat(callsByRun.get(1)).hasSizeGreaterThan(500).isEqualTo(callsByRun.get(0));
+    assertThat(callsByRun.subList(1, 4).stream().flatMap(List::stream))
+        .hasSizeGreaterThan(500)
+        .containsExactlyInAnyOrderElementsOf(callsByRun.get(0));
   }
 
   @ParameterizedTest
