@@ -150,9 +150,6 @@ public final class GeneratorMain {
             () -> {
               riders.publishCounts();
               if (pendingCount.decrementAndGet() == 0) {
-                if (command instanceof GeneratorCommand.ReadBack) {
-                  riders.generator.closeHistory(sumCounts().requestCount());
-                }
                 sendEvent(new GeneratorEvent.Confirmed());
               }
             };
@@ -171,9 +168,11 @@ public final class GeneratorMain {
       confirm.run();
     } else if (command instanceof GeneratorCommand.StopAt stop) {
       generator.stopAt(stop.endNanos(), confirm);
-    } else {
+    } else if (riders == loops.get(0)) {
       Optional.ofNullable(monitor).ifPresent(ServiceMonitor::close);
-      generator.readBookings(confirm);
+      generator.readBack(sumCounts().requestCount(), confirm);
+    } else {
+      confirm.run();
     }
   }
 

@@ -22,7 +22,11 @@ final class LoadPeriod {
       RiderPolicy policy,
       boolean hasKeyAffinity,
       KeyPartition partition,
-      LoopShare share) {}
+      LoopShare share) {
+    boolean isOwnArrival(Arrival arrival) {
+      return partition.contains(arrival.key()) && share.contains(arrival);
+    }
+  }
 
   private final long originNanos;
   private final Function<Arrival, Message> requests;
@@ -43,7 +47,9 @@ final class LoadPeriod {
     this.requests = requests;
     riders = new RiderClient(context, history, originNanos);
     readBack = new ReadBackPhase(context, history, originNanos);
-    sender = new OpenLoopSender(context.loop(), stream, originNanos, this::sendRequest);
+    sender =
+        new OpenLoopSender(
+            context.loop(), stream, context::isOwnArrival, originNanos, this::sendRequest);
     poller =
         new CapacityPoller(
             context.loop(),

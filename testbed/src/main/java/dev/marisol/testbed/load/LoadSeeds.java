@@ -13,23 +13,22 @@ final class LoadSeeds {
   private LoadSeeds() {}
 
   static long getArrivalSeed(Scenario scenario) {
-    return deriveSeed(scenario.seed(), ARRIVALS);
+    return deriveSeed(scenario, ARRIVALS);
   }
 
   static long getWarmUpSeed(Scenario scenario, int stepIndex) {
-    return deriveSeed(scenario.seed(), WARM_UP + stepIndex);
+    return deriveSeed(scenario, WARM_UP + stepIndex);
   }
 
   static long getPreloadSeed(Scenario scenario) {
-    return deriveSeed(scenario.seed(), PRELOAD);
+    return deriveSeed(scenario, PRELOAD);
   }
 
   static long getJitterSeed(Scenario scenario) {
-    return deriveSeed(scenario.seed(), JITTER);
+    return deriveSeed(scenario, JITTER);
   }
 
-  /** Returns a seed that is independent of those of every other {@code streamId}. */
-  static long deriveSeed(long parentSeed, long streamId) {
-    return HashCommon.murmurHash3(HashCommon.murmurHash3(parentSeed) + streamId);
+  private static long deriveSeed(Scenario scenario, long streamId) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(scenario.seed()) + streamId);
   }
 }

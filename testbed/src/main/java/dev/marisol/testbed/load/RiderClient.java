@@ -45,12 +45,6 @@ final class RiderClient {
   private final long jitterSeed;
   private final long earlyEndNanos;
   private final boolean hasKeyAffinity;
-
-  // Nearly all hedges and retries have one of these two delays. Any other takes a timer of the
-  // loop.
-  private final FixedDelayQueue hedges;
-  private final FixedDelayQueue retries;
-
   private boolean retrying = true;
   private int openRequestCount;
   private int openAttemptCount;
@@ -72,8 +66,6 @@ final class RiderClient {
     recorder = new AttemptRecorder(history, scenario.service());
     this.originNanos = originNanos;
     earlyEndNanos = scenario.getFirstFaultTime().minusSeconds(1).toNanos();
-    hedges = new FixedDelayQueue(loop, policy.getHedgeDelayNanos());
-    retries = new FixedDelayQueue(loop, policy.backoff().initialNanos());
     jitterSeed = LoadSeeds.getJitterSeed(scenario);
     classifier = ReplyClassifier.fromScenario(scenario);
   }
@@ -100,13 +92,13 @@ final class RiderClient {
   }
 
   /** All that one rider knows. At most one further attempt is scheduled at a time. */
-  private final class OpenRequest extends FixedDelayQueue.Task {
+  private final class OpenRequest implements Runnable {
     private final Arrival arrival;
     private final Message message;
     private int nextGateway;
     private int attemptCount;
     private int openCount;
-    private @Nullable Timer timer;
+    private @Nullable Timer nextAttempt;
 
     /** An attempt that has ended, whose object the next one reuses. */
     private @Nullable OpenAttempt endedAttempt;
@@ -123,7 +115,7 @@ final class RiderClient {
 
     @Override
     public void run() {
-      timer = null;
+      nextAttempt = null;
       if (retrying) {
         sendAttempt();
       }
@@ -141,23 +133,14 @@ final class RiderClient {
       openCount++;
       openAttemptCount++;
       attempt.start(policy.cooperative() && isRetry, nowNanos);
-      scheduleAttempt(
-          policy.getHedgeDelayNanos(attemptCount, getRemainingNanos(nowNanos)), nowNanos);
+      scheduleAttempt(policy.getHedgeDelayNanos(attemptCount, getRemainingNanos(nowNanos)));
     }
 
-    private void scheduleAttempt(long delayNanos, long nowNanos) {
-      dequeue();
-      if (timer != null) {
-        timer.cancel();
-        timer = null;
+    private void scheduleAttempt(long delayNanos) {
+      if (nextAttempt != null) {
+        nextAttempt.cancel();
       }
-      if (delayNanos == hedges.getDelayNanos()) {
-        hedges.add(this, nowNanos);
-      } else if (delayNanos == retries.getDelayNanos()) {
-        retries.add(this, nowNanos);
-      } else if (delayNanos != RiderPolicy.NEVER) {
-        timer = loop.schedule(delayNanos, this);
-      }
+      nextAttempt = delayNanos == RiderPolicy.NEVER ? null : loop.schedule(delayNanos, this);
     }
 
     private void scheduleRetry(Outcome outcome, long nowNanos) {
@@ -165,8 +148,7 @@ final class RiderClient {
           new SplittableRandom(
               HashCommon.murmurHash3(jitterSeed + arrival.requestId()) + attemptCount);
       scheduleAttempt(
-          policy.drawRetryDelayNanos(outcome, attemptCount, getRemainingNanos(nowNanos), random),
-          nowNanos);
+          policy.drawRetryDelayNanos(outcome, attemptCount, getRemainingNanos(nowNanos), random));
     }
 
     private long getRemainingNanos(long nowNanos) {
@@ -257,14 +239,14 @@ final class RiderClient {
         openAttemptCount--;
         answered |= outcome.isAnswer();
         if (answered) {
-          scheduleAttempt(RiderPolicy.NEVER, endNanos);
+          scheduleAttempt(RiderPolicy.NEVER);
         } else if (reply == Refusal.LOCAL_SHED && attemptCount == 1 && routes.countGateways() > 1) {
           // One overloaded gateway is a partial failure. A second shed suggests that all are.
           scheduleRetry(Outcome.UNAVAILABLE, endNanos);
         } else if (attemptIndex == attemptCount - 1 || outcome == Outcome.SHED) {
           scheduleRetry(outcome, endNanos);
         }
-        boolean last = openCount == 0 && timer == null && !isQueued();
+        boolean last = openCount == 0 && nextAttempt == null;
         Attempt ended =
             new Attempt(
                 arrival.requestId(),

@@ -23,8 +23,7 @@ public final class KeyTables {
     }
   }
 
-  /** Returns the distribution of the workload, without the keys of {@code excludedDays}. */
-  public KeyDistribution getWorkloadKeys(Set<Integer> excludedDays) {
+  KeyDistribution getWorkloadKeys(Set<Integer> excludedDays) {
     return workloadKeys.withExcludedDays(excludedDays);
   }
 
