@@ -1,6 +1,6 @@
 # A seeded stream for each group of keys
 
-The design is built and measured, and is not in use: see "Why it is held back".
+The design is built and measured, and is not in use. Its code is the commit "Give each group of keys its own seeded arrivals", which "Hold back the seeded arrivals of key groups" reverts.
 
 ## Problem
 
@@ -28,6 +28,14 @@ One run each, by the method of [generator-request-path.md](generator-request-pat
 |---|---|---|
 | 20, at 1,000,000/s in total, answered | 61,600/s, 9.1 µs, 4,027 B | 50,100/s, 7.7 µs, 2,887 B |
 | 40, at the same total, every attempt times out | 36,200/s on two loops, 33 µs, 9,897 B | 25,000/s, 23 µs, 5,930 B |
+
+With the new request path, and with the timer queues of the same commit. The figures for one stream are the range of three or four runs, and the others are one run.
+
+| one generator of | one stream | key groups and timer queues |
+|---|---|---|
+| 10, answered | 110,000/s, 4.6 to 5.4 µs, 1,850 B | 100,000/s, 4.1 µs, 1,170 B |
+| 20, every attempt times out | 61,000/s, 14 to 20 µs, 3,600 B | 50,000/s, 12 µs, 2,090 B |
+| The same with twice the heap, one run | 62,600/s, 13 µs | 50,200/s, 9.3 µs |
 
 ## Why it is held back
 

@@ -44,18 +44,39 @@ Each row adds one change to the row above, and is one run. All of them ran with 
   generator sent 105,000/s with 0.44 cores. It now continues right after a poll, and keeps the rate. A generator that had stalled could catch up only at that ceiling, too.
 - **The encoder** keeps the dynamic table, since literal names would move the cost to the gateway. The path is no longer Huffman-coded: a request has 10 more bytes, and the gateway skips one decoding, which an outside client still causes.
 - **The hexadecimal conversion** showed no gain above the noise, against my guess of 1 µs. It is kept for its lower operation count, and the gateway's encoder shares it.
-- **The timer queue** keeps exact times, but timers that are due in the same microsecond run in another order. That changed one of 14 simulated histories, in which riders hedged. So it is held back with the
+- **The timer queue** keeps exact times, but timers that are due in the same microsecond run in another order. That changed one of 10 simulated histories, in which riders hedged. So it is held back with the
   new streams, and hedges and retries still take a timer of the loop, in logarithmic time. A timing wheel would round the times as well.
+
+## Result, with the single arrival stream
+
+One generator of a run of 1,000,000 requests/s, old and new in turn, three runs each. The hash of the keys gives it more than an even share.
+
+| gateways | build | generators | its rate | µs per request | bytes |
+|---|---|--:|--:|---|--:|
+| Answer | Old | 20 | 61,700/s | 9.2, 9.5, 9.3 | 4,030 |
+| Answer | New | 10 | 110,000/s | 5.4, 5.0, 4.6 | 1,850 |
+| Never answer | Old, two loops | 40 | 36,000/s | 32.3, 32.0, 30.3 | 9,890 |
+| Never answer | New | 20 | 61,000/s | 20.3, 17.5, 13.6 | 3,610 |
+
+The new rows have twice the rate per generator that the runner uses. That change and the one of the read-back are held back in the same commit as the streams, since no real run has checked them.
+
+**The rate per generator** can double for riders who rarely retry, where a generator then uses half a core, as before. I first doubled it for a collapse too, on a figure taken with the new streams. With the single stream such a
+generator needs 0.8 to 1.2 cores, and collection is 47% of that: its heap of 640 MiB fills in less than the 4 s that a request lives, so every request is copied. That rate must stay 25,000/s until the streams are in use.
+
+**The read-back** has 512 open reads, which at about 9 ms each allow 57,000/s. The held-back window follows the store's capacity, up to 4,096. It does nothing for a store under 57,000 queries/s, which is then the limit.
+Only a simulated test checks the window; no real read-back was timed.
+
+**`CachePreload`** was left as it is. For the 3.7 million keys of `--scale 22` it takes 1.8 s of CPU with controls off and 3.1 s with controls on.
 
 ## Rejected
 
 | option | why not |
 |---|---|
 | One clock reading per batch | It would save about 0.1 µs. But an earlier send time hides generator lag, and loosens the check that a read shows every booking acknowledged before `send - age` |
-| A client of its own in place of `RpcClient`, with no object per call | It would repeat the logic of timeouts and reconnects. Collection fell from 13% to 3% of a collapse without it |
+| A client of its own in place of `RpcClient`, with no object per call | It would repeat the logic of timeouts and reconnects. At 25,000/s the collector's threads fell from 13% to 3% of a collapse without it. At 60,000/s they are a third, so it is worth trying next |
 | The JIT's default trap limits | 3.2 µs against 3.7 in one run. They were set to 0 because a fault then discards the compiled path; see [jvm-options.md](jvm-options.md) |
 | Transparent huge pages | 3.68 µs against 3.71 |
 
 ## What remains
 
-The path is at 3.7 times its roofline on this machine. Of its profile, 16% is Netty's reader of DATA frames with the delivery inlined in it, 13% the body's check, 12% the history's comparison of bitmaps, 9% the kernel and 8% the request.
+With the new streams the path is at 3.7 times its roofline on this machine, and without them at 5 times. Of its profile, 16% is Netty's reader of DATA frames with the delivery inlined in it, 13% the body's check, 12% the history's comparison of bitmaps, 9% the kernel and 8% the request.
