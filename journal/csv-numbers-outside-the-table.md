@@ -1,3 +1,5 @@
+The rule for notes without a number was replaced: see outside-check-of-verdicts.md.
+
 # Any number outside a CSV file's table needs `rate_unit`
 
 **Problem.** A model tester's title row `scale,1000` was ignored, so the load was 1,000 times too low. `scale: 1000` was refused. The patterns for such notes had been

@@ -72,3 +72,5 @@ it lasts one TTL after its last change. The question is no longer whether the pr
 
 **Cost.** The default run is unchanged, since its window of 60 s exceeds its TTL. With a TTL over 15 minutes, any rise or dip of the profile, and any action, now needs a `duration`.
 That includes the dip of 2 s that was exempted above. Half of the traffic, 5% and 1% of the TTL remain judgements. A record of an earlier release keeps the delay that it logged.
+
+Autoscalers and released days were added to the rule later: see outside-check-of-verdicts.md.
