@@ -61,7 +61,6 @@ class ReportedResultTest {
         "workload.booking_share=1",
         "faults.0={at: 3s, type: slowdown, target: store, factor: 10000, duration: 20ms}");
 
-    // The last sample follows the read-back.
     EventLog log = EventLog.findLogs(directory.resolve("output/off")).get(0);
     int replica = log.run().findReplicas(0).get(0);
     List<long[]> samples = new ArrayList<>();
@@ -72,9 +71,19 @@ class ReportedResultTest {
           }
         });
     List<String> names = log.run().metricNames();
-    long[] last = samples.get(samples.size() - 1);
-    assertThat(last[names.indexOf("SERVED")] + last[names.indexOf("EXPIRED")])
-        .isEqualTo(last[names.indexOf("REQUESTS")]);
+    int requestsIndex = names.indexOf("REQUESTS");
+    // Requests stop during the drain, and the read-back is their last uninterrupted rise.
+    int index = samples.size() - 1;
+    while (samples.get(index)[requestsIndex] == samples.get(index - 1)[requestsIndex]) {
+      index--;
+    }
+    while (samples.get(index)[requestsIndex] > samples.get(index - 1)[requestsIndex]) {
+      index--;
+    }
+    long[] beforeReadBack = samples.get(index);
+    assertThat(beforeReadBack[names.indexOf("SERVED")] + beforeReadBack[names.indexOf("EXPIRED")])
+        .isPositive()
+        .isEqualTo(beforeReadBack[requestsIndex]);
   }
 
   @Test
