@@ -198,7 +198,7 @@ public final class Explainer {
   private Explanation.Step describeCpu(Resource resource, Interval last) {
     return createStep(
         events.endNanos(),
-        "%s was out of CPU at %.2f cores, and refused %.0f%% of the requests that it read.",
+        "%s was out of CPU at %.2f cores, and refused or failed %.0f%% of the requests that it read.",
         resource.name(),
         resource.cpu().getCores(last),
         100 * resource.getRefusedShare(last));

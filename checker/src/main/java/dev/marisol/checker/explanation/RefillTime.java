@@ -71,7 +71,7 @@ record RefillTime(RunEvents events, Traffic traffic, ShardTraffic shards, KeyCou
         .mapToDouble(
             entry -> {
               double keyShare = entry.getKey() / totalCount;
-              return entry.getValue() * keyShare * Math.exp(-keyShare * readCount);
+              return entry.getValue() * keyShare * StrictMath.exp(-keyShare * readCount);
             })
         .sum();
   }
